@@ -1,0 +1,1 @@
+"""Winnow fuzzes network controllers, and shrinks failing runs to the events that matter."""

@@ -1,0 +1,1 @@
+"""The emulated network: OpenFlow codec, switches, hosts, links and invariants. No I/O."""

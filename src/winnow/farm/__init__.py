@@ -1,0 +1,1 @@
+"""Campaigns and minimization on a cluster."""

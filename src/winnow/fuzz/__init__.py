@@ -1,0 +1,1 @@
+"""Chooses inputs. No I/O."""

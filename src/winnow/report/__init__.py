@@ -1,0 +1,1 @@
+"""Explains a trace to people, and exports it to other tools."""

@@ -1,0 +1,1 @@
+"""Controller processes, sockets and idleness: runs a controller and records what happens."""

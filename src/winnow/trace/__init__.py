@@ -1,0 +1,1 @@
+"""Events, the trace file, and the scenario, target and topology files."""

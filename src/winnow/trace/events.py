@@ -1,0 +1,116 @@
+"""What a trace holds: a header, the records of one run in the order of time, and a summary.
+
+A record is known by its position in the trace. The causal order is the order of sends and
+deliveries at each node, joined by the messages; a record's `cause` is the latest thing that had
+reached its sender.
+"""
+
+from enum import IntEnum
+from typing import Literal
+
+from msgspec import Struct
+
+from winnow.trace.lines import Line
+from winnow.trace.target import Target
+from winnow.trace.topology import Topology
+from winnow.trace.violation import Violation
+
+# A switch is its datapath id, and replica N is ~N, so that one integer names either.
+Node = int
+
+NO_CAUSE = -1
+
+
+class Fate(IntEnum):
+    DELIVERED = 0
+    HELD = 1  # a later Outcome says what became of it
+    LOST = 2
+
+
+class _Record(Struct, array_like=True, gc=False, frozen=True):
+    time_us: int  # since the run began
+
+
+class Message(_Record, tag=0, frozen=True):
+    """An OpenFlow message, or one between replicas, at the moment when Winnow saw it sent."""
+
+    source: Node
+    dest: Node
+    data: bytes  # as on the wire, framing included
+    cause: int
+    fate: Fate
+
+
+class Outcome(_Record, tag=1, frozen=True):
+    """A held message went on, or was lost."""
+
+    message: int
+    fate: Fate
+
+
+class StateChange(_Record, tag=2, frozen=True):
+    replica: int
+    name: str
+    groups: tuple[tuple[str, str], ...]
+    cause: int
+
+
+class Input(_Record, tag=3, frozen=True):
+    number: int  # from 0. In a replay's log, its number in the trace that was replayed
+    line: Line  # with every replica given by number
+    master: int | None  # the replica that was master of the most switches just before
+    changed: bool  # False if it did nothing, like the link-up of a live link
+
+
+class Caught(_Record, tag=4, frozen=True):
+    """A drop or a hold met its message."""
+
+    input_number: int
+    message: int
+
+
+class Settle(_Record, tag=5, frozen=True):
+    """A settle has ended. The first one of a trace ends the start-up."""
+
+    line: Line
+    began_us: int
+    master: int | None
+
+
+class Connection(_Record, tag=6, frozen=True):
+    """A switch's connection to a replica opened or closed."""
+
+    switch: int
+    replica: int
+    is_open: bool
+
+
+Record = Message | Outcome | StateChange | Input | Caught | Settle | Connection
+
+
+class Header(Struct, frozen=True):
+    run_id: str  # random, so that two runs can be told apart
+    made_by: Literal["record", "fuzz", "replay"]
+    started_unix_s: float
+    target: Target
+    topology: Topology
+    seed: int | None = None
+
+
+class Summary(Struct, frozen=True):
+    events: int  # messages, state changes and inputs
+    inputs: int
+    seconds: float
+    startup_s: float
+    quiet_s: float  # the controller's batching delay, as learned by the end of the run
+    violation: Violation | None = None
+    warnings: tuple[str, ...] = ()
+    log_tails: tuple[str, ...] = ()  # the end of each replica's output
+
+
+class Trace(Struct, frozen=True):
+    header: Header
+    records: list[Record]
+    summary: Summary
+    # Named parts that later layers add, such as a replay's report or a result's certificate.
+    attachments: dict[str, bytes] = {}

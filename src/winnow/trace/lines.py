@@ -1,0 +1,74 @@
+"""The lines of a scenario: inputs, and the settles between them."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+Action = Literal[
+    "link-down",
+    "link-up",
+    "switch-down",
+    "switch-up",
+    "controller-crash",
+    "controller-start",
+    "controller-pause",
+    "controller-resume",
+    "partition",
+    "heal",
+    "channel-down",
+    "channel-up",
+    "drop",
+    "hold",
+    "release",
+    "host-move",
+    "host-send",
+    "run",
+    "settle",
+]
+Direction = Literal["to-switch", "to-controller"]
+
+# A number, "master", "backup", or a name that an earlier line gave with "as".
+ReplicaName = int | str
+
+RECOVERY_OF: dict[Action, Action] = {
+    "link-down": "link-up",
+    "switch-down": "switch-up",
+    "controller-crash": "controller-start",
+    "controller-pause": "controller-resume",
+    "partition": "heal",
+    "channel-down": "channel-up",
+    "hold": "release",
+}
+
+
+class Selector(Struct, frozen=True, omit_defaults=True):
+    """Names messages, or a state change. A field that is None matches anything."""
+
+    switch: int | None = None
+    direction: Direction | None = None
+    type: str | None = None
+    replica: ReplicaName | None = None
+    sender: ReplicaName | None = None  # "from" in a file
+    receiver: ReplicaName | None = None  # "to" in a file
+    contains: str | None = None
+    state: str | None = None
+
+
+class Line(Struct, frozen=True, omit_defaults=True):
+    do: Action
+    a: int | None = None
+    b: int | None = None
+    switch: int | None = None
+    port: int | None = None
+    replica: ReplicaName | None = None
+    host: str | None = None
+    to: str | None = None
+    command: tuple[str, ...] = ()
+    selector: Selector | None = None  # of a drop, a hold or a release
+    alias: str | None = None  # "as" in a file
+    id: str | None = None
+    wait_s: float = 0.0
+    after: Selector | None = None
+
+
+SETTLE = Line("settle")

@@ -1,0 +1,63 @@
+"""How to run a controller: what a target file says, with a copy of the files that it names."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+Framing = Literal["lines", "u32", "opaque"]
+
+# In the order in which they are reported, when several are violated at once.
+INVARIANTS = ("crash", "one-master", "loop", "isolation", "blackhole")
+
+
+class Peers(Struct, frozen=True, forbid_unknown_fields=True):
+    framing: Framing = "opaque"
+
+
+class StatePattern(Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+    pattern: str
+
+
+class Check(Struct, frozen=True, forbid_unknown_fields=True):
+    # Built-in names, or "file.py:function" for an invariant of the user's own.
+    invariants: tuple[str, ...] = INVARIANTS
+    grace_s: float = field(default=2.0, name="grace")
+    startup_s: float = field(default=30.0, name="startup")
+    # How long the controller may sit idle in the middle of its work. Learned, unless given.
+    quiet_s: float | None = field(default=None, name="quiet")
+
+
+class Switches(Struct, frozen=True, forbid_unknown_fields=True):
+    tables: int = 32
+    table_size: int = 4096
+
+
+class Fingerprints(Struct, frozen=True, forbid_unknown_fields=True):
+    """Overrides for what replay learns. See docs/replay.md."""
+
+    volatile: tuple[str, ...] = ()
+    stable: tuple[str, ...] = ()
+    periodic: tuple[str, ...] = ()
+    not_periodic: tuple[str, ...] = ()
+
+
+class TargetFile(Struct, frozen=True):
+    path: str  # relative, and never leading out of the target's folder
+    content: bytes
+    executable: bool = False
+
+
+class Target(Struct, frozen=True):
+    name: str
+    command: tuple[str, ...]
+    replicas: int = 1
+    prepare: tuple[str, ...] = ()
+    env: dict[str, str] = {}
+    peers: Peers = Peers()
+    states: tuple[StatePattern, ...] = ()
+    check: Check = Check()
+    switches: Switches = Switches()
+    fingerprints: Fingerprints = Fingerprints()
+    fuzz_weights: dict[str, float] = {}
+    files: tuple[TargetFile, ...] = ()

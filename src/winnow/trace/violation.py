@@ -1,0 +1,28 @@
+"""A broken invariant, with the evidence for it."""
+
+from msgspec import Struct
+
+
+class Hop(Struct, frozen=True, array_like=True):
+    switch: int
+    in_port: int
+
+
+class Witness(Struct, frozen=True, omit_defaults=True):
+    """One way in which the invariant is broken."""
+
+    # How it goes wrong, in a word that does not depend on the place: "dead-link", "no-entry".
+    kind: str
+    # Where: "link 7-9", "switch 7", "port 7:3". For a crash, the error with its numbers masked.
+    place: str
+    text: str  # one sentence for a person
+    hosts: tuple[str, ...] = ()  # the sender, the addressee, and any other host that was reached
+    path: tuple[Hop, ...] = ()
+    entry: str = ""  # the offending flow entry
+
+
+class Violation(Struct, frozen=True, omit_defaults=True):
+    invariant: str
+    witnesses: tuple[Witness, ...]  # at least one; one for each kind and place, up to a bound
+    # The number of the last input before it was judged; None if no input had gone in.
+    after_input: int | None = None
