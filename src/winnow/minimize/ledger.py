@@ -1,0 +1,192 @@
+"""What a search has recorded, and the rules that no search may break.
+
+- An attempt's number is used once, and it ends or is lost once.
+- A verdict is written once, when no attempt of its subsequence is running. None starts after it.
+- Only a lead gets a batch, and only one, of exactly five conclusive attempts.
+- Only a certified subsequence is reported, and neither inputs nor orderings rise between reports.
+"""
+
+from dataclasses import dataclass, field
+
+from winnow.minimize.entries import (
+    BATCH_SIZE,
+    HITS_TO_CERTIFY,
+    Certificate,
+    Closed,
+    Ended,
+    Entry,
+    Finished,
+    Lost,
+    NumberedAttempt,
+    Reported,
+    Sealed,
+    Started,
+    Verdict,
+)
+from winnow.replay.attempt import Subsequence
+from winnow.trace.violation import Violation
+
+
+class LedgerError(Exception):
+    """An entry breaks a rule. The ledger is as it was."""
+
+
+@dataclass
+class Standing:
+    """All that is known of one subsequence. The counts include its batch."""
+
+    subsequence: Subsequence
+    identity: str
+    hits: int = 0
+    misses: int = 0
+    running: dict[int, Started] = field(default_factory=dict)
+    batch: list[NumberedAttempt] = field(default_factory=list)
+    replaced: list[NumberedAttempt] = field(default_factory=list)
+    verdict: Verdict | None = None
+
+    @property
+    def batch_hits(self) -> int:
+        return sum(each.attempt.outcome == "reproduced" for each in self.batch)
+
+    @property
+    def batch_places(self) -> int:
+        """How many more attempts its batch can take."""
+        running = sum(started.in_batch for started in self.running.values())
+        return BATCH_SIZE - len(self.batch) - running
+
+    def seal(self) -> Sealed | None:
+        """The only verdict that its attempts allow just now, if they allow one."""
+        if self.running or self.verdict is not None:
+            return None
+        if len(self.batch) == BATCH_SIZE:
+            verdict: Verdict = "certified" if self.batch_hits >= HITS_TO_CERTIFY else "flaky"
+            return Sealed(self.identity, verdict, BATCH_SIZE - self.batch_hits)
+        if self.misses and not self.hits:
+            return Sealed(self.identity, "does-not-reproduce", self.misses)
+        return None
+
+
+@dataclass(frozen=True)
+class Finding:
+    """A violation other than the recorded one."""
+
+    attempt_number: int
+    violation: Violation
+
+
+class Ledger:
+    def __init__(self) -> None:
+        self.standings: dict[Subsequence, Standing] = {}
+        self.running: dict[int, Standing] = {}
+        self.findings: dict[tuple[str, str], Finding] = {}  # the first of each invariant and kind
+        self.best: Certificate | None = None
+        self.extra: Certificate | None = None
+        self.finished: Finished | None = None
+        self.closed = False
+        self.replays = 0  # attempts that were started, whatever became of them
+        self.next_number = 0
+        self._by_identity: dict[str, Standing] = {}
+        self._used_numbers: set[int] = set()
+
+    def may_start(self, subsequence: Subsequence, in_batch: bool) -> bool:
+        if self.closed:
+            return False
+        standing = self.standings.get(subsequence)
+        if standing is None:
+            return not in_batch
+        if standing.verdict is not None:
+            return False
+        return not in_batch or (standing.hits > 0 and standing.batch_places > 0)
+
+    def may_report(self, inputs: int, orderings: int) -> bool:
+        best = self.best
+        return best is None or (inputs <= best.inputs and orderings <= best.orderings)
+
+    def record(self, entry: Entry) -> None:
+        match entry:
+            case Started():
+                self._start(entry)
+            case Ended():
+                self._end(entry)
+            case Lost():
+                self._take_running(entry.number)
+            case Sealed():
+                self._seal(entry)
+            case Reported():
+                self._report(entry)
+            case Finished():
+                _require(self.finished is None, "the search has already finished")
+                _require(entry.certified == (self.best is not None), "the reports say otherwise")
+                self.finished = entry
+            case Closed():
+                _require(self.finished is not None, "the search has not finished")
+                self.closed = True
+
+    def _start(self, started: Started) -> None:
+        number, subsequence = started.number, started.subsequence
+        _require(number not in self._used_numbers, f"attempt {number} was started before")
+        _require(
+            self.may_start(subsequence, started.in_batch),
+            f"attempt {number}: its subsequence has a verdict, or has no place in a batch",
+        )
+        standing = self.standings.get(subsequence)
+        if standing is None:
+            standing = Standing(subsequence, subsequence.identity())
+            self.standings[subsequence] = self._by_identity[standing.identity] = standing
+        standing.running[number] = started
+        self.running[number] = standing
+        self._used_numbers.add(number)
+        self.next_number = max(self.next_number, number + 1)
+        self.replays += 1
+
+    def _take_running(self, number: int) -> tuple[Standing, Started]:
+        _require(number in self.running, f"attempt {number} is not running")
+        standing = self.running.pop(number)
+        return standing, standing.running.pop(number)
+
+    def _end(self, ended: Ended) -> None:
+        number, attempt = ended.number, ended.attempt
+        _require(
+            number not in self.running or self.running[number].identity == attempt.subsequence,
+            f"attempt {number} answers for another subsequence than it was given",
+        )
+        standing, started = self._take_running(number)
+        standing.hits += attempt.outcome == "reproduced"
+        standing.misses += attempt.outcome == "missed"
+        if started.in_batch:
+            place = standing.replaced if attempt.outcome == "inconclusive" else standing.batch
+            place.append(NumberedAttempt(number, attempt))
+        if attempt.outcome == "missed" and attempt.violation is not None:
+            violation = attempt.violation
+            kind = (violation.invariant, violation.witnesses[0].kind)
+            self.findings.setdefault(kind, Finding(number, violation))
+
+    def _seal(self, sealed: Sealed) -> None:
+        standing = self._by_identity.get(sealed.subsequence)
+        if standing is None or standing.seal() != sealed:
+            raise LedgerError(f"the attempts of {sealed.subsequence} do not allow that verdict")
+        standing.verdict = sealed.verdict
+
+    def _report(self, reported: Reported) -> None:
+        certificate = reported.certificate
+        standing = self.standings.get(certificate.subsequence)
+        _require(
+            standing is not None
+            and standing.verdict == "certified"
+            and tuple(standing.batch) == certificate.attempts,
+            "only a certified subsequence is reported, and with its own batch",
+        )
+        _require(self.may_report(certificate.inputs, certificate.orderings), "a result never grows")
+        _require(
+            reported.extra == (self.finished is not None),
+            "results come before the search finishes, and extra results after",
+        )
+        if reported.extra:
+            self.extra = certificate
+        else:
+            self.best = certificate
+
+
+def _require(holds: bool, complaint: str) -> None:
+    if not holds:
+        raise LedgerError(complaint)

@@ -1,0 +1,52 @@
+"""The little that a search needs to know of a trace."""
+
+from msgspec import Struct
+
+from winnow.minimize.entries import Original
+from winnow.minimize.guesses import guess_suspicion, nearness_to_witness
+from winnow.minimize.history import read_steps
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Trace
+from winnow.trace.topology import Topology
+
+
+class OutlinedInput(Struct, frozen=True, array_like=True):
+    number: int
+    burst: int  # how many settles came before it
+    at_s: float  # since the end of the start-up
+    suspicion: float  # a guess at the chance that the bug needs it
+    failure: int | None = None  # for a recovery, the number of the input that it undoes
+    switches: tuple[int, ...] = ()  # without which it could not be applied
+
+
+class Outline(Struct, frozen=True):
+    original: Original
+    inputs: tuple[OutlinedInput, ...]
+    startup_s: float
+    end_s: float  # when the violation was judged, since the end of the start-up
+    grace_s: float
+    topology: Topology
+    witness_switches: tuple[int, ...] = ()
+
+
+def outline_of(trace: Trace) -> Outline:
+    summary, header = trace.summary, trace.header
+    violation = summary.violation
+    if violation is None:
+        raise BadInputError("the trace has no violation, so there is nothing to minimize")
+    steps = read_steps(trace)
+    suspicions = guess_suspicion(steps, violation, header.topology)
+    inputs = tuple(
+        OutlinedInput(step.number, step.burst, step.at_s, suspicion, step.failure, step.switches)
+        for step, suspicion in zip(steps, suspicions, strict=True)
+    )
+    switches = len(header.topology.switches)
+    return Outline(
+        original=Original(header.run_id, len(inputs), summary.events, switches, violation),
+        inputs=inputs,
+        startup_s=summary.startup_s,
+        end_s=max(summary.seconds - summary.startup_s, steps[-1].at_s if steps else 0.0),
+        grace_s=header.target.check.grace_s,
+        topology=header.topology,
+        witness_switches=tuple(sorted(nearness_to_witness(violation, header.topology).switches)),
+    )
