@@ -40,6 +40,9 @@ RECOVERY_OF: dict[Action, Action] = {
     "hold": "release",
 }
 
+# What the fuzzer can be given a weight for. A recovery comes with its failure.
+FAULT_KINDS: tuple[Action, ...] = (*RECOVERY_OF, "drop", "host-move", "host-send")
+
 
 class Selector(Struct, frozen=True, omit_defaults=True):
     """Names messages, or a state change. A field that is None matches anything."""

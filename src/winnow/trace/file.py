@@ -1,0 +1,171 @@
+"""Writes and reads trace files.
+
+A trace may come from anyone. Reading one runs nothing, takes bounded memory, and gives either
+BadInputError or a Trace whose references all lead somewhere.
+"""
+
+import io
+import re
+import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO, TypeVar
+
+from msgspec import DecodeError, Struct, msgpack, structs
+
+from winnow.trace.blocks import (
+    MAX_FILE_BYTES,
+    Block,
+    BlockWriter,
+    DamageError,
+    Kind,
+    TraceTooLargeError,
+    corrupt,
+    split_blocks,
+)
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Header, Record, Summary, Trace
+from winnow.trace.flaws import FlawError
+from winnow.trace.soundness import MAX_RECORDS, RecordChecker, check_cover
+from winnow.trace.target import TargetFile
+
+MAX_ATTACHMENTS = 1000
+
+# Large enough to compress well, and small enough that packing one never stalls a run.
+_RECORDS_BLOCK_BYTES = 256 * 2**10
+_ARRAY_HEAD = struct.Struct(">BI")
+_ARRAY_32 = 0xDD
+
+Part = TypeVar("Part")
+
+
+class Cover(Struct, frozen=True):
+    """All of a trace but its records."""
+
+    header: Header
+    summary: Summary
+    attachments: dict[str, bytes]
+
+
+class TraceWriter:
+    """Writes a trace as its run goes on. The caller closes the stream."""
+
+    def __init__(self, stream: BinaryIO, header: Header) -> None:
+        self._stream = stream
+        self._blocks = BlockWriter(stream)
+        self._encoder = msgpack.Encoder()
+        self._pending = bytearray()
+        self._pending_count = 0
+        self._count = 0
+        bare_header = structs.replace(header, target=structs.replace(header.target, files=()))
+        self._blocks.write(Kind.HEADER, msgpack.encode(bare_header))
+        self._blocks.write(Kind.FILES, msgpack.encode(header.target.files))
+
+    def append(self, records: list[Record]) -> None:
+        self._count += len(records)
+        if self._count > MAX_RECORDS:
+            raise TraceTooLargeError(
+                f"a trace holds at most {MAX_RECORDS:,} records (record a shorter run)"
+            )
+        for record in records:
+            self._encoder.encode_into(record, self._pending, -1)
+            self._pending_count += 1
+            if len(self._pending) >= _RECORDS_BLOCK_BYTES:
+                self._write_pending()
+
+    def finish(self, summary: Summary, attachments: dict[str, bytes] | None = None) -> None:
+        if self._pending:
+            self._write_pending()
+        self._blocks.write(Kind.ATTACHMENTS, msgpack.encode(attachments or {}))
+        self._blocks.write(Kind.SUMMARY, msgpack.encode(summary))
+        self._stream.flush()
+
+    def _write_pending(self) -> None:
+        head = _ARRAY_HEAD.pack(_ARRAY_32, self._pending_count)
+        self._blocks.write(Kind.RECORDS, head + self._pending)
+        self._pending.clear()
+        self._pending_count = 0
+
+
+def encode_trace(trace: Trace) -> bytes:
+    stream = io.BytesIO()
+    writer = TraceWriter(stream, trace.header)
+    writer.append(trace.records)
+    writer.finish(trace.summary, trace.attachments)
+    return stream.getvalue()
+
+
+def read_trace(path: Path) -> Trace:
+    return parse_trace(read_trace_bytes(path), name=str(path))
+
+
+def read_trace_bytes(path: Path) -> bytes:
+    """The file's bytes, unchecked; of an oversized file, just enough for a parser to refuse it."""
+    try:
+        with path.open("rb") as stream:
+            return stream.read(MAX_FILE_BYTES + 1)
+    except OSError as error:
+        raise BadInputError(
+            f"{path}: cannot read this trace: {error.strerror} (check the path)"
+        ) from error
+
+
+def parse_trace(data: bytes, name: str = "") -> Trace:
+    """`name` says in an error where the bytes came from."""
+    with _reported_as(name):
+        blocks = split_blocks(data)
+        cover = _cover_of(blocks)
+        checker = RecordChecker(cover.header)
+        for block in blocks[2:-2]:
+            content = block.unpack()
+            checker.expect(_declared_length(content))
+            checker.take(_decode(content, list[Record]))
+        return Trace(cover.header, checker.finish(), cover.summary, cover.attachments)
+
+
+def parse_cover(data: bytes, name: str = "") -> Cover:
+    """Verifies every checksum, but decodes no record."""
+    with _reported_as(name):
+        return _cover_of(split_blocks(data))
+
+
+@contextmanager
+def _reported_as(name: str) -> Iterator[None]:
+    prefix = f"{name}: " if name else ""
+    try:
+        yield
+    except DamageError as damage:
+        raise BadInputError(f"{prefix}{damage}") from damage
+    except FlawError as flaw:
+        raise BadInputError(f"{prefix}the trace is not sound: {flaw}") from flaw
+
+
+def _cover_of(blocks: list[Block]) -> Cover:
+    if not re.fullmatch(rb"HFR*AS", b"".join(block.kind.value for block in blocks)):
+        raise corrupt("its blocks are out of order")
+    header = _decode(blocks[0].unpack(), Header)
+    files = _decode(blocks[1].unpack(), tuple[TargetFile, ...])
+    header = structs.replace(header, target=structs.replace(header.target, files=files))
+    summary = _decode(blocks[-1].unpack(), Summary)
+    check_cover(header, summary)
+    attached = blocks[-2].unpack()
+    if _declared_length(attached) > MAX_ATTACHMENTS:
+        raise corrupt(f"it has more than {MAX_ATTACHMENTS} attachments")
+    return Cover(header, summary, _decode(attached, dict[str, bytes]))
+
+
+def _declared_length(content: bytes) -> int:
+    """Of the MessagePack array or map that begins here, to be checked before it is decoded.
+
+    The short forms, which hold at most 15 items, count as 0.
+    """
+    length_bytes = {b"\xdc": 2, b"\xde": 2, b"\xdd": 4, b"\xdf": 4}.get(content[:1], 0)
+    return int.from_bytes(content[1 : 1 + length_bytes])
+
+
+def _decode(content: bytes, shape: type[Part]) -> Part:
+    try:
+        return msgpack.decode(content, type=shape)
+    except (DecodeError, UnicodeError, RecursionError) as error:
+        raise corrupt(f"a block holds the wrong things: {error}") from error

@@ -1,0 +1,133 @@
+"""Topologies made from a name and a size, such as `fat-tree:400`.
+
+The same text always gives the same topology, with exactly that many switches, numbered from 1.
+"""
+
+import itertools
+import math
+import re
+from collections import Counter
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from winnow.trace.errors import BadInputError
+from winnow.trace.flaws import suggestion
+from winnow.trace.topology import EdgePort, Host, Link, Topology
+
+MAX_SWITCHES = 10_000
+MAX_MESH_SWITCHES = 400
+MAX_HOSTS = 10_000
+
+_TENANTS = ("red", "blue", "green", "gold")
+_MOST_UPLINKS = 4
+_FEWEST_FOR_THREE_TIERS = 12
+
+
+class _Wiring(NamedTuple):
+    pairs: list[tuple[int, int]]
+    edges: Sequence[int]  # the switches that hosts may plug into
+
+
+def _ring(size: int) -> _Wiring:
+    switches = range(1, size + 1)
+    closing = [(size, 1)] if size > 2 else []
+    return _Wiring([*itertools.pairwise(switches), *closing], switches)
+
+
+def _mesh(size: int) -> _Wiring:
+    switches = range(1, size + 1)
+    return _Wiring(list(itertools.combinations(switches, 2)), switches)
+
+
+def _leaf_spine(size: int) -> _Wiring:
+    spine_count = min(size // 2, 2 if size <= 40 else _MOST_UPLINKS)
+    leaves = range(spine_count + 1, size + 1)
+    return _Wiring(
+        [(spine, leaf) for leaf in leaves for spine in range(1, spine_count + 1)], leaves
+    )
+
+
+def _fat_tree(size: int) -> _Wiring:
+    """Cores, then pods of aggregation and edge switches.
+
+    20 and 80 switches give the textbook trees of 4 and 8 ports. Larger ones keep four uplinks a
+    switch and grow wider pods, as real fabrics do.
+    """
+    if size < _FEWEST_FOR_THREE_TIERS:
+        return _leaf_spine(size)
+    uplinks = min(_MOST_UPLINKS, round(math.sqrt(size / 5)))
+    in_pods = size - uplinks**2
+    pod_count = min(in_pods // (2 * uplinks), max(2 * uplinks, math.isqrt(2 * in_pods // 3)))
+    bounds = [uplinks**2 + 1 + pod * in_pods // pod_count for pod in range(pod_count + 1)]
+    pairs: list[tuple[int, int]] = []
+    edges: list[int] = []
+    for first, end in itertools.pairwise(bounds):
+        pod_edges = range(first + uplinks, end)
+        for plane in range(uplinks):
+            cores = range(plane * uplinks + 1, (plane + 1) * uplinks + 1)
+            pairs += [(core, first + plane) for core in cores]
+            pairs += [(first + plane, edge) for edge in pod_edges]
+        edges += pod_edges
+    return _Wiring(pairs, edges)
+
+
+GENERATORS: dict[str, Callable[[int], _Wiring]] = {
+    "fat-tree": _fat_tree,
+    "leaf-spine": _leaf_spine,
+    "ring": _ring,
+    "mesh": _mesh,
+}
+
+
+def generate(spec: str) -> Topology:
+    """The topology for `NAME:SWITCHES` or `NAME:SWITCHES,hosts=HOSTS`."""
+    name, _, sizes = spec.partition(":")
+    if name not in GENERATORS:
+        raise BadInputError(
+            f'{spec}: there is no such file, and no generator "{name}" '
+            f"({suggestion(name, GENERATORS)})"
+        )
+    parsed = re.fullmatch(r"([0-9]{1,9})(?:,hosts=([0-9]{1,9}))?", sizes)
+    if not parsed:
+        raise BadInputError(
+            f"{spec}: give the count of switches, as in {name}:16 or {name}:16,hosts=8"
+        )
+    size = int(parsed[1])
+    largest = MAX_MESH_SWITCHES if name == "mesh" else MAX_SWITCHES
+    if not 1 <= size <= largest:
+        raise BadInputError(f"{spec}: choose between 1 and {largest} switches")
+    wiring = GENERATORS[name](size)
+    host_count = int(parsed[2]) if parsed[2] else max(4, min(32, len(wiring.edges)))
+    if host_count > MAX_HOSTS:
+        raise BadInputError(f"{spec}: choose at most {MAX_HOSTS} hosts")
+    return _build(size, wiring, host_count)
+
+
+def _build(size: int, wiring: _Wiring, host_count: int) -> Topology:
+    ports_used: Counter[int] = Counter()
+
+    def next_port(switch: int) -> int:
+        ports_used[switch] += 1
+        return ports_used[switch]
+
+    links = tuple(Link(a, next_port(a), b, next_port(b)) for a, b in wiring.pairs)
+    # Hosts and spare ports alternate along the edge, so both are spread over the whole network.
+    places = [
+        wiring.edges[index * len(wiring.edges) // (2 * host_count)]
+        for index in range(2 * host_count)
+    ]
+    tenants = _TENANTS[: max(2, host_count // 8) if host_count >= 4 else 1]
+    hosts = tuple(
+        _host(number, EdgePort(switch, next_port(switch)), tenants[(number - 1) % len(tenants)])
+        for number, switch in enumerate(places[::2], start=1)
+    )
+    spare_ports = tuple(EdgePort(switch, next_port(switch)) for switch in places[1::2])
+    return Topology(tuple(range(1, size + 1)), links, hosts, spare_ports)
+
+
+def _host(number: int, place: EdgePort, tenant: str) -> Host:
+    mac = f"02:00:00:00:{number >> 8:02x}:{number & 0xFF:02x}"
+    subnet, last_byte = divmod(number - 1, 250)
+    return Host(
+        f"h{number}", mac, f"10.0.{subnet}.{last_byte + 1}", place.switch, place.port, tenant
+    )

@@ -1,0 +1,43 @@
+"""The {names} in a target's commands and environment.
+
+Only a plain word in braces is a placeholder, so JSON and shell code pass through untouched.
+`{{word}}` stands for a literal `{word}`.
+"""
+
+import re
+from collections.abc import Mapping
+
+from winnow.trace.flaws import FlawError, Keys, suggestion
+
+PLACEHOLDERS = (
+    "python",
+    "here",
+    "replica",
+    "openflow_port",
+    "peer_port",
+    "api_port",
+    "peers",
+    "topology",
+    "state_dir",
+)
+
+_BRACED = re.compile(r"\{(?P<literal>\{[A-Za-z][\w-]*\})\}|\{(?P<name>[A-Za-z][\w-]*)\}")
+
+
+def expand(text: str, values: Mapping[str, object]) -> str:
+    return _BRACED.sub(
+        lambda found: found["literal"] or str(values.get(found["name"], found[0])), text
+    )
+
+
+def check_placeholders(text: str, keys: Keys) -> None:
+    if "\0" in text:
+        raise FlawError(keys, "a program cannot be given a NUL character (remove it)")
+    for found in _BRACED.finditer(text):
+        name = found["name"]
+        is_shell_variable = text.endswith("$", 0, found.start())
+        if name and name not in PLACEHOLDERS and not is_shell_variable:
+            remedy = suggestion(found[0], [f"{{{known}}}" for known in PLACEHOLDERS])
+            raise FlawError(
+                keys, f"unknown placeholder {found[0]} ({remedy}); {{{found[0]}}} is a literal one"
+            )

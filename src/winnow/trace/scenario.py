@@ -1,0 +1,243 @@
+"""Reads, checks and writes the scenario file: one JSON object a line."""
+
+import json
+import math
+from collections.abc import Collection
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct, field, structs
+
+from winnow.trace.errors import BadInputError
+from winnow.trace.flaws import FlawError, convert, listing, read_text, suggestion
+from winnow.trace.lines import Action, Direction, Line, ReplicaName, Selector
+from winnow.trace.openflow_types import TYPE_NAMES
+from winnow.trace.placeholders import check_placeholders
+from winnow.trace.topology import Topology
+
+_ROLES = ("master", "backup")
+_SELECTOR_KEYS = ("switch", "direction", "type", "replica", "from", "to", "contains")
+_COMMON_KEYS = ("do", "as", "id", "wait", "after")
+_SELECTING: tuple[Action, ...] = ("drop", "hold", "release")
+
+REQUIRED_KEYS: dict[Action, tuple[str, ...]] = {
+    "link-down": ("a", "b"),
+    "link-up": ("a", "b"),
+    "switch-down": ("switch",),
+    "switch-up": ("switch",),
+    "controller-crash": ("replica",),
+    "controller-start": ("replica",),
+    "controller-pause": ("replica",),
+    "controller-resume": ("replica",),
+    "partition": ("replica",),
+    "heal": ("replica",),
+    "channel-down": ("switch", "replica"),
+    "channel-up": ("switch", "replica"),
+    "drop": (),
+    "hold": (),
+    "release": (),
+    "host-move": ("host", "switch", "port"),
+    "host-send": ("host", "to"),
+    "run": ("replica", "command"),
+    "settle": (),
+}
+
+
+class _WrittenSelector(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """A Selector, with the keys that the file gives it."""
+
+    switch: int | None = None
+    direction: Direction | None = None
+    type: str | None = None
+    replica: ReplicaName | None = None
+    sender: ReplicaName | None = field(default=None, name="from")
+    receiver: ReplicaName | None = field(default=None, name="to")
+    contains: str | None = None
+    state: str | None = None
+
+
+class _WrittenLine(Struct, omit_defaults=True):
+    """A Line less its selector, with the keys that the file gives it."""
+
+    do: Action
+    a: int | None = None
+    b: int | None = None
+    host: str | None = None
+    to: str | None = None
+    switch: int | None = None
+    port: int | None = None
+    replica: ReplicaName | None = None
+    command: tuple[str, ...] = ()
+    alias: str | None = field(default=None, name="as")
+    id: str | int | None = None
+    wait_s: float = field(default=0.0, name="wait")
+    after: _WrittenSelector | None = None
+
+
+def load_scenario(
+    path: Path, topology: Topology, replicas: int, states: Collection[str] | None = None
+) -> list[Line]:
+    """The lines as written, with no final settle added. `states` are the target's state names."""
+    checker = _Checker(topology, replicas, states)
+    lines = []
+    for number, text in enumerate(read_text(path, "scenario").split("\n"), start=1):
+        if not text.strip() or text.lstrip().startswith("#"):
+            continue
+        try:
+            line = _parse_line(text)
+            checker.check(line)
+        except FlawError as flaw:
+            raise BadInputError(f"{path}:{number}: {flaw}") from flaw
+        lines.append(line)
+    return lines
+
+
+def format_line(line: Line) -> str:
+    """One line of a scenario file, without its newline."""
+    fields = structs.asdict(line)
+    del fields["selector"]
+    fields["after"] = line.after and _WrittenSelector(*structs.astuple(line.after))
+    written = msgspec.to_builtins(_WrittenLine(**fields))
+    if not line.wait_s:
+        written.pop("wait", None)
+    selector = _WrittenSelector(*structs.astuple(line.selector or Selector()))
+    return json.dumps({"do": line.do, **msgspec.to_builtins(selector), **written})
+
+
+def _parse_line(text: str) -> Line:
+    document = _parse_object(text)
+    action = document.get("do")
+    if not isinstance(action, str):
+        raise FlawError((), 'the key "do" must name an input, as in {"do": "link-down", ...}')
+    if action not in REQUIRED_KEYS:
+        raise _flaw(f'there is no input "{action}"', suggestion(action, REQUIRED_KEYS))
+    own_keys = _SELECTOR_KEYS if action in _SELECTING else REQUIRED_KEYS[action]
+    for key in document:
+        if key not in own_keys and key not in _COMMON_KEYS:
+            raise _flaw(f'{action} takes no "{key}"', suggestion(key, own_keys + _COMMON_KEYS))
+    for key in REQUIRED_KEYS[action]:
+        if key not in document:
+            needed = listing(f'"{name}"' for name in own_keys)
+            raise _flaw(f'the key "{key}" is missing', f"{action} needs {needed}")
+    selector = None
+    if action in _SELECTING:
+        picked = {key: document.pop(key) for key in _SELECTOR_KEYS if key in document}
+        selector = Selector(*structs.astuple(convert(picked, _WrittenSelector)))
+    written = convert(document, _WrittenLine)
+    fields = structs.asdict(written)
+    fields["after"] = written.after and Selector(*structs.astuple(written.after))
+    fields["id"] = None if written.id is None else str(written.id)
+    return Line(**fields, selector=selector)
+
+
+def _parse_object(text: str) -> dict[str, Any]:
+    try:
+        document = msgspec.json.decode(text)
+    except (msgspec.DecodeError, RecursionError) as error:
+        detail = str(error).removeprefix("JSON is malformed: ")
+        raise _flaw(f"this is not JSON: {detail}", "write one whole object on each line") from error
+    if not isinstance(document, dict):
+        raise _flaw("this is not a JSON object", 'write one on each line, as in {"do": "settle"}')
+    return {key: value for key, value in document.items() if value is not None}
+
+
+def _flaw(what: str, remedy: str) -> FlawError:
+    return FlawError((), f"{what} ({remedy})")
+
+
+class _Checker:
+    """Checks that the lines of one scenario, in order, name only things that exist."""
+
+    def __init__(self, topology: Topology, replicas: int, states: Collection[str] | None) -> None:
+        self._replicas = replicas
+        self._states = states
+        self._names = list(_ROLES)
+        self._hosts = dict.fromkeys(host.name for host in topology.hosts)
+        self._neighbours: dict[int, set[int]] = {switch: set() for switch in topology.switches}
+        for link in topology.links:
+            self._neighbours[link.a].add(link.b)
+            self._neighbours[link.b].add(link.a)
+        self._edge_ports = {(host.switch, host.port) for host in topology.hosts}
+        self._edge_ports |= {(spare.switch, spare.port) for spare in topology.spare_ports}
+
+    def check(self, line: Line) -> None:
+        for switch in (line.a, line.b, line.switch):
+            self._check_switch(switch)
+        self._check_replica(line.replica)
+        for host in (line.host, line.to):
+            if host is not None and host not in self._hosts:
+                raise _flaw(f'there is no host "{host}"', suggestion(host, self._hosts))
+        if line.a is not None and line.b not in self._neighbours[line.a]:
+            raise _flaw(
+                f"there is no link between switches {line.a} and {line.b}",
+                f"switch {line.a} is linked to {listing(sorted(self._neighbours[line.a]))}",
+            )
+        if line.do == "host-move" and (line.switch, line.port) not in self._edge_ports:
+            ports = sorted(port for switch, port in self._edge_ports if switch == line.switch)
+            raise _flaw(
+                f"port {line.port} of switch {line.switch} is no edge port",
+                f'it has {listing(ports)}; add others to the topology\'s "spare_ports"',
+            )
+        if line.do == "run" and not line.command:
+            raise _flaw("the command is empty", "list the program and its arguments")
+        for word in line.command:
+            check_placeholders(word, ())
+        if not 0 <= line.wait_s < math.inf:
+            raise _flaw(f'"wait" is {line.wait_s}', "give seconds, 0 or more")
+        for selector in (line.selector, line.after):
+            if selector:
+                self._check_selector(selector)
+        if line.alias is not None:
+            self._learn_alias(line, line.alias)
+
+    def _check_switch(self, switch: int | None) -> None:
+        if switch is not None and switch not in self._neighbours:
+            raise _flaw(
+                f"there is no switch {switch}",
+                f"the topology has {listing(sorted(self._neighbours))}",
+            )
+
+    def _check_replica(self, replica: ReplicaName | None) -> None:
+        if isinstance(replica, int) and not 0 <= replica < self._replicas:
+            raise _flaw(
+                f"there is no replica {replica}", f"the target has {listing(range(self._replicas))}"
+            )
+        if isinstance(replica, str) and replica not in self._names:
+            raise FlawError(
+                (),
+                f'no replica is called "{replica}" ({suggestion(replica, self._names)}); '
+                'a number has no quotes, and a name comes from an earlier line\'s "as"',
+            )
+
+    def _check_selector(self, selector: Selector) -> None:
+        self._check_switch(selector.switch)
+        for replica in (selector.replica, selector.sender, selector.receiver):
+            self._check_replica(replica)
+        if selector.type is not None and selector.type not in TYPE_NAMES:
+            raise _flaw(
+                f'there is no message type "{selector.type}"', suggestion(selector.type, TYPE_NAMES)
+            )
+        state = selector.state
+        if state is not None and self._states is not None and state not in self._states:
+            raise _flaw(f'the target has no [[state]] "{state}"', suggestion(state, self._states))
+        groups = [
+            (selector.switch, selector.direction, selector.type),
+            (selector.sender, selector.receiver, selector.contains),
+            (selector.state,),
+        ]
+        if sum(any(value is not None for value in group) for group in groups) > 1:
+            raise _flaw(
+                "this selector can match nothing",
+                'use "switch", "direction" and "type" for OpenFlow, or "from", "to" and '
+                '"contains" between replicas, or "state"',
+            )
+
+    def _learn_alias(self, line: Line, alias: str) -> None:
+        selector = line.selector or Selector()
+        named = (line.replica, selector.replica, selector.sender, selector.receiver)
+        if all(replica is None for replica in named):
+            raise _flaw('this line has no replica for "as" to name', 'remove "as"')
+        if alias in _ROLES:
+            raise _flaw(f'"{alias}" already has a meaning', 'choose another name for "as"')
+        self._names.append(alias)

@@ -1,0 +1,96 @@
+"""Checks that what a trace says makes sense, so that its readers need not.
+
+Checksums catch accidents. These checks catch a file that was built to do harm.
+"""
+
+import math
+
+from winnow.trace.events import (
+    NO_CAUSE,
+    Caught,
+    Connection,
+    Header,
+    Input,
+    Message,
+    Outcome,
+    Record,
+    Settle,
+    StateChange,
+    Summary,
+)
+from winnow.trace.flaws import FlawError
+from winnow.trace.scenario import REQUIRED_KEYS
+from winnow.trace.target_file import check_target
+from winnow.trace.topology_file import check_topology
+
+MAX_RECORDS = 5_000_000
+# The words of commands and the groups of state changes: few bytes in a file, but many in memory.
+MAX_WORDS = 5_000_000
+
+
+def check_cover(header: Header, summary: Summary) -> None:
+    check_target(header.target)
+    check_topology(header.topology)
+    times = (header.started_unix_s, summary.seconds, summary.startup_s, summary.quiet_s)
+    if not all(map(math.isfinite, times)):
+        raise FlawError((), "a time in it is not a number")
+    if summary.violation and not summary.violation.witnesses:
+        raise FlawError((), "its violation has no witness")
+
+
+class RecordChecker:
+    """Gathers a trace's records, block by block, and raises FlawError at the first bad one."""
+
+    def __init__(self, header: Header) -> None:
+        self._records: list[Record] = []
+        self._words = 0
+        self._replicas = range(header.target.replicas)
+        self._switches = frozenset(header.topology.switches)
+        self._nodes = self._switches | {~replica for replica in self._replicas}
+
+    def expect(self, count: int) -> None:
+        if len(self._records) + count > MAX_RECORDS:
+            raise FlawError((), f"it has more than the limit of {MAX_RECORDS:,} records")
+
+    def take(self, records: list[Record]) -> None:
+        nodes = self._nodes
+        for position, record in enumerate(records, start=len(self._records)):
+            if type(record) is Message:
+                is_sound = (
+                    NO_CAUSE <= record.cause < position
+                    and record.source in nodes
+                    and record.dest in nodes
+                )
+            else:
+                is_sound = self._is_sound(record, position)
+            if not is_sound:
+                raise _dangling(position)
+        self._records += records
+        if self._words > MAX_WORDS:
+            raise FlawError((), f"its commands and states have more than {MAX_WORDS:,} words")
+
+    def finish(self) -> list[Record]:
+        records = self._records
+        for position, record in enumerate(records):
+            if type(record) is Outcome or type(record) is Caught:
+                in_range = 0 <= record.message < len(records)
+                if not in_range or type(records[record.message]) is not Message:
+                    raise _dangling(position)
+        return records
+
+    def _is_sound(self, record: Record, position: int) -> bool:
+        match record:
+            case StateChange():
+                self._words += 2 * len(record.groups)
+                return NO_CAUSE <= record.cause < position and record.replica in self._replicas
+            case Connection():
+                return record.switch in self._switches and record.replica in self._replicas
+            case Input(line=line) | Settle(line=line):
+                self._words += len(line.command)
+                is_whole = all(getattr(line, key) is not None for key in REQUIRED_KEYS[line.do])
+                return is_whole and 0 <= line.wait_s < math.inf
+        return True
+
+
+def _dangling(position: int) -> FlawError:
+    return FlawError((), f"record {position} refers to something that is not there")

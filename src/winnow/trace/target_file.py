@@ -1,0 +1,279 @@
+"""Reads and checks the target file, and packs and unpacks the files that it names."""
+
+import math
+import os
+import re
+import tomllib
+from collections.abc import Iterator, Mapping
+from pathlib import Path, PurePosixPath
+
+from msgspec import Struct, field, structs
+
+from winnow.trace.errors import BadInputError
+from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
+from winnow.trace.lines import FAULT_KINDS
+from winnow.trace.placeholders import check_placeholders
+from winnow.trace.positions import toml_line
+from winnow.trace.target import (
+    INVARIANTS,
+    Check,
+    Fingerprints,
+    Peers,
+    StatePattern,
+    Switches,
+    Target,
+    TargetFile,
+)
+
+MAX_REPLICAS = 64
+MAX_FILES = 20_000
+MAX_FILES_BYTES = 60 * 2**20
+
+
+class _Fuzz(Struct, forbid_unknown_fields=True):
+    weights: dict[str, float] = {}
+
+
+class _Document(Struct, forbid_unknown_fields=True):
+    command: tuple[str, ...]
+    name: str = ""
+    replicas: int = 1
+    files: tuple[str, ...] = ()
+    prepare: tuple[str, ...] = ()
+    env: dict[str, str] = {}
+    peers: Peers = Peers()
+    state: tuple[StatePattern, ...] = ()
+    check: Check = Check()
+    switches: Switches = Switches()
+    fingerprints: Fingerprints = Fingerprints()
+    fuzz: _Fuzz = field(default_factory=_Fuzz)
+
+
+def load_target(path: Path) -> Target:
+    """From a target file, or from a folder that holds a `target.toml`."""
+    if path.is_dir():
+        path = path / "target.toml"
+    text = read_text(path, "target")
+    try:
+        table = tomllib.loads(text)
+    except (ValueError, RecursionError) as error:
+        what, _, where = str(error).partition(" (at ")
+        found = re.match(r"line (\d+)", where)
+        line = found[1] if found else text.rstrip().count("\n") + 1
+        raise BadInputError(
+            f"{path}:{line}: this is not TOML: {what[:1].lower()}{what[1:]} (mend the syntax)"
+        ) from error
+    try:
+        return _target_of(convert(table, _Document), path)
+    except FlawError as flaw:
+        line = toml_line(text, flaw.keys, near=_text_at(table, flaw.keys))
+        raise BadInputError(f"{path}:{line}: {flaw}") from flaw
+
+
+def unpack_files(target: Target, folder: Path) -> None:
+    """Writes the target's files into a fresh folder, which then serves as `{here}`."""
+    try:
+        _check_files(target.files)
+    except FlawError as flaw:
+        raise BadInputError(f"target {target.name}: {flaw}") from flaw
+    folder.mkdir(parents=True, exist_ok=True)
+    for file in target.files:
+        path = folder / file.path
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(file.content)
+        path.chmod(0o755 if file.executable else 0o644)
+
+
+def check_target(target: Target) -> None:
+    """Raises FlawError, with the keys of the target file, unless this target can be run."""
+    if not 1 <= target.replicas <= MAX_REPLICAS:
+        raise FlawError(("replicas",), f"choose between 1 and {MAX_REPLICAS} replicas")
+    if not target.command:
+        raise FlawError(("command",), "the command is empty (list the program and its arguments)")
+    for keys, text in _texts_with_placeholders(target):
+        check_placeholders(text, keys)
+    for name in target.env:
+        if not re.fullmatch(r"[^=\0]+", name):
+            raise FlawError(("env", name), f'"{name}" cannot name a variable (rename it)')
+    for index, state in enumerate(target.states):
+        _check_pattern(state.pattern, ("state", index, "pattern"))
+    _check_limits(target)
+    _check_invariants(target.check)
+    check_weights(target.fuzz_weights)
+    _check_files(target.files)
+
+
+def check_weights(weights: Mapping[str, float]) -> None:
+    for kind, weight in weights.items():
+        keys = ("fuzz", "weights", kind)
+        if kind not in FAULT_KINDS:
+            raise FlawError(keys, f'"{kind}" is no kind of fault ({suggestion(kind, FAULT_KINDS)})')
+        if not 0 <= weight < math.inf:
+            raise FlawError(keys, f'the weight of "{kind}" is {weight} (use 0 or more)')
+
+
+def _target_of(document: _Document, path: Path) -> Target:
+    target = Target(
+        name=document.name or path.resolve().parent.name,
+        command=document.command,
+        replicas=document.replicas,
+        prepare=document.prepare,
+        env=document.env,
+        peers=document.peers,
+        states=document.state,
+        check=document.check,
+        switches=document.switches,
+        fingerprints=document.fingerprints,
+        fuzz_weights=document.fuzz.weights,
+    )
+    check_target(target)
+    folder = path.parent
+    paths = {
+        *_listed_files(document.files, folder),
+        *_invariant_files(target.check, folder),
+        *_mentioned_files(target, folder),
+    }
+    return structs.replace(target, files=_pack(sorted(paths), folder))
+
+
+def _text_at(table: object, keys: Keys) -> str:
+    for key in keys:
+        if isinstance(table, dict):
+            table = table.get(key)
+        elif isinstance(table, list) and isinstance(key, int):
+            table = table[key]
+    return table if isinstance(table, str) else ""
+
+
+def _texts_with_placeholders(target: Target) -> Iterator[tuple[Keys, str]]:
+    yield from ((("command", index), word) for index, word in enumerate(target.command))
+    yield from ((("prepare", index), word) for index, word in enumerate(target.prepare))
+    yield from ((("env", name), value) for name, value in target.env.items())
+
+
+def _check_pattern(pattern: str, keys: Keys) -> None:
+    try:
+        re.compile(pattern)
+    except (re.error, OverflowError, RecursionError) as error:
+        raise FlawError(
+            keys,
+            f"the pattern is no regular expression: {error} "
+            "(use Python's syntax, as in 'leader is (?P<leader>\\d+)')",
+        ) from error
+
+
+def _check_limits(target: Target) -> None:
+    for key, seconds in (("grace", target.check.grace_s), ("startup", target.check.startup_s)):
+        if not 0 < seconds < math.inf:
+            raise FlawError(("check", key), f'"{key}" is {seconds} (give seconds, above 0)')
+    if not 0 <= (target.check.quiet_s or 0) < math.inf:
+        raise FlawError(("check", "quiet"), '"quiet" is out of range (give seconds, 0 or more)')
+    if not 1 <= target.switches.tables <= 254:
+        raise FlawError(("switches", "tables"), "choose between 1 and 254 tables")
+    if not 1 <= target.switches.table_size < 2**32:
+        raise FlawError(("switches", "table_size"), "choose a table size from 1 to 2^32 - 1")
+
+
+def _check_invariants(check: Check) -> None:
+    for index, name in enumerate(check.invariants):
+        keys = ("check", "invariants", index)
+        file, _, function = name.partition(":")
+        if file.endswith(".py") and function.isidentifier():
+            _check_inside(file, keys)
+        elif name not in INVARIANTS:
+            remedy = suggestion(name, [*INVARIANTS, "file.py:function"])
+            raise FlawError(keys, f'there is no invariant "{name}" ({remedy})')
+
+
+def _check_inside(relative: str, keys: Keys) -> None:
+    path = PurePosixPath(relative)
+    if path.is_absolute() or ".." in path.parts or "\0" in relative or not relative:
+        raise FlawError(
+            keys,
+            f'"{relative}" is not inside the target\'s folder '
+            "(move the target file up, or put a symbolic link beside it)",
+        )
+
+
+def _check_files(files: tuple[TargetFile, ...]) -> None:
+    if len(files) > MAX_FILES:
+        raise FlawError(("files",), f"there are more than {MAX_FILES} files (narrow the globs)")
+    paths = {file.path for file in files}
+    for file in files:
+        _check_inside(file.path, ("files",))
+        parts = file.path.split("/")
+        if len(file.path) > 1024 or any(
+            part in ("", ".") or len(os.fsencode(part)) > 255 for part in parts
+        ):
+            raise FlawError(("files",), f'"{file.path[:100]}" is no plain path (rename the file)')
+        if any("/".join(parts[:depth]) in paths for depth in range(1, len(parts))):
+            raise FlawError(("files",), f'"{file.path}" lies inside another file')
+
+
+def _listed_files(globs: tuple[str, ...], folder: Path) -> Iterator[Path]:
+    for index, pattern in enumerate(globs):
+        keys = ("files", index)
+        _check_inside(pattern, keys)
+        try:
+            matches = list(folder.glob(pattern)) if PurePosixPath(pattern).parts else [folder]
+        except (ValueError, OSError) as error:
+            raise FlawError(
+                keys, f'"{pattern}" is no glob (write it like "lib/**/*.py")'
+            ) from error
+        if not matches:
+            raise FlawError(keys, f'no file matches "{pattern}" in {folder} (mend or remove it)')
+        for match in matches:
+            inside = match.rglob("*") if match.is_dir() else [match]
+            yield from (
+                path for path in inside if _is_worth_copying(path.relative_to(folder), path)
+            )
+
+
+def _is_worth_copying(relative: Path, path: Path) -> bool:
+    return path.is_file() and not {"__pycache__", ".git"}.intersection(relative.parts)
+
+
+def _invariant_files(check: Check, folder: Path) -> Iterator[Path]:
+    for index, name in enumerate(check.invariants):
+        if name in INVARIANTS:
+            continue
+        keys = ("check", "invariants", index)
+        file, _, function = name.partition(":")
+        if not os.path.isfile(folder / file):  # noqa: PTH113 - Path.is_file raises on a long name
+            raise FlawError(keys, f'there is no file "{file}" in {folder} (mend its name)')
+        if function.encode() not in (folder / file).read_bytes():
+            raise FlawError(keys, f'{file} has no function "{function}" (define it there)')
+        yield folder / file
+
+
+def _mentioned_files(target: Target, folder: Path) -> Iterator[Path]:
+    """A file that is named as `{here}/...` is plainly needed, whether or not it is listed."""
+    for _, text in _texts_with_placeholders(target):
+        for relative in re.findall(r"\{here\}/(\w[\w./-]{0,200})", text):
+            if ".." not in PurePosixPath(relative).parts and (folder / relative).is_file():
+                yield folder / relative
+
+
+def _pack(paths: list[Path], folder: Path) -> tuple[TargetFile, ...]:
+    try:
+        size_bytes = sum(path.stat().st_size for path in paths)
+        if size_bytes > MAX_FILES_BYTES:
+            raise FlawError(
+                ("files",),
+                f"the files take {size_bytes >> 20} MiB, and a trace carries at most "
+                f"{MAX_FILES_BYTES >> 20} (install large programs on each machine instead)",
+            )
+        files = tuple(
+            TargetFile(
+                path.relative_to(folder).as_posix(),
+                path.read_bytes(),
+                executable=bool(path.stat().st_mode & 0o100),
+            )
+            for path in paths
+        )
+    except OSError as error:
+        raise FlawError(
+            ("files",), f"cannot read {error.filename}: {error.strerror} (mend or leave it out)"
+        ) from error
+    _check_files(files)
+    return files
