@@ -1,0 +1,97 @@
+"""The farm's configuration: one file for each role, with only the secrets that the role needs."""
+
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from winnow.trace.errors import BadInputError
+
+REPLICAS = 5
+QUORUM = 3
+
+Right = Literal["read", "submit", "admin"]  # each includes those before it
+
+
+class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """People edit these files, so a misspelt key is an error."""
+
+
+class StoreAddress(Section, frozen=True):
+    name: str
+    group: int  # of five stores. Group 0 holds the ledger, and every group holds blobs
+    host: str
+    client_port: int
+    route_port: int
+    roll_call_port: int
+
+
+class Identity(Section, frozen=True):
+    """What a server shows under TLS, as PEM."""
+
+    certificate: str
+    key: str
+
+
+class Access(Section, frozen=True):
+    """How to reach the stores, and as whom."""
+
+    farm_id: str
+    stores: tuple[StoreAddress, ...]
+    role: Literal["store", "coordinator", "worker"]
+    password: str
+    roll_call_secret: str = ""  # workers have none
+    authority: str | None = None  # as PEM; turns TLS on
+
+
+class Token(Section, frozen=True):
+    name: str
+    right: Right
+    secret: str
+
+
+class StoreConfig(Section, frozen=True):
+    access: Access
+    coordinator_password: str
+    worker_password: str
+    listen: str | None = None  # by default, each store's own `host`
+    identity: Identity | None = None
+    nats_server: str | None = None  # the operator's own binary
+    # With less than this free, new campaigns and traces are refused, so that open jobs can end.
+    reserve_bytes: int = 2 * 2**30
+
+
+class CoordinatorAddress(Section, frozen=True):
+    name: str
+    host: str
+    port: int
+
+
+class CoordinatorConfig(Section, frozen=True):
+    access: Access
+    coordinators: tuple[CoordinatorAddress, ...]
+    tokens: tuple[Token, ...]
+    listen: str | None = None  # by default, each coordinator's own `host`
+    identity: Identity | None = None
+    retention_days: float | None = None
+    campaign_share: float = 0.1
+    max_trace_bytes: int = 2**30
+
+
+class WorkerConfig(Section, frozen=True):
+    access: Access
+    sandbox: str = "auto"
+    hide: tuple[str, ...] = ()  # folders with secrets, which controllers must not see
+
+
+Config = TypeVar("Config", bound=Struct)
+
+
+def load_config(path: Path, kind: type[Config]) -> Config:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=kind)
+    except OSError as error:
+        raise BadInputError(f"{path}: {error.strerror} (`winnow configure` makes it)") from error
+    except msgspec.DecodeError as error:
+        raise BadInputError(f"{path}: not the file for this kind of node: {error}") from error

@@ -1,0 +1,170 @@
+"""Storage in one process, for tests and seeded simulations. It fails as the real one may."""
+
+import asyncio
+import random
+from collections.abc import AsyncIterator, Callable, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypeVar
+
+from winnow.farm.store import names, pieces
+from winnow.farm.store.interface import (
+    EMPTY,
+    Append,
+    ConflictError,
+    Health,
+    NoSuchBlobError,
+    Page,
+    UnavailableError,
+    UnknownOutcomeError,
+)
+
+Result = TypeVar("Result")
+
+
+@dataclass
+class Contents:
+    """What the stores hold. Clients that share one are on the same farm."""
+
+    appends: list[Append] = field(default_factory=list)
+    logs: dict[str, list[Append]] = field(default_factory=dict)
+    write_ids: dict[tuple[str, int, str], int] = field(default_factory=dict)
+    blobs: dict[str, bytes] = field(default_factory=dict)
+    listeners: dict[str, list[Callable[[bytes], None]]] = field(default_factory=dict)
+
+
+@dataclass
+class Faults:
+    """What lies between one client and the stores. Change it at any time."""
+
+    chance: random.Random = field(default_factory=lambda: random.Random(0))
+    cut_off: bool = False
+    max_delay_s: float = 0.0  # each way
+    unknown_share: float = 0.0  # of writes; half of these land
+    lost_share: float = 0.0  # of the messages that the bus brings
+
+    async def travel(self) -> None:
+        await asyncio.sleep(self.chance.uniform(0, self.max_delay_s))
+
+    async def read(self, look: Callable[[], Result]) -> Result:
+        await self.travel()
+        if self.cut_off:
+            raise UnavailableError("fewer than three of the five stores can be reached")
+        result = look()
+        await self.travel()
+        return result
+
+    async def write(self, change: Callable[[], Result]) -> Result:
+        if self.chance.random() >= self.unknown_share:
+            return await self.read(change)
+        if self.chance.random() < 0.5:
+            await self.read(change)
+        raise UnknownOutcomeError("the stores did not acknowledge a write in time")
+
+
+class MemoryLedger:
+    def __init__(self, contents: Contents, faults: Faults) -> None:
+        self._contents = contents
+        self._faults = faults
+
+    async def read(self, logs: str, after: int = EMPTY) -> Page:
+        names.check_pattern(logs)
+
+        def look() -> Page:
+            if "*" in logs:
+                later = self._contents.appends[after:]
+                found = tuple(append for append in later if names.matches(logs, append.log))
+            else:
+                whole = self._contents.logs.get(logs, [])
+                found = tuple(append for append in whole if append.version > after)
+            return Page(found, found[-1].version if found else after)
+
+        return await self._faults.read(look)
+
+    async def append(
+        self, log: str, entries: Sequence[bytes], after: int, write_id: str | None = None
+    ) -> int:
+        names.check_append(log, entries)
+        contents = self._contents
+
+        def change() -> int:
+            if write_id is not None and (log, after, write_id) in contents.write_ids:
+                return contents.write_ids[log, after, write_id]
+            earlier = contents.logs.setdefault(log, [])
+            if after != (earlier[-1].version if earlier else EMPTY):
+                raise ConflictError(f"the log {log} is no longer at version {after}")
+            append = Append(log, len(contents.appends) + 1, tuple(entries))
+            earlier.append(append)
+            contents.appends.append(append)
+            if write_id is not None:
+                contents.write_ids[log, after, write_id] = append.version
+            return append.version
+
+        return await self._faults.write(change)
+
+
+class MemoryBlobs:
+    def __init__(self, contents: Contents, faults: Faults) -> None:
+        self._blobs = contents.blobs
+        self._faults = faults
+
+    async def put(self, source: bytes | Path) -> str:
+        data = source.read_bytes() if isinstance(source, Path) else source
+        blob_id = pieces.blob_id(data)
+        await self._faults.write(lambda: self._blobs.setdefault(blob_id, data))
+        return blob_id
+
+    async def get(self, blob_id: str) -> bytes:
+        data = await self._faults.read(lambda: self._blobs.get(blob_id))
+        if data is None:
+            raise NoSuchBlobError(f"there is no blob {blob_id}")
+        return data
+
+    async def stream(self, blob_id: str) -> AsyncIterator[bytes]:
+        data = await self.get(blob_id)
+        for start in range(0, len(data), pieces.CHUNK_BYTES):
+            yield data[start : start + pieces.CHUNK_BYTES]
+
+    async def size_bytes(self, blob_id: str) -> int:
+        return len(await self.get(blob_id))
+
+    async def delete(self, blob_id: str) -> None:
+        await self._faults.write(lambda: self._blobs.pop(blob_id, None))
+
+
+class MemoryBus:
+    def __init__(self, contents: Contents, faults: Faults) -> None:
+        self._listeners = contents.listeners
+        self._faults = faults
+
+    async def publish(self, subject: str, data: bytes) -> None:
+        if not self._faults.cut_off:
+            for listener in self._listeners.get(subject, []):
+                listener(data)
+
+    async def subscribe(self, subject: str, receive: Callable[[bytes], None]) -> None:
+        faults = self._faults
+
+        def listener(data: bytes) -> None:
+            if not faults.cut_off and faults.chance.random() >= faults.lost_share:
+                delay_s = faults.chance.uniform(0, faults.max_delay_s)
+                asyncio.get_running_loop().call_later(delay_s, receive, data)
+
+        self._listeners.setdefault(subject, []).append(listener)
+
+
+class MemoryStorage:
+    """One client's view of some Contents."""
+
+    def __init__(self, contents: Contents | None = None, faults: Faults | None = None) -> None:
+        self.contents = contents or Contents()
+        self.faults = faults or Faults()
+        self.ledger = MemoryLedger(self.contents, self.faults)
+        self.blobs = MemoryBlobs(self.contents, self.faults)
+        self.bus = MemoryBus(self.contents, self.faults)
+
+    def health(self) -> Health:
+        return Health("the stores cannot be reached" if self.faults.cut_off else None)
+
+    async def require_writable(self) -> None:
+        await self.faults.read(lambda: None)

@@ -1,0 +1,53 @@
+"""How a blob is cut into pieces, each named by its hash.
+
+The pieces are the chunks, and a manifest that lists their hashes. The blob's id is the hash of the
+manifest, so a reader can check each piece as it arrives, trusting nothing but the id.
+"""
+
+import hashlib
+import io
+import re
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+from msgspec import Struct
+
+CHUNK_BYTES = 2**20
+
+
+class Manifest(Struct, frozen=True, array_like=True):
+    size_bytes: int
+    chunks: tuple[str, ...]
+
+    def encode(self) -> bytes:
+        return msgspec.json.encode(self)
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Manifest":
+        return msgspec.json.decode(data, type=cls)
+
+
+def digest(piece: bytes) -> str:
+    return hashlib.sha256(piece).hexdigest()
+
+
+def is_blob_id(text: str) -> bool:
+    return re.fullmatch(r"[0-9a-f]{64}", text) is not None
+
+
+def open_source(source: bytes | Path) -> BinaryIO:
+    return source.open("rb") if isinstance(source, Path) else io.BytesIO(source)
+
+
+def manifest_of(source: bytes | Path) -> Manifest:
+    chunks = []
+    with open_source(source) as stream:
+        while chunk := stream.read(CHUNK_BYTES):
+            chunks.append(digest(chunk))
+        return Manifest(stream.tell(), tuple(chunks))
+
+
+def blob_id(source: bytes | Path) -> str:
+    """The id that storage gives these bytes."""
+    return digest(manifest_of(source).encode())
