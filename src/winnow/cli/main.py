@@ -1,0 +1,107 @@
+"""The `winnow` command.
+
+Each module of commands imports its heavy parts inside the commands, so that start-up, `--help` and
+shell completion stay quick.
+"""
+
+import os
+import select
+import sys
+import traceback
+from typing import Annotated, Any, NoReturn
+
+import typer
+from typer.core import TyperGroup
+
+from winnow.cli import topology
+from winnow.cli.output import (
+    JSON_WANTED,
+    CommandError,
+    Status,
+    example,
+    note,
+    print_json,
+    printable,
+)
+from winnow.trace.errors import BadInputError
+
+
+class _Commands(TyperGroup):
+    """Gives every failure its exit status. Python's and Typer's own, 1, would mean a violation."""
+
+    def invoke(self, ctx: Any) -> Any:
+        try:
+            return super().invoke(ctx)
+        except (typer.Exit, typer.TyperException):
+            raise
+        except BadInputError as error:
+            _fail(ctx, str(error), Status.BAD_INPUT)
+        except CommandError as error:
+            _fail(ctx, str(error), error.status)
+        except (KeyboardInterrupt, typer.Abort):
+            _fail(ctx, "interrupted", Status.INTERRUPTED)
+        except Exception as error:
+            if isinstance(error, BrokenPipeError) and _stdout_has_no_reader():
+                # Python flushes stdout once more as it exits, and would complain.
+                os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+                raise typer.Exit(Status.OUTPUT_CLOSED) from error
+            note(traceback.format_exc())
+            text = f"internal error: {error!r} (this is a bug in Winnow; please report it)"
+            _fail(ctx, text, Status.INTERNAL_ERROR)
+
+
+def _stdout_has_no_reader() -> bool:
+    poller = select.poll()
+    poller.register(1, select.POLLERR)
+    return bool(poller.poll(0))
+
+
+def _fail(context: typer.Context, text: str, status: Status) -> NoReturn:
+    note(text)
+    if context.meta.get(JSON_WANTED):
+        print_json({"error": printable(text)})
+    raise typer.Exit(status)
+
+
+app = typer.Typer(
+    name="winnow",
+    cls=_Commands,
+    no_args_is_help=True,
+    rich_markup_mode=None,
+    pretty_exceptions_enable=False,
+    context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
+    epilog=example(
+        "winnow fuzz target.toml --topology fat-tree:20 -o failure.trace",
+        "winnow minimize failure.trace -o minimal.trace",
+        "winnow show minimal.trace",
+    ),
+)
+
+
+def _print_version(wanted: bool) -> None:
+    if wanted:
+        from importlib.metadata import version
+
+        print(f"winnow {version('winnow-farm')}")
+        raise typer.Exit
+
+
+@app.callback()
+def _winnow(
+    version: Annotated[
+        bool,
+        typer.Option("--version", callback=_print_version, is_eager=True, help="Show the version."),
+    ] = False,
+) -> None:
+    """Fuzz an OpenFlow controller, and shrink each failing run to the few events that matter.
+
+    Exit status: 0 done, 1 a violation was seen, 2 bad input, 3 refused or unreachable,
+    4 no result could be certified, 70 an internal error.
+    """
+
+
+app.add_typer(topology.app)
+
+
+def main() -> None:
+    app()

@@ -1,0 +1,103 @@
+"""Inputs, nodes and violations, in words for a person."""
+
+import shlex
+
+from winnow.trace.events import Node
+from winnow.trace.lines import Action, Line, ReplicaName, Selector
+from winnow.trace.violation import Violation, Witness
+
+_PHRASES: dict[Action, str] = {
+    "link-down": "link {a}-{b} goes down",
+    "link-up": "link {a}-{b} comes up",
+    "switch-down": "switch {switch} goes down",
+    "switch-up": "switch {switch} comes up",
+    "controller-crash": "{replica} is killed",
+    "controller-start": "{replica} starts",
+    "controller-pause": "{replica} is paused",
+    "controller-resume": "{replica} resumes",
+    "partition": "{replica} is cut off from its peers",
+    "heal": "{replica} rejoins its peers",
+    "channel-down": "the channel between switch {switch} and {replica} goes down",
+    "channel-up": "the channel between switch {switch} and {replica} comes up",
+    "drop": "the next {selector} is dropped",
+    "hold": "the next {selector} is held",
+    "release": "any held {selector} is released",
+    "host-move": "host {host} moves to port {switch}:{port}",
+    "host-send": "host {host} sends a frame to {to}",
+    "run": "{replica} runs {command}",
+    "settle": "the network settles",
+}
+
+
+def describe_line(line: Line) -> str:
+    """As in "link 7-9 goes down, after a FLOW_MOD to switch 7"."""
+    replica = describe_replica(line.replica) if line.replica is not None else ""
+    text = _PHRASES[line.do].format(
+        a=line.a,
+        b=line.b,
+        switch=line.switch,
+        port=line.port,
+        replica=f'{replica} ("{line.alias}")' if line.alias else replica,
+        host=line.host,
+        to=line.to,
+        command=shlex.join(line.command),
+        selector=describe_selector(line.selector or Selector()),
+    )
+    conditions = [f"{line.wait_s:g} s"] if line.wait_s else []
+    if line.after:
+        awaited = describe_selector(line.after)
+        conditions.append(f"{'an' if awaited[0] in 'AEIO' else 'a'} {awaited}")
+    return f"{text}, after {' and '.join(conditions)}" if conditions else text
+
+
+def describe_selector(selector: Selector) -> str:
+    """A noun with no article, as in "FLOW_MOD from the master to switch 7"."""
+    replica = None if selector.replica is None else describe_replica(selector.replica)
+    if selector.state is not None:
+        return _phrase(f'change of "{selector.state}"', ("at", replica))
+    if (selector.sender, selector.receiver, selector.contains) != (None, None, None):
+        return _phrase(
+            "peer message",
+            ("from", None if selector.sender is None else describe_replica(selector.sender)),
+            ("to", None if selector.receiver is None else describe_replica(selector.receiver)),
+            ("containing", None if selector.contains is None else f'"{selector.contains}"'),
+        )
+    noun = selector.type or "message"
+    switch = None if selector.switch is None else f"switch {selector.switch}"
+    if selector.direction == "to-switch":
+        return _phrase(noun, ("from", replica), ("to", switch or "a switch"))
+    if selector.direction == "to-controller":
+        return _phrase(noun, ("from", switch or "a switch"), ("to", replica))
+    if switch and replica:
+        return f"{noun} between {switch} and {replica}"
+    return _phrase(noun, ("to or from", switch or replica))
+
+
+def describe_replica(replica: ReplicaName) -> str:
+    if isinstance(replica, int):
+        return f"replica {replica}"
+    return {"master": "the master", "backup": "a backup"}.get(replica, f'replica "{replica}"')
+
+
+def describe_node(node: Node) -> str:
+    return f"switch {node}" if node >= 0 else f"replica {~node}"
+
+
+def describe_violation(violation: Violation) -> str:
+    """One line: the invariant, when it was judged, and its first witness."""
+    if violation.after_input is None:
+        when = "before any input"
+    else:
+        when = f"after input {violation.after_input}"
+    return f"{violation.invariant} {when}: {violation.witnesses[0].text}"
+
+
+def describe_evidence(witness: Witness) -> list[str]:
+    """What a witness adds to its sentence, a line for each part."""
+    hops = " > ".join(f"{hop.switch}:{hop.in_port}" for hop in witness.path)
+    parts = {"hosts": ", ".join(witness.hosts), "path": hops, "entry": witness.entry}
+    return [f"{label}: {text}" for label, text in parts.items() if text]
+
+
+def _phrase(noun: str, *qualifiers: tuple[str, str | None]) -> str:
+    return " ".join([noun, *(f"{word} {what}" for word, what in qualifiers if what)])
