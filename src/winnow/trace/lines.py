@@ -72,6 +72,7 @@ class Line(Struct, frozen=True, omit_defaults=True):
     id: str | None = None
     wait_s: float = 0.0
     after: Selector | None = None
+    within_s: float | None = None  # how long to wait for `after`, if not the whole grace
 
 
 SETTLE = Line("settle")

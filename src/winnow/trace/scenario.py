@@ -18,7 +18,7 @@ from winnow.trace.topology import Topology
 
 _ROLES = ("master", "backup")
 _SELECTOR_KEYS = ("switch", "direction", "type", "replica", "from", "to", "contains")
-_COMMON_KEYS = ("do", "as", "id", "wait", "after")
+_COMMON_KEYS = ("do", "as", "id", "wait", "after", "within")
 _SELECTING: tuple[Action, ...] = ("drop", "hold", "release")
 
 REQUIRED_KEYS: dict[Action, tuple[str, ...]] = {
@@ -73,6 +73,7 @@ class _WrittenLine(Struct, omit_defaults=True):
     id: str | int | None = None
     wait_s: float = field(default=0.0, name="wait")
     after: _WrittenSelector | None = None
+    within_s: float | None = field(default=None, name="within")
 
 
 def load_scenario(
@@ -183,8 +184,9 @@ class _Checker:
             raise _flaw("the command is empty", "list the program and its arguments")
         for word in line.command:
             check_placeholders(word, ())
-        if not 0 <= line.wait_s < math.inf:
-            raise _flaw(f'"wait" is {line.wait_s}', "give seconds, 0 or more")
+        for key, seconds in (("wait", line.wait_s), ("within", line.within_s or 0)):
+            if not 0 <= seconds < math.inf:
+                raise _flaw(f'"{key}" is {seconds}', "give seconds, 0 or more")
         for selector in (line.selector, line.after):
             if selector:
                 self._check_selector(selector)

@@ -88,7 +88,9 @@ class RecordChecker:
             case Input(line=line) | Settle(line=line):
                 self._words += len(line.command)
                 is_whole = all(getattr(line, key) is not None for key in REQUIRED_KEYS[line.do])
-                return is_whole and 0 <= line.wait_s < math.inf
+                return is_whole and all(
+                    0 <= seconds < math.inf for seconds in (line.wait_s, line.within_s or 0)
+                )
         return True
 
 
