@@ -1,0 +1,199 @@
+"""Switches, links and hosts, with no I/O: calls in, OpenFlow messages out."""
+
+from collections import Counter, deque
+from math import inf
+
+from winnow.fabric.datapath import Effects
+from winnow.fabric.frame import Frame
+from winnow.fabric.paths import Paths
+from winnow.fabric.switch import MakeSwitch, Switch
+from winnow.fabric.walk import Arrival
+from winnow.fabric.wiring import LinkEnds, Wiring
+from winnow.trace.target import Switches
+from winnow.trace.topology import Topology
+
+MAX_WARNINGS = 100
+# How many ports the copies of one real frame may enter. A broadcast storm ends here at the latest.
+MAX_STORM_ARRIVALS = 20_000
+
+
+class Network:
+    """Every call acts in full before it returns, and leaves what the switches sent in `outbox`."""
+
+    def __init__(
+        self, topology: Topology, replicas: int, limits: Switches, make_switch: MakeSwitch = Switch
+    ) -> None:
+        self.topology = topology
+        self.wiring = Wiring(topology)
+        self.switches = {
+            switch: make_switch(switch, self.wiring.port_states(switch), limits)
+            for switch in topology.switches
+        }
+        self.paths = Paths(self.wiring, self.switches)
+        # A switch, a replica and one whole message. The caller drains and clears it.
+        self.outbox: list[tuple[int, int, bytes]] = []
+        # Rises only when a controller's message really changes a switch.
+        self.changes = 0
+        # Rises whenever anything changes that an invariant could look at.
+        self.revision = 0
+        self.next_expiry_s = inf
+        # About unsupported or malformed messages, each once, the oldest first.
+        self.warnings: dict[str, None] = {}
+        self.masterless = set(topology.switches)  # live ones only
+        self.frames_received: Counter[str] = Counter()  # by host
+        self._masters: dict[int, int | None] = dict.fromkeys(topology.switches)
+        self._mastered_counts = [0] * replicas
+        self._expiries_s = dict.fromkeys(topology.switches, inf)
+
+    def is_up(self, switch: int) -> bool:
+        return self.wiring.is_up(switch)
+
+    def master_of(self, switch: int) -> int | None:
+        return self._masters.get(switch)
+
+    def leading_replica(self) -> int | None:
+        """The master of the most switches; of several, the lowest."""
+        most = max(self._mastered_counts, default=0)
+        return self._mastered_counts.index(most) if most else None
+
+    def links_in_use(self) -> list[LinkEnds]:
+        """The links that frames between hosts of one tenant crossed at the last check."""
+        return self.paths.links_in_use()
+
+    def connect(self, switch: int, replica: int) -> None:
+        if self.is_up(switch):
+            self._absorb(switch, self.switches[switch].connect(replica))
+
+    def disconnect(self, switch: int, replica: int) -> None:
+        self._absorb(switch, self.switches[switch].disconnect(replica))
+
+    def receive(self, switch: int, replica: int, message: bytes, now_s: float) -> None:
+        """Hand a switch one whole message. It is ignored if that replica is not connected."""
+        effects = self.switches[switch].receive(replica, message, now_s)
+        self._absorb(switch, effects)
+        if effects.frames:
+            self._carry(deque(self._cross_links(switch, effects.frames)), now_s)
+
+    def set_link(self, a: int, b: int, up: bool, now_s: float) -> bool:
+        if not self.wiring.set_link(a, b, up):
+            return False
+        self.revision += 1
+        self._update_port(a, towards=b)
+        self._update_port(b, towards=a)
+        return True
+
+    def set_switch(self, switch: int, up: bool, now_s: float) -> bool:
+        if not self.wiring.set_switch(switch, up):
+            return False
+        self.revision += 1
+        self._absorb(switch, self.switches[switch].reboot(self.wiring.port_states(switch), now_s))
+        if up:
+            self.masterless.add(switch)
+        else:
+            self.masterless.discard(switch)
+        self.paths.note_switch(switch)
+        for host in self.wiring.hosts.values():
+            if host.switch == switch:
+                self.paths.note_host(host.name)
+        for neighbour in self.wiring.port_towards[switch]:
+            self._update_port(neighbour, towards=switch)
+        return True
+
+    def move_host(self, host: str, switch: int, port: int, now_s: float) -> bool:
+        """Does nothing if the port is taken. A port that the switch lacks is added to it."""
+        old = self.wiring.move_host(host, switch, port)
+        if old is None:
+            return False
+        self.revision += 1
+        self.paths.note_host(host)
+        self.paths.note_port(old.switch, old.port)
+        self.paths.note_port(switch, port)
+        if self.is_up(switch):
+            self._absorb(switch, self.switches[switch].set_port(port, True))
+            self._carry(deque([(switch, port, self.wiring.announcement_of(host))]), now_s)
+        return True
+
+    def host_send(self, host: str, to: str, now_s: float) -> bool:
+        sender = self.wiring.hosts.get(host)
+        if sender is None or to not in self.wiring.hosts or not self.is_up(sender.switch):
+            return False
+        frame = self.wiring.frame_between(host, to)
+        self._carry(deque([(sender.switch, sender.port, frame)]), now_s)
+        return True
+
+    def expire(self, now_s: float) -> None:
+        """Remove the flow entries whose time is up."""
+        if now_s >= self.next_expiry_s:
+            due = [switch for switch, due_s in self._expiries_s.items() if due_s <= now_s]
+            for switch in due:
+                self._absorb(switch, self.switches[switch].expire(now_s))
+
+    def _update_port(self, switch: int, towards: int) -> None:
+        if self.is_up(switch):
+            port = self.wiring.port_towards[switch][towards]
+            link_up = self.wiring.carries(switch, towards)
+            self.paths.note_port(switch, port)
+            self._absorb(switch, self.switches[switch].set_port(port, link_up))
+
+    def _absorb(self, switch: int, effects: Effects) -> None:
+        """Take in all that a switch did, but for the frames that it sent."""
+        for replica, message in effects.messages:
+            self.outbox.append((switch, replica, message))
+        if effects.changed:
+            self.changes += 1
+        if effects.edited_rules:
+            self.revision += 1
+            self.paths.note_rules(switch, effects.edited_rules)
+        if effects.edited_otherwise:
+            self.revision += 1
+            self.paths.note_switch(switch)
+        if effects.master != self._masters[switch]:
+            self._set_master(switch, effects.master)
+        if effects.next_expiry_s != self._expiries_s[switch]:
+            self._set_expiry(switch, effects.next_expiry_s)
+        if effects.warning:
+            self._warn(effects.warning)
+
+    def _set_master(self, switch: int, master: int | None) -> None:
+        self.revision += 1
+        old, self._masters[switch] = self._masters[switch], master
+        if old is not None:
+            self._mastered_counts[old] -= 1
+        if master is None:
+            self.masterless.add(switch)
+        else:
+            self._mastered_counts[master] += 1
+            self.masterless.discard(switch)
+
+    def _set_expiry(self, switch: int, due_s: float) -> None:
+        old_s, self._expiries_s[switch] = self._expiries_s[switch], due_s
+        if due_s < self.next_expiry_s:
+            self.next_expiry_s = due_s
+        elif old_s == self.next_expiry_s:
+            self.next_expiry_s = min(self._expiries_s.values())
+
+    def _warn(self, warning: str) -> None:
+        if len(self.warnings) < MAX_WARNINGS:
+            self.warnings[warning] = None
+
+    def _cross_links(self, switch: int, frames: list[tuple[int, Frame]]) -> list[Arrival]:
+        arrivals = []
+        for port, frame in frames:
+            far_end = self.wiring.far_ends[switch][port]
+            if far_end is not None:
+                arrivals.append((*far_end, frame))
+            elif (host := self.wiring.host_at.get((switch, port))) is not None:
+                self.frames_received[host.name] += 1
+        return arrivals
+
+    def _carry(self, pending: deque[Arrival], now_s: float) -> None:
+        """Forward real frames until none is left. A port takes the same frame only once."""
+        seen: set[Arrival] = set()
+        while pending and len(seen) < MAX_STORM_ARRIVALS:
+            arrival = pending.popleft()
+            if arrival not in seen:
+                seen.add(arrival)
+                switch, in_port, frame = arrival
+                effects = self.switches[switch].take_frame(in_port, frame, now_s)
+                self._absorb(switch, effects)
+                pending += self._cross_links(switch, effects.frames)

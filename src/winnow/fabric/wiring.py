@@ -1,0 +1,113 @@
+"""What is plugged into what, and which links and switches are up."""
+
+from ipaddress import IPv4Address
+
+from msgspec import structs
+
+from winnow.fabric.frame import Frame, gratuitous_arp, ipv4_frame
+from winnow.trace.topology import Host, Topology
+
+Place = tuple[int, int]  # a switch and one of its ports
+LinkEnds = tuple[int, int]  # two switches, the lower first
+
+
+def link_between(one: int, other: int) -> LinkEnds:
+    return (one, other) if one < other else (other, one)
+
+
+class Wiring:
+    def __init__(self, topology: Topology) -> None:
+        self.hosts = {host.name: host for host in topology.hosts}  # each where it is now
+        self.host_at = {(host.switch, host.port): host for host in topology.hosts}
+        self.down_switches: set[int] = set()
+        self.down_links: set[LinkEnds] = set()
+        # For each switch, where each port leads: None for an edge port.
+        self.far_ends: dict[int, dict[int, Place | None]] = {
+            switch: {} for switch in topology.switches
+        }
+        # For each switch, the port that leads to each neighbour.
+        self.port_towards: dict[int, dict[int, int]] = {switch: {} for switch in topology.switches}
+        for link in topology.links:
+            self.far_ends[link.a][link.a_port] = (link.b, link.b_port)
+            self.far_ends[link.b][link.b_port] = (link.a, link.a_port)
+            self.port_towards[link.a][link.b] = link.a_port
+            self.port_towards[link.b][link.a] = link.b_port
+        for switch, port in self.host_at:
+            self.far_ends[switch][port] = None
+        for spare in topology.spare_ports:
+            self.far_ends[spare.switch][spare.port] = None
+        self._addresses = {
+            host.name: (bytes.fromhex(host.mac.replace(":", "")), IPv4Address(host.ip).packed)
+            for host in topology.hosts
+        }
+        self._islands: dict[int, int] = {}
+
+    def is_up(self, switch: int) -> bool:
+        return switch in self.far_ends and switch not in self.down_switches
+
+    def carries(self, switch: int, neighbour: int) -> bool:
+        """Whether a live switch sees its link to this neighbour as up."""
+        return (
+            neighbour not in self.down_switches
+            and link_between(switch, neighbour) not in self.down_links
+        )
+
+    def port_states(self, switch: int) -> dict[int, bool]:
+        states = dict.fromkeys(self.far_ends[switch], True)
+        if self.down_links or self.down_switches:
+            for neighbour, port in self.port_towards[switch].items():
+                states[port] = self.carries(switch, neighbour)
+        return states
+
+    def set_link(self, one: int, other: int, up: bool) -> bool:
+        link = link_between(one, other)
+        if other not in self.port_towards.get(one, ()) or (link not in self.down_links) == up:
+            return False
+        self.down_links ^= {link}
+        self._islands.clear()
+        return True
+
+    def set_switch(self, switch: int, up: bool) -> bool:
+        if switch not in self.far_ends or self.is_up(switch) == up:
+            return False
+        self.down_switches ^= {switch}
+        self._islands.clear()
+        return True
+
+    def move_host(self, name: str, switch: int, port: int) -> Host | None:
+        """Returns the host as it was, or None if it cannot go there."""
+        ports = self.far_ends.get(switch)
+        if name not in self.hosts or ports is None:
+            return None
+        if (switch, port) in self.host_at or ports.get(port) is not None:
+            return None
+        old = self.hosts[name]
+        del self.host_at[old.switch, old.port]
+        ports[port] = None
+        moved = structs.replace(old, switch=switch, port=port)
+        self.hosts[name] = self.host_at[switch, port] = moved
+        return old
+
+    def joined(self, one: int, other: int) -> bool:
+        """Whether live links and switches lead from one switch to the other."""
+        if one in self.down_switches or other in self.down_switches:
+            return False
+        if one not in self._islands:
+            self._explore_from(one)
+        return self._islands[one] == self._islands.get(other)
+
+    def frame_between(self, sender: str, addressee: str) -> Frame:
+        return ipv4_frame(*self._addresses[sender], *self._addresses[addressee])
+
+    def announcement_of(self, host: str) -> Frame:
+        return gratuitous_arp(*self._addresses[host])
+
+    def _explore_from(self, start: int) -> None:
+        self._islands[start] = start
+        pending = [start]
+        while pending:
+            switch = pending.pop()
+            for neighbour in self.port_towards[switch]:
+                if neighbour not in self._islands and self.carries(switch, neighbour):
+                    self._islands[neighbour] = start
+                    pending.append(neighbour)
