@@ -13,6 +13,8 @@ MAX_VLAN_TAGS = 8
 _MIN_FRAME_BYTES = 60
 _TAG_MASK = VLAN_VID.mask | VLAN_PCP.mask | VLAN_TPID.mask
 _DISCARD_PORT = 9
+_BROADCAST = b"\xff" * 6
+_ARP_REQUEST, _ARP_REPLY = 1, 2
 
 # For each header: its length, and each field with the number of header bits up to its end.
 _Shape = tuple[int, tuple[tuple[Field, int], ...]]
@@ -150,9 +152,26 @@ def ipv4_frame(source_mac: bytes, source_ip: bytes, mac: bytes, ip: bytes) -> Fr
 
 
 def gratuitous_arp(mac: bytes, ip: bytes) -> Frame:
-    request = pack("!HHHBBH", fields.ETHERTYPE_ARP, 1, fields.ETHERTYPE_IPV4, 6, 4, 1)
-    data = b"\xff" * 6 + mac + request + mac + ip + bytes(6) + ip
-    return parse_frame(data.ljust(_MIN_FRAME_BYTES, b"\0"))
+    return _arp(_BROADCAST, _ARP_REQUEST, mac, ip, bytes(6) + ip)
+
+
+def arp_reply(frame: Frame, mac: bytes, ip: bytes) -> Frame | None:
+    """A host's answer, if the frame is another's untagged ARP request for its address."""
+
+    def read(field: Field) -> bytes:
+        return field.read(frame.headers).to_bytes(field.size_bytes)
+
+    if fields.ARP_OP.read(frame.headers) != _ARP_REQUEST or read(fields.ARP_TPA) != ip:
+        return None
+    asker = read(fields.ARP_SHA)
+    if frame.is_tagged or asker == mac or read(fields.ETH_DST) not in (mac, _BROADCAST):
+        return None
+    return _arp(asker, _ARP_REPLY, mac, ip, asker + read(fields.ARP_SPA))
+
+
+def _arp(to: bytes, operation: int, mac: bytes, ip: bytes, target: bytes) -> Frame:
+    start = pack("!HHHBBH", fields.ETHERTYPE_ARP, 1, fields.ETHERTYPE_IPV4, 6, 4, operation)
+    return parse_frame((to + mac + start + mac + ip + target).ljust(_MIN_FRAME_BYTES, b"\0"))
 
 
 def _tagged(headers: int, tags: bytes, original: bytes) -> Frame:

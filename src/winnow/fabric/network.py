@@ -184,6 +184,8 @@ class Network:
                 arrivals.append((*far_end, frame))
             elif (host := self.wiring.host_at.get((switch, port))) is not None:
                 self.frames_received[host.name] += 1
+                if (answer := self.wiring.answer_of(host.name, frame)) is not None:
+                    arrivals.append((switch, port, answer))
         return arrivals
 
     def _carry(self, pending: deque[Arrival], now_s: float) -> None:

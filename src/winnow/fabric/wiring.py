@@ -4,7 +4,7 @@ from ipaddress import IPv4Address
 
 from msgspec import structs
 
-from winnow.fabric.frame import Frame, gratuitous_arp, ipv4_frame
+from winnow.fabric.frame import Frame, arp_reply, gratuitous_arp, ipv4_frame
 from winnow.trace.topology import Host, Topology
 
 Place = tuple[int, int]  # a switch and one of its ports
@@ -101,6 +101,9 @@ class Wiring:
 
     def announcement_of(self, host: str) -> Frame:
         return gratuitous_arp(*self._addresses[host])
+
+    def answer_of(self, host: str, frame: Frame) -> Frame | None:
+        return arp_reply(frame, *self._addresses[host])
 
     def _explore_from(self, start: int) -> None:
         self._islands[start] = start
