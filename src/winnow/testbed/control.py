@@ -1,0 +1,142 @@
+"""The OpenFlow connections between the switches and one replica."""
+
+from collections import deque
+from socket import socket
+
+from winnow.fabric.network import Network
+from winnow.testbed.dialing import Dial
+from winnow.testbed.exchange import Exchange
+from winnow.testbed.framing import split_openflow
+from winnow.testbed.policy import Channel
+from winnow.testbed.poller import Poller, Wire
+from winnow.testbed.quiet import Quiet
+from winnow.testbed.recording import Recording
+from winnow.trace.events import Connection
+
+_RETRY_S = 0.003
+_REDIAL_S = 0.05
+
+
+class ControlPort:
+    """Keeps every switch that should be connected to the replica connected."""
+
+    def __init__(
+        self,
+        replica: int,
+        port: int,
+        poller: Poller,
+        exchange: Exchange,
+        network: Network,
+        recording: Recording,
+        quiet: Quiet,
+    ) -> None:
+        self.replica = replica
+        self.poller = poller
+        self.exchange = exchange
+        self.network = network
+        self.recording = recording
+        self._quiet = quiet
+        self._dial = Dial(port)
+        self._dial_at_s = 0.0
+        self._connections: dict[int, _Connection] = {}
+        self._waiting: dict[int, None] = {}
+        self._hung_up: deque[tuple[float, int]] = deque()
+        self._wanted: set[int] = set()
+        self._has_answered = False
+
+    @property
+    def has_any(self) -> bool:
+        return bool(self._connections) or not self._wanted
+
+    @property
+    def has_been_reached(self) -> bool:
+        """Whether the replica has listened since its last start, or no switch is calling."""
+        return self._has_answered or not self._wanted
+
+    def want(self, switch: int) -> None:
+        self._wanted.add(switch)
+        if switch not in self._connections:
+            self._waiting[switch] = None
+
+    def cut(self, switch: int, *, reset: bool = False) -> None:
+        self._wanted.discard(switch)
+        self._waiting.pop(switch, None)
+        self._close(switch, reset)
+
+    def cut_all(self) -> None:
+        for switch in list(self._wanted):
+            self.cut(switch, reset=True)
+        self._dial.cancel()
+        self._has_answered = False
+
+    def hang_up(self, switch: int) -> None:
+        """The replica has closed this connection, or made it useless."""
+        self._close(switch, reset=True)
+        self._hung_up.append((self.poller.now_s + _REDIAL_S, switch))
+
+    def dial(self, now_s: float) -> None:
+        """One refusal holds back the rest, so a replica that is not up yet costs little."""
+        while self._hung_up and self._hung_up[0][0] <= now_s:
+            _, switch = self._hung_up.popleft()
+            if switch in self._wanted:
+                self.want(switch)
+        while self._waiting and now_s >= self._dial_at_s:
+            connection = self._dial.attempt(now_s)
+            if connection is None:
+                self._dial_at_s = now_s + _RETRY_S
+                return
+            self._open(next(iter(self._waiting)), connection)
+
+    def _open(self, switch: int, connection: socket) -> None:
+        del self._waiting[switch]
+        self._has_answered = True
+        self._connections[switch] = _Connection(self, switch, connection)
+        position = self.recording.add(Connection(self.exchange.now_us, switch, self.replica, True))
+        self._quiet.worked()
+        self.network.connect(switch, self.replica)
+        self.exchange.send_from_switches(position)
+
+    def _close(self, switch: int, reset: bool) -> None:
+        connection = self._connections.pop(switch, None)
+        if connection is None:
+            return
+        connection.close(reset)
+        self.recording.add(Connection(self.exchange.now_us, switch, self.replica, False))
+        self._quiet.worked()
+        self.network.disconnect(switch, self.replica)
+
+
+class _Connection:
+    def __init__(self, port: ControlPort, switch: int, connection: socket) -> None:
+        self._port = port
+        self._switch = switch
+        self._unframed = b""
+        self._wire = Wire(port.poller, connection, self._read, lambda: port.hang_up(switch))
+        self._to_switch = Channel(~port.replica, switch, self._hand_to_switch)
+        self._to_controller = Channel(switch, ~port.replica, self._wire.write)
+        port.exchange.to_controller[switch, port.replica] = self._to_controller
+
+    def _read(self, data: bytes) -> None:
+        port = self._port
+        messages, rest = split_openflow(self._unframed + data)
+        for message in messages:
+            port.exchange.send(self._to_switch, message)
+        if rest is None:
+            port.recording.warn(
+                f"replica {port.replica} sent bytes that are no OpenFlow message (their length "
+                "field is under 8), so the switch closed the connection"
+            )
+            port.hang_up(self._switch)
+        else:
+            self._unframed = rest
+
+    def _hand_to_switch(self, message: bytes) -> None:
+        port = self._port
+        port.network.receive(self._switch, port.replica, message, port.poller.now_s)
+
+    def close(self, reset: bool) -> None:
+        exchange = self._port.exchange
+        del exchange.to_controller[self._switch, self._port.replica]
+        exchange.close(self._to_switch)
+        exchange.close(self._to_controller)
+        self._wire.close(reset=reset)

@@ -1,0 +1,32 @@
+"""Describes a replica's unbidden exit, in a way that tells one crash from another."""
+
+import re
+from collections.abc import Sequence
+
+from winnow.trace.violation import Violation, Witness
+
+_ERROR = re.compile(r"error|exception|panic|fatal|assert|abort|fault", re.IGNORECASE)
+_PYTHON_FRAME = re.compile(r'\s*File ".*", line \d+, in (\S+)')
+_VALUE = re.compile(r"""'[^']*'|"[^"]*"|[\w:./-]*\d[\w:./-]*""")
+_LINES_SEARCHED = 12
+_MAX_PLACE_CHARS = 200
+
+
+def crash_violation(replica: int, exit_status: int, log_tail: Sequence[str]) -> Violation:
+    kind = f"signal {-exit_status}" if exit_status < 0 else f"status {exit_status}"
+    error, function = _last_error(log_tail)
+    place = _VALUE.sub("#", error)[:_MAX_PLACE_CHARS] + (f" in {function}" if function else "")
+    text = f"replica {replica} exited with {kind}" + (f": {error}" if error else "")
+    return Violation("crash", (Witness(kind=kind, place=place, text=text),))
+
+
+def _last_error(lines: Sequence[str]) -> tuple[str, str]:
+    """The last line that speaks of an error, and the function that raised it if that is shown."""
+    frames = [at for at, line in enumerate(lines) if _PYTHON_FRAME.match(line)]
+    if frames and len(lines) - frames[-1] <= _LINES_SEARCHED:
+        function = lines[frames[-1]].split()[-1]
+        for line in lines[frames[-1] + 1 :]:
+            if line and not line[0].isspace():
+                return line, function
+    errors = [line for line in lines[-_LINES_SEARCHED:] if _ERROR.search(line)]
+    return (errors[-1].strip() if errors else ""), ""

@@ -1,0 +1,37 @@
+"""Connects to a replica's port without ever waiting."""
+
+import errno
+import socket
+
+from winnow.testbed.ports import LOOPBACK
+
+# Past this, the kernel would sit out a second before it tried again.
+_GIVE_UP_S = 0.02
+
+
+class Dial:
+    """On loopback a connection is made within the call, unless the listener's queue is full."""
+
+    def __init__(self, port: int) -> None:
+        self._address = (LOOPBACK, port)
+        self._socket: socket.socket | None = None
+        self._began_s = 0.0
+
+    def attempt(self, now_s: float) -> socket.socket | None:
+        """The connection, or None if it is to be tried again later."""
+        if self._socket is None:
+            self._socket = socket.socket(socket.AF_INET, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+            self._began_s = now_s
+            self._socket.connect_ex(self._address)
+        status = self._socket.connect_ex(self._address)
+        if status in (0, errno.EISCONN):
+            connection, self._socket = self._socket, None
+            return connection
+        if status != errno.EALREADY or now_s - self._began_s > _GIVE_UP_S:
+            self.cancel()
+        return None
+
+    def cancel(self) -> None:
+        if self._socket is not None:
+            self._socket.close()
+            self._socket = None

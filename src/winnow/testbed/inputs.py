@@ -1,0 +1,70 @@
+"""What each input does to the testbed. Drops and holds are the policy's business."""
+
+from typing import TypeVar
+
+from winnow.testbed.testbed import Testbed
+from winnow.trace.lines import Line
+
+Member = TypeVar("Member")
+
+
+def act(testbed: Testbed, line: Line) -> bool:
+    """Applies a line whose replica is a number. False if it changed nothing."""
+    network, now_s = testbed.network, testbed.now_s
+    match line:
+        case Line(do="link-down" | "link-up", a=int(one_end), b=int(other_end)):
+            return network.set_link(one_end, other_end, line.do == "link-up", now_s)
+        case Line(do="switch-down" | "switch-up", switch=int(switch)):
+            return _set_switch(testbed, switch, line.do == "switch-up")
+        case Line(do="controller-crash", replica=int(replica)):
+            return testbed.crash_replica(replica)
+        case Line(do="controller-start", replica=int(replica)):
+            return testbed.start_replica(replica)
+        case Line(do="controller-pause" | "controller-resume", replica=int(replica)):
+            return testbed.replicas[replica].set_paused(line.do == "controller-pause")
+        case Line(do="partition" | "heal", replica=int(replica)):
+            return _set_member(testbed.exchange.partitioned, replica, line.do == "partition")
+        case Line(do="channel-down" | "channel-up", switch=int(switch), replica=int(replica)):
+            return _set_channel(testbed, switch, replica, line.do == "channel-up")
+        case Line(do="host-move", host=str(host), switch=int(switch), port=int(port)):
+            return network.move_host(host, switch, port, now_s)
+        case Line(do="host-send", host=str(host), to=str(addressee)):
+            return network.host_send(host, addressee, now_s)
+    return True
+
+
+def finish(testbed: Testbed, line: Line) -> None:
+    """The part of an input that takes time, and so comes after its record."""
+    if line.do == "run" and isinstance(line.replica, int):
+        process = testbed.run_command(line.replica, line.command)
+        if process.exit_status != 0:
+            last_words = process.tail[-1] if process.tail else "no output"
+            testbed.recording.warn(f"`{' '.join(line.command)}` {process.ending}: {last_words}")
+
+
+def _set_switch(testbed: Testbed, switch: int, is_up: bool) -> bool:
+    if not is_up:
+        for port in testbed.control_ports:
+            port.cut(switch)
+    changed = testbed.network.set_switch(switch, is_up, testbed.now_s)
+    for replica in testbed.replicas:
+        testbed.connect(switch, replica.number)
+    return changed
+
+
+def _set_channel(testbed: Testbed, switch: int, replica: int, is_up: bool) -> bool:
+    changed = _set_member(testbed.cut_channels, (switch, replica), not is_up)
+    if is_up:
+        testbed.connect(switch, replica)
+    else:
+        testbed.control_ports[replica].cut(switch)
+    return changed
+
+
+def _set_member(members: set[Member], member: Member, is_in: bool) -> bool:
+    changed = (member in members) != is_in
+    if is_in:
+        members.add(member)
+    else:
+        members.discard(member)
+    return changed

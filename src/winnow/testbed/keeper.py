@@ -1,0 +1,113 @@
+"""Runs one command, and sees to it that nothing the command started outlives it or Winnow.
+
+This file is run as a program, with the standard library only. Its standard input is a socket to
+Winnow. It writes one byte there once the command exists, and the command's exit status at the
+end. When the socket closes, because Winnow asked for that or was killed, it kills every
+descendant. It adopts orphans, so a process cannot get away by leaving its group or its parent.
+"""
+
+import ctypes
+import os
+import select
+import signal
+import sys
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
+_LIFELINE = 0
+_CANNOT_RUN = 127
+
+
+def descendants(pid: int) -> list[int]:
+    """Every process below this one, parents first."""
+    found = _children(pid)
+    for child in found:
+        found.extend(_children(child))
+    return found
+
+
+def _children(pid: int) -> list[int]:
+    children: list[int] = []
+    try:
+        threads = os.listdir(f"/proc/{pid}/task")  # noqa: PTH208
+    except OSError:
+        return children
+    for thread in threads:
+        try:
+            with open(f"/proc/{pid}/task/{thread}/children", "rb") as listing:  # noqa: PTH123
+                children.extend(map(int, listing.read().split()))
+        except OSError:
+            continue
+    return children
+
+
+def send_signal(pids: list[int], number: int) -> None:
+    for pid in pids:
+        try:
+            os.kill(pid, number)
+        except ProcessLookupError:
+            continue
+
+
+def _become(command: list[str], libc: ctypes.CDLL) -> None:
+    libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    os.setsid()
+    os.dup2(os.open(os.devnull, os.O_RDONLY), _LIFELINE)
+    # Python ignores these two, and a program would inherit that.
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+    try:
+        os.execvp(command[0], command)
+    except OSError as error:
+        os.write(2, f"cannot run {command[0]}: {error.strerror}\n".encode())
+    os._exit(_CANNOT_RUN)
+
+
+def _wait_for(child: int, wakeups: int) -> int | None:
+    """The child's exit status, or None if Winnow let go first."""
+    while True:
+        readable, _, _ = select.select([_LIFELINE, wakeups], [], [])
+        if _LIFELINE in readable or signal.SIGTERM in os.read(wakeups, 512):
+            return None
+        while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+            if ended[0] == child:
+                return os.waitstatus_to_exitcode(ended[1])
+
+
+def _kill_everything() -> None:
+    try:
+        while True:
+            send_signal(descendants(os.getpid()), signal.SIGKILL)
+            os.wait()
+    except ChildProcessError:
+        return
+
+
+def _tell(news: bytes) -> None:
+    try:
+        os.write(_LIFELINE, news)
+    except OSError:
+        return
+
+
+def main(command: list[str]) -> None:
+    libc = ctypes.CDLL(None)
+    libc.prctl(_PR_SET_CHILD_SUBREAPER, 1)
+    wakeups, waker = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+    signal.set_wakeup_fd(waker)
+    for number in (signal.SIGCHLD, signal.SIGTERM):
+        signal.signal(number, lambda *_: None)
+    child = os.fork()
+    if child == 0:
+        _become(command, libc)
+    _tell(b" ")
+    status = _wait_for(child, wakeups)
+    if status is None:
+        # Where the kernel does not list children, this is all that reaches them.
+        send_signal([-child, child], signal.SIGKILL)
+    _kill_everything()
+    _tell(b"" if status is None else str(status).encode())
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:])

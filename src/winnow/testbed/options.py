@@ -1,0 +1,14 @@
+"""How to run a target on this machine. None of it is part of a trace."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+
+class Options(Struct, frozen=True):
+    # Whether the switches share Winnow's process, or have one each.
+    switch_processes: Literal["shared", "each"] = "shared"
+    # Put before each of the target's commands, such as a sandbox. It takes placeholders.
+    wrapper: tuple[str, ...] = ()
+    # Added to the controller's environment, over the target's own.
+    env: dict[str, str] = {}

@@ -1,0 +1,160 @@
+"""Non-blocking sockets under one epoll."""
+
+import select
+import socket
+import struct
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+_READ_BYTES = 1 << 16
+_SELECT_LIMIT = 1024
+_MAX_UNSENT_BYTES = 16 << 20
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+
+
+class Poller:
+    def __init__(self) -> None:
+        self._epoll = select.epoll()
+        self._handlers: dict[int, Callable[[], None]] = {}
+        self._started_s = time.monotonic()
+        self.now_s = 0.0  # since the run began, as of the latest look at the clock
+        self.unflushed: dict[Wire, None] = {}
+        self.unacknowledged: set[Wire] = set()
+
+    def tick(self) -> float:
+        self.now_s = time.monotonic() - self._started_s
+        return self.now_s
+
+    def watch(self, descriptor: int, handler: Callable[[], None]) -> None:
+        self._handlers[descriptor] = handler
+        self._epoll.register(descriptor, select.EPOLLIN)
+
+    def watch_for_room(self, descriptor: int, wanted: bool) -> None:
+        self._epoll.modify(descriptor, select.EPOLLIN | (select.EPOLLOUT if wanted else 0))
+
+    def forget(self, descriptor: int) -> None:
+        if self._handlers.pop(descriptor, None):
+            self._epoll.unregister(descriptor)
+
+    def wait(self, timeout_s: float) -> list[tuple[int, int]]:
+        """What is ready, or becomes so in time."""
+        if timeout_s > 0 and self._epoll.fileno() < _SELECT_LIMIT:
+            # epoll rounds its timeout up to a millisecond, and races can be narrower than that.
+            is_ready, _, _ = select.select([self._epoll], [], [], timeout_s)
+            ready = self._epoll.poll(0) if is_ready else []
+        else:
+            ready = self._epoll.poll(max(timeout_s, 0))
+        self.tick()
+        return ready
+
+    def serve(self, ready: list[tuple[int, int]]) -> None:
+        for descriptor, _ in ready:
+            handler = self._handlers.get(descriptor)
+            if handler:
+                handler()
+
+    def flush(self) -> None:
+        while self.unflushed:
+            wires, self.unflushed = self.unflushed, {}
+            for wire in wires:
+                wire.flush()
+
+    def acknowledge(self) -> None:
+        """Sends the TCP acknowledgements that the kernel would delay.
+
+        A controller that leaves Nagle's algorithm on holds its next message back until then,
+        for up to 40 ms, and looks idle all the while.
+        """
+        while self.unacknowledged:
+            self.unacknowledged.pop().acknowledge()
+
+    def close(self) -> None:
+        self._epoll.close()
+
+
+class Wire:
+    """One TCP connection. What is written waits for the poller's next flush."""
+
+    def __init__(
+        self,
+        poller: Poller,
+        connection: socket.socket,
+        on_data: Callable[[bytes], None],
+        on_end: Callable[[], None],
+    ) -> None:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._poller = poller
+        self._socket = connection
+        self._on_data = on_data
+        self._on_end = on_end
+        self._unsent = bytearray()
+        self._waits_for_room = False
+        self._is_reading = True
+        self.is_open = True
+        poller.watch(connection.fileno(), self._serve)
+
+    def write(self, data: bytes) -> None:
+        self._unsent += data
+        self._poller.unflushed[self] = None
+
+    def flush(self) -> None:
+        if not self.is_open:
+            return
+        try:
+            del self._unsent[: self._socket.send(self._unsent)]
+        except BlockingIOError:
+            pass
+        except OSError:
+            self._unsent.clear()  # the reader finds out, once it has read what did arrive
+        self._poller.unacknowledged.discard(self)
+        if len(self._unsent) > _MAX_UNSENT_BYTES:
+            self._end()
+        elif self._is_reading and bool(self._unsent) != self._waits_for_room:
+            self._waits_for_room = bool(self._unsent)
+            self._poller.watch_for_room(self._socket.fileno(), self._waits_for_room)
+
+    def acknowledge(self) -> None:
+        if self.is_open:
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+
+    def _serve(self) -> None:
+        if self._waits_for_room:
+            self._poller.unflushed[self] = None
+        try:
+            data = self._socket.recv(_READ_BYTES)
+        except BlockingIOError:
+            return
+        except OSError:
+            data = b""
+        if data:
+            self._poller.unacknowledged.add(self)
+            self._on_data(data)
+        else:
+            self._end()
+
+    def _end(self) -> None:
+        self._is_reading = False
+        self._poller.forget(self._socket.fileno())
+        self._on_end()
+
+    @property
+    def has_unsent(self) -> bool:
+        return bool(self._unsent)
+
+    def end_writing(self) -> None:
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_WR)
+
+    def close(self, *, reset: bool = False) -> None:
+        """A reset leaves no TIME_WAIT behind, which could keep a replica from its port."""
+        if not self.is_open:
+            return
+        self.is_open = False
+        with suppress(OSError):
+            if reset:
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+            elif self._unsent:
+                self._socket.send(self._unsent)
+        self._poller.forget(self._socket.fileno())
+        self._socket.close()

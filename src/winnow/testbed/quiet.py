@@ -1,0 +1,104 @@
+"""Decides when the controller has really finished. No I/O.
+
+Idleness cannot see timers: a controller that batches its work sleeps, and then carries on. So the
+network is quiet once the controller has been idle, since its last piece of work, for longer than
+it has been seen to pause in the middle of work. Time is counted on an idle clock, which stands
+still while the controller is busy or waits for a core, so a loaded machine cannot end a settle.
+
+Work is an input, a change to a switch, a connection, or a message between replicas or a state
+change that is not chatter. Chatter is whatever keeps coming at a steady beat while nothing else
+happens.
+"""
+
+from collections import deque
+from collections.abc import Hashable
+from dataclasses import dataclass
+
+from winnow.trace.shapes import shape_of
+
+# Until enough settles have shown the controller's habits, each waits at least this long.
+PATIENT_S = 0.12
+_SETTLES_TO_LEARN = 12
+_SETTLES_REMEMBERED = 200
+_QUANTILE = 0.95
+_MARGIN = 1.3
+_SHORTEST_S = 0.004
+_BEATS = 3
+_SHORTEST_BEAT_S = 0.002
+_MAX_SHAPES = 10_000
+
+
+@dataclass(slots=True)
+class _Beat:
+    round: int
+    last_s: float
+    interval_s: float = 0.0
+    count: int = 1
+
+
+class Quiet:
+    def __init__(self, longest_s: float, known_s: float | None) -> None:
+        self._longest_s = longest_s
+        self._known_s = known_s
+        self._pauses: deque[tuple[float, Hashable]] = deque(maxlen=_SETTLES_REMEMBERED)
+        self._longest_pause: tuple[float, Hashable] = (0.0, None)
+        self._beats: dict[Hashable, _Beat] = {}
+        self._chatter: set[Hashable] = set()
+        self._round = 0
+        self._worked_at_s = 0.0
+        self.idle_clock_s = 0.0
+        self.delay_s = min(PATIENT_S, longest_s) if known_s is None else known_s
+
+    @property
+    def pause_s(self) -> float:
+        """How long the controller has been idle since its last piece of work."""
+        return self.idle_clock_s - self._worked_at_s
+
+    def worked(self) -> None:
+        self._round += 1
+        self._end_pause(None)
+
+    def heard_peer(self, source: int, dest: int, data: bytes, now_s: float) -> None:
+        self._heard(shape_of(data), (source, dest), now_s)
+
+    def heard_state(self, replica: int, name: str, now_s: float) -> None:
+        self._heard(name, replica, now_s)
+
+    def _heard(self, shape: Hashable, where: Hashable, now_s: float) -> None:
+        if shape in self._chatter:
+            return
+        self._end_pause(shape)
+        beat = self._beats.get((shape, where))
+        if beat is None or beat.round != self._round:
+            if len(self._beats) > _MAX_SHAPES:
+                self._beats.clear()
+            self._beats[shape, where] = _Beat(self._round, now_s)
+            return
+        interval_s = now_s - beat.last_s
+        if interval_s < _SHORTEST_BEAT_S:
+            return
+        is_steady = beat.interval_s / 2 < interval_s < beat.interval_s * 2
+        beat.count = beat.count + 1 if is_steady else 2
+        beat.last_s, beat.interval_s = now_s, interval_s
+        if beat.count >= _BEATS:
+            self._chatter.add(shape)
+
+    def _end_pause(self, ended_by: Hashable) -> None:
+        if self.pause_s > self._longest_pause[0]:
+            self._longest_pause = (self.pause_s, ended_by)
+        self._worked_at_s = self.idle_clock_s
+
+    def restart(self) -> None:
+        """An input has gone in. The pause before it was not the controller's choice."""
+        self.worked()
+        self._longest_pause = (0.0, None)
+
+    def learn(self) -> None:
+        """A settle has ended whose pauses were batching, and no timeout or election."""
+        if self._known_s is not None:
+            return
+        self._pauses.append(self._longest_pause)
+        pauses = sorted(pause_s for pause_s, shape in self._pauses if shape not in self._chatter)
+        usual_s = pauses[int(_QUANTILE * (len(pauses) - 1) + 0.5)] if pauses else 0.0
+        floor_s = PATIENT_S if len(self._pauses) < _SETTLES_TO_LEARN else _SHORTEST_S
+        self.delay_s = min(max(usual_s * _MARGIN + 0.001, floor_s), self._longest_s)

@@ -1,0 +1,72 @@
+"""Collects a run's records, and streams them to the trace file."""
+
+from winnow.testbed.errors import FloodError
+from winnow.trace.events import Record
+from winnow.trace.file import TraceWriter
+
+_BATCH_RECORDS = 4096
+_MAX_RECORDS_IN_ONE_STEP = 1_000_000
+_MAX_BYTES_IN_ONE_STEP = 128 << 20
+_MAX_WARNINGS = 100
+
+
+class Recording:
+    def __init__(self, writer: TraceWriter | None) -> None:
+        self._writer = writer
+        self._written = 0
+        self._step_began = 0
+        self._news_began = 0
+        self.unwritten: list[Record] = []
+        self.events = 0
+        self.step_bytes = 0
+        self.warnings: dict[str, None] = {}
+
+    @property
+    def next_position(self) -> int:
+        return self._written + len(self.unwritten)
+
+    def add(self, record: Record) -> int:
+        self.unwritten.append(record)
+        return self._written + len(self.unwritten) - 1
+
+    def rewrite(self, position: int, record: Record) -> None:
+        self.unwritten[position - self._written] = record
+
+    def since(self, position: int) -> list[Record]:
+        return self.unwritten[position - self._written :]
+
+    def take_news(self) -> list[Record]:
+        """The records since the last call, for a caller that asks after every settle."""
+        news = self.since(max(self._news_began, self._written))
+        self._news_began = self.next_position
+        return news
+
+    def begin_step(self) -> None:
+        self._step_began = self.next_position
+        self.step_bytes = 0
+
+    def check_for_flood(self) -> None:
+        count = self.next_position - self._step_began
+        if count > _MAX_RECORDS_IN_ONE_STEP or self.step_bytes > _MAX_BYTES_IN_ONE_STEP:
+            raise FloodError(
+                f"the controller floods: {count:,} messages ({self.step_bytes:,} bytes) came "
+                "with no input between them, so the run was stopped"
+            )
+
+    def write_before(self, position: int) -> None:
+        """Call this only where a pause of a few milliseconds cannot spoil a race."""
+        if position - self._written >= _BATCH_RECORDS:
+            self._write(position - self._written)
+
+    def write_all(self) -> None:
+        self._write(len(self.unwritten))
+
+    def _write(self, count: int) -> None:
+        batch, self.unwritten = self.unwritten[:count], self.unwritten[count:]
+        self._written += count
+        if self._writer and batch:
+            self._writer.append(batch)
+
+    def warn(self, warning: str) -> None:
+        if len(self.warnings) < _MAX_WARNINGS:
+            self.warnings[warning] = None

@@ -1,0 +1,175 @@
+"""One run, from the controller's start to the finished trace. A driver says what goes in when."""
+
+import os
+import secrets
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Literal
+
+from msgspec.structs import replace
+
+from winnow.testbed import inputs
+from winnow.testbed.options import Options
+from winnow.testbed.policy import Policy
+from winnow.testbed.quiet import PATIENT_S
+from winnow.testbed.recording import Recording
+from winnow.testbed.settling import Settled, settle, start_up
+from winnow.testbed.testbed import Testbed
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Header, Input, Settle, Summary
+from winnow.trace.file import TraceWriter
+from winnow.trace.lines import SETTLE, Action, Line
+from winnow.trace.target import Target
+from winnow.trace.topology import Topology
+from winnow.trace.violation import Violation
+
+_CUTS_OFF: frozenset[Action] = frozenset(("controller-crash", "controller-pause", "partition"))
+# After any other input, a pause in the controller's work may be a timeout or an election.
+_PLAIN: frozenset[Action] = frozenset(
+    ("link-down", "link-up", "switch-down", "switch-up", "host-move", "host-send")
+)
+
+
+class Run:
+    def __init__(
+        self, header: Header, testbed: Testbed, writer: TraceWriter | None, quiet_s: float | None
+    ) -> None:
+        self.header = header
+        self.testbed = testbed
+        self._writer = writer
+        self._known_quiet_s = quiet_s
+        self._burst: list[Line] = []
+        self._master_was_cut_off = False
+        self._last_input: int | None = None
+        self._inputs = 0
+        self._startup_s = 0.0
+        self._violation: Violation | None = None
+        self.was_starved = False
+
+    @property
+    def violation(self) -> Violation | None:
+        violation = self._violation or self.testbed.crash
+        return violation and replace(violation, after_input=self._last_input)
+
+    @property
+    def quiet_s(self) -> float:
+        return self._known_quiet_s or self.testbed.quiet.delay_s
+
+    def start(self) -> None:
+        self._end_settle(SETTLE, 0, start_up(self.testbed, self._patient_s()))
+        self._startup_s = self.testbed.now_s
+
+    def apply(self, number: int, line: Line) -> None:
+        """Puts in one input, whose replicas are given by number."""
+        testbed, recording = self.testbed, self.testbed.recording
+        master = testbed.network.leading_replica()
+        testbed.poller.tick()
+        time_us = testbed.exchange.now_us
+        recording.begin_step()
+        # The record stands before all that the input causes, but only acting tells if it did any.
+        position = recording.add(Input(time_us, number, line, master, changed=True))
+        recording.events += 1
+        changed = inputs.act(testbed, line)
+        if not changed:
+            recording.rewrite(position, Input(time_us, number, line, master, changed))
+        testbed.exchange.send_from_switches(position)
+        testbed.quiet.restart()
+        testbed.tend()
+        testbed.is_still = False
+        self._inputs += 1
+        self._last_input = number
+        self._burst.append(line)
+        self._master_was_cut_off |= changed and line.do in _CUTS_OFF and line.replica == master
+        inputs.finish(testbed, line)
+
+    def settle(self, line: Line, *, is_last: bool = False) -> None:
+        """The last settle is patient, since nothing comes after it to find what it missed."""
+        testbed = self.testbed
+        began_us = testbed.exchange.now_us
+        settled = settle(
+            testbed,
+            self._patient_s() if is_last else self.quiet_s,
+            grace_s=testbed.target.check.grace_s,
+            awaits_takeover=self._master_was_cut_off,
+        )
+        was_plain = all(each.do in _PLAIN for each in self._burst)
+        if self._burst and was_plain and not (line.wait_s or line.after):
+            testbed.quiet.learn()
+        self._end_settle(line, began_us, settled)
+
+    def _patient_s(self) -> float:
+        return min(max(self.quiet_s, PATIENT_S), self.testbed.target.check.grace_s / 2)
+
+    def _end_settle(self, line: Line, began_us: int, settled: Settled) -> None:
+        testbed = self.testbed
+        master = testbed.network.leading_replica()
+        testbed.recording.add(Settle(testbed.exchange.now_us, line, began_us, master))
+        testbed.recording.begin_step()
+        self._violation = settled.violation
+        self.was_starved |= settled.was_starved
+        self._burst = []
+        self._master_was_cut_off = False
+
+    def summary(self) -> Summary:
+        testbed = self.testbed
+        return Summary(
+            events=testbed.events,
+            inputs=self._inputs,
+            seconds=testbed.poller.tick(),
+            startup_s=self._startup_s,
+            quiet_s=self.quiet_s,
+            violation=self.violation,
+            warnings=(*testbed.recording.warnings, *testbed.network.warnings),
+            log_tails=tuple(replica.log_tail for replica in testbed.replicas),
+        )
+
+    def finish(self, attachments: dict[str, bytes] | None = None) -> Summary:
+        summary = self.summary()
+        self.testbed.recording.write_all()
+        if self._writer:
+            self._writer.finish(summary, attachments or {})
+        return summary
+
+
+def new_header(
+    made_by: Literal["record", "fuzz", "replay"],
+    target: Target,
+    topology: Topology,
+    seed: int | None = None,
+) -> Header:
+    return Header(secrets.token_hex(16), made_by, time.time(), target, topology, seed)
+
+
+@contextmanager
+def open_run(
+    header: Header,
+    policy: Policy,
+    out: Path | None,
+    options: Options,
+    quiet_s: float | None = None,
+) -> Iterator[Run]:
+    """The trace appears at `out` only once it is whole. A known `quiet_s` is not learned again."""
+    with ExitStack() as resources:
+        writer = resources.enter_context(_writing(out, header)) if out else None
+        recording = Recording(writer)
+        testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
+        yield Run(header, testbed, writer, quiet_s)
+
+
+@contextmanager
+def _writing(out: Path, header: Header) -> Iterator[TraceWriter]:
+    is_special = out.exists() and not out.is_file()  # such as /dev/null, which must not be replaced
+    partial = out if is_special else out.with_name(f".{out.name}.{os.getpid()}.partial")
+    try:
+        stream = partial.open("wb")
+    except OSError as error:
+        raise BadInputError(f"{out}: cannot be written: {error.strerror}") from error
+    try:
+        with stream:
+            yield TraceWriter(stream, header)
+        partial.replace(out)
+    finally:
+        if not is_special:
+            partial.unlink(missing_ok=True)

@@ -1,0 +1,76 @@
+"""A run's temporary folder: the target's files, the topology, and each replica's state."""
+
+import fcntl
+import importlib.util
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from winnow.trace.errors import BadInputError
+from winnow.trace.target import INVARIANTS, Target
+from winnow.trace.target_file import unpack_files
+from winnow.trace.topology import Topology
+
+_PREFIX = "winnow-run-"
+_SURELY_LOCKED_AFTER_S = 60
+
+
+class Workspace:
+    def __init__(self, target: Target, topology: Topology) -> None:
+        _remove_abandoned()
+        self._target = target
+        self.folder = Path(tempfile.mkdtemp(prefix=_PREFIX))
+        self._lock = os.open(self.folder, os.O_RDONLY)
+        fcntl.flock(self._lock, fcntl.LOCK_EX)
+        self.here = self.folder / "target"
+        self.here.mkdir()
+        unpack_files(target, self.here)
+        self.topology = self.folder / "topology.json"
+        self.topology.write_bytes(msgspec.json.encode(topology))
+        for replica in range(target.replicas):
+            self.state_dir(replica).mkdir()
+
+    def state_dir(self, replica: int) -> Path:
+        return self.folder / f"state-{replica}"
+
+    def custom_invariants(self) -> dict[str, Callable[[Any], str | None]]:
+        names = self._target.check.invariants
+        return {name: self._load_function(name) for name in names if name not in INVARIANTS}
+
+    def _load_function(self, name: str) -> Callable[[Any], str | None]:
+        file, _, function_name = name.rpartition(":")
+        spec = importlib.util.spec_from_file_location("winnow_invariant", self.here / file)
+        if spec is None or spec.loader is None:
+            raise BadInputError(f"invariant {name}: {file} is not a Python file")
+        try:
+            module = importlib.util.module_from_spec(spec)
+            spec.loader.exec_module(module)
+            function: Callable[[Any], str | None] = getattr(module, function_name)
+        except Exception as error:
+            raise BadInputError(f"invariant {name} cannot be loaded: {error!r}") from error
+        return function
+
+    def close(self) -> None:
+        shutil.rmtree(self.folder, ignore_errors=True)
+        os.close(self._lock)
+
+
+def _remove_abandoned() -> None:
+    """Clears up after runs that were killed: theirs are the folders that nobody has locked."""
+    for folder in Path(tempfile.gettempdir()).glob(f"{_PREFIX}*"):
+        with suppress(OSError):
+            if time.time() - folder.stat().st_mtime < _SURELY_LOCKED_AFTER_S:
+                continue
+            lock = os.open(folder, os.O_RDONLY)
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                shutil.rmtree(folder, ignore_errors=True)
+            finally:
+                os.close(lock)

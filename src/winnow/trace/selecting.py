@@ -1,0 +1,83 @@
+"""What a selector names. Its replicas must be numbers, except where they are being renamed."""
+
+from collections.abc import Callable
+
+from msgspec.structs import astuple, replace
+
+from winnow.trace.events import Message, Node, Record, StateChange
+from winnow.trace.lines import Line, ReplicaName, Selector
+from winnow.trace.openflow_types import type_of
+
+Renaming = Callable[[ReplicaName], ReplicaName]
+
+
+def selects_message(selector: Selector, source: Node, dest: Node, data: bytes) -> bool:
+    if selector.state is not None:
+        return False
+    if source < 0 and dest < 0:
+        is_named = (
+            not names_openflow(selector)
+            and selector.sender in (None, ~source)
+            and selector.receiver in (None, ~dest)
+        )
+    else:
+        is_to_switch = source < 0
+        switch, replica = (dest, ~source) if is_to_switch else (source, ~dest)
+        is_named = (
+            selector.switch in (None, switch)
+            and selector.replica in (None, replica)
+            and selector.direction in (None, "to-switch" if is_to_switch else "to-controller")
+            and (selector.type is None or selector.type == type_of(data))
+            and not names_peers(selector)
+        )
+    return is_named and (selector.contains is None or selector.contains.encode() in data)
+
+
+def selects(selector: Selector, record: Record) -> bool:
+    if isinstance(record, Message):
+        return selects_message(selector, record.source, record.dest, record.data)
+    return (
+        isinstance(record, StateChange)
+        and selector.state == record.name
+        and selector.replica in (None, record.replica)
+    )
+
+
+def names_openflow(selector: Selector) -> bool:
+    fields = (selector.switch, selector.direction, selector.type, selector.replica)
+    return fields != (None, None, None, None)
+
+
+def names_peers(selector: Selector) -> bool:
+    if selector.sender is not None or selector.receiver is not None:
+        return True
+    return selector.contains is not None and not names_openflow(selector)
+
+
+def contradict(one: Selector, other: Selector) -> bool:
+    if any(names_peers(a) and names_openflow(b) for a, b in ((one, other), (other, one))):
+        return True
+    pairs = zip(astuple(one), astuple(other), strict=True)
+    return any(None not in pair and pair[0] != pair[1] for pair in pairs)
+
+
+def replica_of(line: Line) -> ReplicaName | None:
+    """The replica that a line is about, and that its `as` names."""
+    selector = line.selector or Selector()
+    names = (line.replica, selector.replica, selector.sender, selector.receiver)
+    return next((name for name in names if name is not None), None)
+
+
+def renamed_selector(selector: Selector, rename: Renaming) -> Selector:
+    names = {"replica": selector.replica, "sender": selector.sender, "receiver": selector.receiver}
+    renamed = {field: rename(name) for field, name in names.items() if name is not None}
+    return replace(selector, **renamed)
+
+
+def renamed_line(line: Line, rename: Renaming) -> Line:
+    return replace(
+        line,
+        replica=None if line.replica is None else rename(line.replica),
+        selector=line.selector and renamed_selector(line.selector, rename),
+        after=line.after and renamed_selector(line.after, rename),
+    )
