@@ -1,5 +1,5 @@
 """The farm's storage: blobs and a ledger on five NATS JetStream replicas.
 
 `interface` is what the rest of the farm sees. `client` implements it on real stores, and `memory`
-in one process. `winnow.farm.nodes` runs the stores themselves.
+in one process. `winnow.farm.launcher` runs the stores themselves.
 """

@@ -67,10 +67,11 @@ class Ledger(Protocol):
     A log's name is words of letters, digits, `-` and `_`, joined by dots: `job.4f2a`.
     """
 
-    async def read(self, logs: str, after: int = EMPTY) -> Page:
+    async def read(self, logs: str, after: int = EMPTY, limit: int | None = None) -> Page:
         """Every append above version `after` that anyone had seen before this call began.
 
-        `logs` is a name, in which a `*` may stand for any one word: `job.*`.
+        `logs` is a name, in which a `*` may stand for any one word: `job.*`. With a `limit`, only
+        the first so many are given, and a page with fewer is the last.
         """
 
     async def append(
@@ -139,4 +140,7 @@ class Storage(Protocol):
         """As last heard, up to two seconds ago. For display."""
 
     async def require_writable(self) -> None:
-        """Proves by a write that there is a quorum with room, or raises UnavailableError in 4 s."""
+        """Proves by a write that there is a quorum with room, or raises UnavailableError.
+
+        It waits out an election, and takes at most 4 s to refuse when there is no quorum.
+        """

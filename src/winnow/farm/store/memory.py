@@ -67,7 +67,7 @@ class MemoryLedger:
         self._contents = contents
         self._faults = faults
 
-    async def read(self, logs: str, after: int = EMPTY) -> Page:
+    async def read(self, logs: str, after: int = EMPTY, limit: int | None = None) -> Page:
         names.check_pattern(logs)
 
         def look() -> Page:
@@ -77,6 +77,7 @@ class MemoryLedger:
             else:
                 whole = self._contents.logs.get(logs, [])
                 found = tuple(append for append in whole if append.version > after)
+            found = found[:limit]
             return Page(found, found[-1].version if found else after)
 
         return await self._faults.read(look)

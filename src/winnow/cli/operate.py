@@ -1,0 +1,209 @@
+"""Commands that set up and run a farm."""
+
+import signal
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from winnow.cli.output import (
+    CommandError,
+    JsonFlag,
+    Status,
+    counted,
+    example,
+    finish,
+    note,
+    print_json,
+    say,
+)
+from winnow.trace.errors import BadInputError
+
+if TYPE_CHECKING:
+    from winnow.farm.operate.local import LocalFarm
+
+app = typer.Typer()
+
+FarmFolder = Annotated[Path, typer.Option("--dir", metavar="DIR", help="The farm's folder.")]
+
+
+@app.command(epilog=example("winnow up --dir farm --workers 8 --detach"))
+def up(
+    folder: FarmFolder,
+    workers: Annotated[
+        int | None,
+        typer.Option(min=0, metavar="N", help="By default as before, or one for every two cores."),
+    ] = None,
+    detach: Annotated[
+        bool, typer.Option("--detach", help="Return once the farm is ready, and leave it running.")
+    ] = False,
+    as_json: JsonFlag = False,
+) -> None:
+    """Start a farm on this machine: five stores, three coordinators, and workers.
+
+    On a folder that holds a farm, it starts the nodes that are not running. The URL and the token
+    stay the same.
+    """
+    import asyncio
+
+    from winnow.farm.operate.local import LocalFarm
+    from winnow.farm.operate.readiness import NotReadyError, bring_up
+
+    farm = LocalFarm(folder)
+    farm.create_if_new()
+    wanted = farm.plan(workers)
+    names = {node.name for node in wanted}
+    farm.retire([node for node in farm.nodes() if node.name not in names])
+    for number in () if detach else (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.default_int_handler)
+    try:
+        asyncio.run(bring_up(farm, wanted))
+        _announce(farm, as_json)
+        if not detach:
+            note("Press Ctrl-C to stop it.")
+            _wait_while_running(farm)
+    except NotReadyError as error:
+        left = f"\nThe other nodes still run: `winnow down --dir {folder}` stops them."
+        raise CommandError(f"{error}{left if detach else ''}", Status.REFUSED) from error
+    finally:
+        if not detach:
+            farm.stop()
+
+
+@app.command(epilog=example("winnow down --dir farm"))
+def down(folder: FarmFolder, as_json: JsonFlag = False) -> None:
+    """Stop the farm that `winnow up` started. Its data stays."""
+    from winnow.farm.operate.local import LocalFarm
+
+    farm = LocalFarm(folder)
+    farm.config()
+    running = sum(node.alive for node in farm.nodes())
+    farm.stop()
+    finish(f"Stopped {counted(running, 'node')}.", _describe(farm), as_json)
+
+
+@app.command(
+    epilog=example(
+        "winnow configure -o config --stores s1,s2,s3,s4,s5 --coordinators c1,c2,c3 --tls",
+        "winnow configure -o config --add-stores s6,s7,s8,s9,s10",
+    )
+)
+def configure(
+    out: Annotated[Path, typer.Option("-o", "--out", metavar="DIR", help="Where the files go.")],
+    stores: Annotated[
+        str, typer.Option(metavar="HOSTS", help="Five machines, or ten, ..., with commas between.")
+    ] = ",".join(["127.0.0.1"] * 5),
+    coordinators: Annotated[
+        str, typer.Option(metavar="HOSTS", help="Three machines or more.")
+    ] = ",".join(["127.0.0.1"] * 3),
+    listen: Annotated[
+        str | None,
+        typer.Option(metavar="ADDRESS", help="Such as 0.0.0.0. By default, each node's own host."),
+    ] = None,
+    port: Annotated[
+        int,
+        typer.Option(
+            min=1, max=65000, metavar="N", help="The coordinators'. Stores take N+10 to N+12."
+        ),
+    ] = 9640,
+    tls: Annotated[bool, typer.Option("--tls", help="Encrypt, with new certificates.")] = False,
+    nats_server: Annotated[
+        str | None, typer.Option(metavar="PATH", help="Your own NATS server, on the stores.")
+    ] = None,
+    add_stores: Annotated[
+        str | None,
+        typer.Option(metavar="HOSTS", help="Add five stores to the farm that is in DIR."),
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Make the configuration of a farm on many machines: a file for each role, with new secrets."""
+    from winnow.farm.operate import configure as files
+
+    if add_stores is not None:
+        farm = files.with_more_stores(files.load_farm(out), _hosts(add_stores))
+    elif (out / files.STORE_FILE).exists():
+        raise BadInputError(f"{out} holds a farm's secrets already: choose another folder")
+    else:
+        farm = files.new_farm(
+            _hosts(stores),
+            _hosts(coordinators),
+            first_port=port,
+            listen=listen,
+            tls=tls,
+            nats_server=nats_server,
+        )
+    try:
+        files.save_farm(farm, out)
+    except OSError as error:
+        raise BadInputError(f"{out}: {error.strerror}") from error
+    places = [("store", each.name, each.host) for each in farm.store.access.stores]
+    places += [("coordinator", each.name, each.host) for each in farm.coordinator.coordinators]
+    url = ",".join(farm.urls)
+    lines = [
+        f"Copy each role's file from {out} to its machines, and run:",
+        *(
+            f"  on {host}: winnow {role} --config {role}.json --name {name} --dir DIR"
+            for role, name, host in places
+        ),
+        "  on each worker: winnow worker --config worker.json --dir DIR",
+        f"Clients need WINNOW_URL={url}, and a WINNOW_TOKEN from {files.COORDINATOR_FILE}.",
+    ]
+    result = {
+        "url": url,
+        "tokens": {token.name: token.secret for token in farm.coordinator.tokens},
+        "nodes": [{"name": name, "role": role, "host": host} for role, name, host in places],
+    }
+    finish("\n".join(lines), result, as_json)
+
+
+@app.command(epilog=example("winnow store --config store.json --name store1 --dir /var/lib/winnow"))
+def store(
+    config: Annotated[Path, typer.Option(metavar="FILE", help="From `winnow configure`.")],
+    name: Annotated[str, typer.Option("--name", metavar="NAME", help="store1, store2, ...")],
+    folder: Annotated[Path, typer.Option("--dir", metavar="DIR", help="Where its data goes.")],
+) -> None:
+    """Run one store, until SIGTERM."""
+    from winnow.farm.launcher.store import run_store
+
+    run_store(config, name, folder)
+
+
+def _hosts(text: str) -> list[str]:
+    hosts = [host.strip() for host in text.split(",")]
+    for host in hosts:
+        if not host or host.count(":") == 1 or any(mark in host for mark in " /@[]"):
+            raise BadInputError(f"{host!r} is not a host's name or address (ports go in --port)")
+    return hosts
+
+
+def _describe(farm: "LocalFarm") -> dict[str, object]:
+    config = farm.config()
+    nodes = [
+        {
+            "name": node.name,
+            "role": node.role,
+            "pid": node.pid,
+            "dir": str(farm.folder_of(node.name)),
+        }
+        for node in farm.nodes()
+    ]
+    return {"url": ",".join(config.urls), "token": config.token("admin"), "nodes": nodes}
+
+
+def _announce(farm: "LocalFarm", as_json: bool) -> None:
+    described = _describe(farm)
+    workers = sum(node.role == "worker" for node in farm.nodes())
+    note(f"The farm in {farm.folder} is up, with {counted(workers, 'worker')}.")
+    if as_json:
+        print_json(described)
+    else:
+        say(f"export WINNOW_URL={described['url']}\nexport WINNOW_TOKEN={described['token']}")
+
+
+def _wait_while_running(farm: "LocalFarm") -> None:
+    import contextlib
+    import time
+
+    with contextlib.suppress(KeyboardInterrupt):
+        while any(node.alive for node in farm.nodes()):
+            time.sleep(0.5)

@@ -1,0 +1,5 @@
+"""Runs one store: a NATS server, and all that it needs in order to be trusted with data.
+
+`admission` decides when the server may start, `disk` remembers how far this store had got, `server`
+configures and runs NATS, `scrub` finds and mends damage, and `store` ties them together.
+"""

@@ -1,0 +1,1 @@
+"""The operator's tasks: making a configuration, running a farm on one machine, and salvage."""

@@ -1,0 +1,196 @@
+"""Makes a farm's configuration: addresses, fresh secrets, and certificates if wanted."""
+
+import collections
+import datetime
+import os
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+from typing import get_args
+
+import msgspec
+from msgspec import Struct, structs
+
+from winnow.farm.config import (
+    REPLICAS,
+    Access,
+    CoordinatorAddress,
+    CoordinatorConfig,
+    Identity,
+    Right,
+    StoreAddress,
+    StoreConfig,
+    Token,
+    WorkerConfig,
+    load_config,
+)
+from winnow.farm.store.links import host_and_port
+from winnow.farm.store.memo import sync_folder
+from winnow.trace.errors import BadInputError
+
+LOOPBACK = "127.0.0.1"
+FIRST_PORT = 9640
+
+STORE_FILE = "store.json"
+COORDINATOR_FILE = "coordinator.json"
+WORKER_FILE = "worker.json"
+AUTHORITY_FILE = "authority.pem"
+AUTHORITY_KEY_FILE = "authority.key"
+
+
+class Farm(Struct, frozen=True):
+    store: StoreConfig
+    coordinator: CoordinatorConfig
+    worker: WorkerConfig
+    authority_key: str | None = None  # needed only to add machines, so no node has it
+
+    @property
+    def urls(self) -> list[str]:
+        scheme = "https" if self.coordinator.identity else "http"
+        return [
+            f"{scheme}://{host_and_port(address.host, address.port)}"
+            for address in self.coordinator.coordinators
+        ]
+
+    def token(self, right: Right) -> str:
+        for token in self.coordinator.tokens:
+            if token.right == right:
+                return token.secret
+        raise BadInputError(f"{COORDINATOR_FILE} has no token with the right to {right}")
+
+
+def new_farm(
+    store_hosts: Sequence[str] = (LOOPBACK,) * REPLICAS,
+    coordinator_hosts: Sequence[str] = (LOOPBACK,) * 3,
+    *,
+    first_port: int = FIRST_PORT,
+    listen: str | None = None,
+    tls: bool = False,
+    nats_server: str | None = None,
+) -> Farm:
+    """Coordinators take `first_port` and up, and stores `first_port` + 10 and up."""
+    if not coordinator_hosts or max(collections.Counter(coordinator_hosts).values()) > 10:
+        raise BadInputError("a farm needs a coordinator, and can have ten on a machine at most")
+    coordinators = tuple(
+        CoordinatorAddress(
+            f"coordinator{index + 1}", host, first_port + coordinator_hosts[:index].count(host)
+        )
+        for index, host in enumerate(coordinator_hosts)
+    )
+    farm_id, roll_call_secret = secrets.token_hex(4), _secret()
+    stores = _store_addresses(store_hosts, first_port + 10)
+    store_access = Access(farm_id, stores, "store", _secret(), roll_call_secret)
+    coordinator_access = Access(farm_id, stores, "coordinator", _secret(), roll_call_secret)
+    worker_access = Access(farm_id, stores, "worker", _secret())
+    tokens = tuple(Token(right, right, _secret()) for right in get_args(Right))
+    farm = Farm(
+        StoreConfig(
+            store_access,
+            coordinator_access.password,
+            worker_access.password,
+            listen=listen,
+            nats_server=nats_server,
+        ),
+        CoordinatorConfig(coordinator_access, coordinators, tokens, listen=listen),
+        WorkerConfig(worker_access),
+    )
+    return _with_certificates(farm) if tls else farm
+
+
+def with_more_stores(farm: Farm, hosts: Sequence[str]) -> Farm:
+    """Adds groups of five. The stores that there are keep their addresses."""
+    before = farm.store.access.stores
+    added = _store_addresses([*(store.host for store in before), *hosts], before[0].client_port)
+    grown = _with_access(farm, stores=before + added[len(before) :])
+    return _with_certificates(grown) if farm.store.access.authority else grown
+
+
+def save_farm(farm: Farm, folder: Path) -> None:
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if farm.store.access.authority is not None and farm.authority_key is not None:
+        write_private(folder / AUTHORITY_FILE, farm.store.access.authority.encode())
+        write_private(folder / AUTHORITY_KEY_FILE, farm.authority_key.encode())
+    # The stores' file goes last, as the mark of a finished folder.
+    for name, config in [
+        (WORKER_FILE, farm.worker),
+        (COORDINATOR_FILE, farm.coordinator),
+        (STORE_FILE, farm.store),
+    ]:
+        write_private(folder / name, msgspec.json.format(msgspec.json.encode(config)) + b"\n")
+
+
+def load_farm(folder: Path) -> Farm:
+    key_path = folder / AUTHORITY_KEY_FILE
+    return Farm(
+        load_config(folder / STORE_FILE, StoreConfig),
+        load_config(folder / COORDINATOR_FILE, CoordinatorConfig),
+        load_config(folder / WORKER_FILE, WorkerConfig),
+        key_path.read_text() if key_path.exists() else None,
+    )
+
+
+def write_private(path: Path, data: bytes) -> None:
+    """All or nothing, synced, and for the owner's eyes only."""
+    draft = path.with_name(f".{path.name}.draft")
+    with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as stream:
+        stream.write(data)
+        stream.flush()
+        os.fsync(stream.fileno())
+    draft.replace(path)
+    sync_folder(path.parent)
+
+
+def _secret() -> str:
+    # Letters and digits only: it goes into URLs, shells and NATS's configuration.
+    return secrets.token_hex(24)
+
+
+def _store_addresses(hosts: Sequence[str], first_port: int) -> tuple[StoreAddress, ...]:
+    if not hosts or len(hosts) % REPLICAS:
+        raise BadInputError(f"stores come in groups of {REPLICAS}, and {len(hosts)} were named")
+    addresses = []
+    for index, host in enumerate(hosts):
+        port = first_port + 3 * hosts[:index].count(host)
+        name = f"store{index + 1}"
+        addresses.append(StoreAddress(name, index // REPLICAS, host, port, port + 1, port + 2))
+    return tuple(addresses)
+
+
+def _with_access(farm: Farm, **changes: object) -> Farm:
+    store, coordinator, worker = farm.store, farm.coordinator, farm.worker
+    return Farm(
+        structs.replace(store, access=structs.replace(store.access, **changes)),
+        structs.replace(coordinator, access=structs.replace(coordinator.access, **changes)),
+        structs.replace(worker, access=structs.replace(worker.access, **changes)),
+        farm.authority_key,
+    )
+
+
+def _with_certificates(farm: Farm) -> Farm:
+    """One certificate for the stores and one for the coordinators, from one authority."""
+    import trustme
+
+    pem = farm.store.access.authority
+    if pem is None:
+        authority = trustme.CA(organization_name="Winnow", organization_unit_name="farm")
+    elif farm.authority_key is not None:
+        authority = trustme.CA.from_pem(pem.encode(), farm.authority_key.encode())
+    else:
+        raise BadInputError(f"new machines need certificates, so {AUTHORITY_KEY_FILE} is needed")
+
+    def identity(hosts: set[str]) -> Identity:
+        expiry = datetime.datetime.now() + datetime.timedelta(days=10 * 365)
+        leaf = authority.issue_cert(*sorted(hosts), organization_name="Winnow", not_after=expiry)
+        return Identity(
+            leaf.cert_chain_pems[0].bytes().decode(), leaf.private_key_pem.bytes().decode()
+        )
+
+    farm = _with_access(farm, authority=pem or authority.cert_pem.bytes().decode())
+    store_hosts = {store.host for store in farm.store.access.stores}
+    coordinator_hosts = {address.host for address in farm.coordinator.coordinators}
+    return Farm(
+        structs.replace(farm.store, identity=identity(store_hosts)),
+        structs.replace(farm.coordinator, identity=identity(coordinator_hosts)),
+        farm.worker,
+        authority.private_key_pem.bytes().decode(),
+    )

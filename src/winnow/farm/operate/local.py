@@ -1,0 +1,195 @@
+"""A whole farm on one machine, in one folder.
+
+config/       as `winnow configure` makes it
+nodes/NAME/   each node's disk
+logs/NAME.log
+nodes.json    the processes
+"""
+
+import contextlib
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct, structs
+
+from winnow.farm.operate import configure, ports
+from winnow.farm.operate.configure import Farm
+from winnow.trace.errors import BadInputError
+
+Role = Literal["store", "coordinator", "worker"]
+
+STOP_S = 15.0
+
+_MODULES: dict[Role, str] = {
+    "store": "winnow.farm.launcher",
+    "coordinator": "winnow.farm.coordinator",
+    "worker": "winnow.farm.worker",
+}
+
+
+class Node(Struct, frozen=True):
+    name: str
+    role: Role
+    pid: int = 0  # leads the node's process group
+    birth: str = ""  # tells this process from a later one with the same pid
+
+    @property
+    def alive(self) -> bool:
+        return self._state() not in (None, "Z", "X")
+
+    @property
+    def paused(self) -> bool:
+        return self._state() == "T"
+
+    def signal(self, number: int) -> None:
+        if self._state() is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.pid, number)
+
+    def _state(self) -> str | None:
+        state, birth = _inspect(self.pid)
+        return state if birth == self.birth else None
+
+
+def _inspect(pid: int) -> tuple[str | None, str]:
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return None, ""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return fields[0], f"{boot} {fields[19]}"
+
+
+class LocalFarm:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder.resolve()
+        self.config_folder = self.folder / "config"
+        self._children: list[subprocess.Popen[bytes]] = []
+
+    @property
+    def exists(self) -> bool:
+        return (self.config_folder / configure.STORE_FILE).exists()
+
+    def config(self) -> Farm:
+        if not self.exists:
+            raise BadInputError(f"{self.folder} holds no farm (`winnow up --dir` makes one)")
+        return configure.load_farm(self.config_folder)
+
+    def create_if_new(self, tls: bool = False) -> None:
+        try:
+            self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        except OSError as error:
+            raise BadInputError(f"{self.folder}: {error.strerror}") from error
+        with self._locked():
+            if self.exists:
+                return
+            self.config_folder.mkdir(mode=0o700, exist_ok=True)
+            farm = configure.new_farm(first_port=ports.claim_block(self.config_folder), tls=tls)
+            worker = structs.replace(farm.worker, hide=(str(self.folder),))
+            configure.save_farm(structs.replace(farm, worker=worker), self.config_folder)
+
+    def folder_of(self, name: str) -> Path:
+        return self.folder / "nodes" / name
+
+    def log_of(self, name: str) -> Path:
+        return self.folder / "logs" / f"{name}.log"
+
+    def nodes(self) -> list[Node]:
+        """Those that were last started, whether or not they still run."""
+        for child in self._children:
+            child.poll()
+        try:
+            return msgspec.json.decode((self.folder / "nodes.json").read_bytes(), type=list[Node])
+        except FileNotFoundError:
+            return []
+
+    def plan(self, workers: int | None) -> list[Node]:
+        """Every node that the farm should have. With None, as many workers as it had."""
+        config, known = self.config(), self.nodes()
+        if workers is None:
+            had = sum(node.role == "worker" for node in known)
+            is_first_start = all(node.role == "store" for node in known)
+            workers = max(2, len(os.sched_getaffinity(0)) // 2) if is_first_start else had
+        return [
+            *(Node(store.name, "store") for store in config.store.access.stores),
+            *(Node(address.name, "coordinator") for address in config.coordinator.coordinators),
+            *(Node(f"worker{number + 1}", "worker") for number in range(workers)),
+        ]
+
+    def start(self, wanted: Sequence[Node]) -> None:
+        """Starts those that are not running, and leaves the rest alone."""
+        with self._locked():
+            nodes = {node.name: node for node in self.nodes()}
+            try:
+                for node in wanted:
+                    if node.name not in nodes or not nodes[node.name].alive:
+                        nodes[node.name] = self._spawn(node)
+            finally:
+                self._save(list(nodes.values()))
+
+    def retire(self, unwanted: Sequence[Node]) -> None:
+        with self._locked():
+            self._stop(unwanted)
+            self._save([node for node in self.nodes() if node not in unwanted])
+
+    def stop(self) -> None:
+        """Stores go last, so that the others can save what they hold."""
+        with self._locked():
+            nodes = self.nodes()
+            for role in ("worker", "coordinator", "store"):
+                self._stop([node for node in nodes if node.role == role])
+
+    def _stop(self, nodes: Sequence[Node]) -> None:
+        for numbers in ([signal.SIGTERM, signal.SIGCONT], [signal.SIGKILL]):
+            for node in nodes:
+                for number in numbers:
+                    node.signal(number)
+            deadline_s = time.monotonic() + STOP_S
+            while any(node.alive for node in nodes) and time.monotonic() < deadline_s:
+                time.sleep(0.02)
+        for child in self._children:
+            child.poll()
+
+    def _spawn(self, node: Node) -> Node:
+        folder, log_path = self.folder_of(node.name), self.log_of(node.name)
+        for needed in (folder.parent, folder, log_path.parent):
+            needed.mkdir(mode=0o700, exist_ok=True)
+        command = [
+            *(sys.executable, "-m", _MODULES[node.role]),
+            *("--config", str(self.config_folder / f"{node.role}.json")),
+            *("--name", node.name, "--dir", str(folder)),
+        ]
+        # Controllers inherit from workers, and have no business with the user's token.
+        environment = {key: value for key, value in os.environ.items() if key != "WINNOW_TOKEN"}
+        with log_path.open("ab") as log:
+            child = subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                cwd="/",
+                env=environment,
+                start_new_session=True,
+            )
+        self._children.append(child)
+        return Node(node.name, node.role, child.pid, _inspect(child.pid)[1])
+
+    def _save(self, nodes: list[Node]) -> None:
+        configure.write_private(self.folder / "nodes.json", msgspec.json.encode(nodes))
+
+    @contextlib.contextmanager
+    def _locked(self) -> Iterator[None]:
+        descriptor = os.open(self.folder, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            yield
+        finally:
+            os.close(descriptor)

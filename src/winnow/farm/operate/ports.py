@@ -1,0 +1,70 @@
+"""Ports for farms that share a machine."""
+
+import contextlib
+import os
+import random
+import socket
+import tempfile
+from pathlib import Path
+
+from winnow.farm.config import StoreAddress
+from winnow.trace.errors import BadInputError
+
+# Below the testbed's ports for controllers, and below those that Linux gives to outgoing calls.
+BLOCK_SIZE = 50
+BLOCKS = range(10_000, 20_000, BLOCK_SIZE)
+
+
+def claim_block(config_folder: Path) -> int:
+    """The first of BLOCK_SIZE free ports. They stay claimed for as long as the folder exists.
+
+    A farm that is down listens on nothing, yet must come back at the same URL.
+    """
+    claims = Path(tempfile.gettempdir()) / f"winnow-ports-{os.getuid()}"
+    claims.mkdir(mode=0o700, exist_ok=True)
+    # Tests seed the shared generator.
+    blocks = random.SystemRandom().sample(BLOCKS, len(BLOCKS))
+    for first_port in blocks:
+        claim = claims / str(first_port)
+        if claim.is_symlink() and not claim.exists():
+            claim.unlink(missing_ok=True)
+        if _block_is_free(first_port):
+            with contextlib.suppress(FileExistsError):
+                claim.symlink_to(config_folder.absolute())
+                return first_port
+    # Every block belongs to some farm, so share with one of those that are down.
+    for first_port in filter(_block_is_free, blocks):
+        return first_port
+    raise BadInputError(f"there are no free ports from {BLOCKS.start} to {BLOCKS.stop}")
+
+
+def require_free(host: str, store: StoreAddress) -> None:
+    for port, kind in [
+        (store.roll_call_port, socket.SOCK_DGRAM),
+        (store.client_port, socket.SOCK_STREAM),
+        (store.route_port, socket.SOCK_STREAM),
+    ]:
+        try:
+            _bind(host, port, kind)
+        except OSError as error:
+            raise BadInputError(
+                f"{store.name} cannot listen on {host} port {port}: {error.strerror}"
+                " (is it running already, or is this another machine's address?)"
+            ) from error
+
+
+def _block_is_free(first_port: int) -> bool:
+    try:
+        for port in range(first_port, first_port + BLOCK_SIZE):
+            _bind("127.0.0.1", port, socket.SOCK_STREAM)
+            _bind("127.0.0.1", port, socket.SOCK_DGRAM)
+    except OSError:
+        return False
+    return True
+
+
+def _bind(host: str, port: int, kind: socket.SocketKind) -> None:
+    with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, kind) as probe:
+        if kind == socket.SOCK_STREAM:
+            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        probe.bind((host, port))

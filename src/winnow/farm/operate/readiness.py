@@ -1,0 +1,108 @@
+"""Starts a local farm's nodes, and waits until the farm can be used."""
+
+import asyncio
+import contextlib
+import ssl
+import time
+from collections.abc import AsyncIterator, Sequence
+
+import httpx
+
+from winnow.farm.config import QUORUM, Access
+from winnow.farm.operate.local import LocalFarm, Node
+from winnow.farm.store.roll_call import Report, RollCall
+
+READY_S = 60.0
+# Once there is a quorum, how long to wait for the other stores. A refill may take much longer.
+STRAGGLERS_S = 15.0
+
+
+class NotReadyError(Exception):
+    """The text says what each node is waiting for."""
+
+
+@contextlib.asynccontextmanager
+async def calling_the_roll(access: Access) -> AsyncIterator[RollCall]:
+    roll_call = RollCall(access, access.stores, {})
+    await roll_call.open()
+    calling = asyncio.create_task(roll_call.run(every_s=0.1))
+    try:
+        yield roll_call
+    finally:
+        calling.cancel()
+        await asyncio.wait([calling])
+
+
+def is_serving(report: Report | None) -> bool:
+    return report is not None and report.state == "serving" and report.in_touch
+
+
+async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
+    """A node that someone has paused is left so, and not waited for."""
+    config = farm.config()
+    access = config.coordinator.access
+    names = [address.name for address in config.coordinator.coordinators]
+    urls = dict(zip(names, config.urls, strict=True))
+    trust = ssl.create_default_context(cadata=access.authority) if access.authority else False
+    first_pids = {node.name: node.pid for node in farm.nodes()}
+    farm.start(wanted)
+    began_s = time.monotonic()
+    usable_since_s = None
+    async with (
+        calling_the_roll(access) as roll_call,
+        httpx.AsyncClient(verify=trust, trust_env=False, timeout=2) as http,
+    ):
+        while True:
+            await asyncio.sleep(0.15)
+            nodes = [node for node in farm.nodes() if node.name in {each.name for each in wanted}]
+            if dead := [node for node in nodes if not node.alive]:
+                _restart_or_give_up(farm, dead, first_pids)
+                continue
+            reports = roll_call.reports()
+            awake = [node for node in nodes if not node.paused]
+            late_stores = {
+                node.name: _describe(reports.get(node.name))
+                for node in awake
+                if node.role == "store" and not is_serving(reports.get(node.name))
+            }
+            late_coordinators = {
+                node.name: complaint
+                for node in awake
+                if node.role == "coordinator" and (complaint := await _probe(http, urls[node.name]))
+            }
+            first_group = [reports.get(store.name) for store in access.stores if store.group == 0]
+            if sum(map(is_serving, first_group)) >= QUORUM and not late_coordinators:
+                usable_since_s = usable_since_s or time.monotonic()
+                if not late_stores or time.monotonic() - usable_since_s > STRAGGLERS_S:
+                    return
+            elif time.monotonic() - began_s > READY_S:
+                late = late_stores | late_coordinators
+                late |= {node.name: "paused" for node in nodes if node.paused}
+                raise NotReadyError(
+                    "the farm is not ready:\n"
+                    + "\n".join(f"  {name}: {reason}" for name, reason in late.items())
+                )
+
+
+def _restart_or_give_up(farm: LocalFarm, dead: Sequence[Node], first_pids: dict[str, int]) -> None:
+    """A node that was killed a moment ago may still have looked alive when we began."""
+    for node in dead:
+        if node.pid != first_pids.get(node.name):
+            log = farm.log_of(node.name)
+            last_lines = log.read_text(errors="replace").splitlines()[-3:]
+            raise NotReadyError("\n  ".join([f"{node.name} exited; {log} ends:", *last_lines]))
+    farm.start(dead)
+
+
+def _describe(report: Report | None) -> str:
+    if report is None:
+        return "does not answer"
+    return f"{report.state}: {report.detail}" if report.detail else report.state
+
+
+async def _probe(http: httpx.AsyncClient, url: str) -> str | None:
+    try:
+        response = await http.get(f"{url}/health")
+    except httpx.HTTPError:
+        return "does not answer"
+    return None if response.status_code == httpx.codes.OK else response.text[:300]

@@ -1,0 +1,231 @@
+"""Connections to stores. Each stays with one store, so that we know whose answer we hold."""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+import logging
+import random
+import ssl
+import time
+import uuid
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from typing import Literal, TypeVar
+
+import nats.errors
+from nats.aio.client import Client
+from nats.aio.msg import Msg
+
+from winnow.farm.config import Access, StoreAddress
+
+# Each has its own connections and routes, so a flood of blobs cannot hold up the ledger.
+Account = Literal["ledger", "blobs", "system"]
+
+REDIAL_S = 0.5
+CONNECT_S = 3
+
+logger = logging.getLogger(__name__)
+Answer = TypeVar("Answer")
+
+
+class NoAnswerError(Exception):
+    """One store did not give what was asked, though it may have acted."""
+
+
+class NotDeliveredError(NoAnswerError):
+    """The request certainly reached nobody."""
+
+
+def host_and_port(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+async def dial(access: Access, store: StoreAddress, account: Account, ping_s: int) -> Client:
+    """A connection that is never redialled, and whose writes never block."""
+
+    async def note(error: Exception) -> None:
+        refused = "authorization" in str(error).lower() or "permissions" in str(error).lower()
+        logger.log(logging.WARNING if refused else logging.DEBUG, "%s: %r", store.name, error)
+
+    tls = ssl.create_default_context(cadata=access.authority) if access.authority else None
+    client = Client()
+    try:
+        await client.connect(
+            f"nats://{host_and_port(store.host, store.client_port)}",
+            user=f"{access.role}-{account}",
+            password=access.password,
+            tls=tls,
+            tls_handshake_first=tls is not None,
+            error_cb=note,
+            allow_reconnect=False,
+            max_reconnect_attempts=1,
+            reconnect_time_wait=0,
+            connect_timeout=CONNECT_S,
+            ping_interval=ping_s,
+            pending_size=0,
+        )
+    except BaseException as error:
+        await hang_up(client)
+        if isinstance(error, ssl.SSLError | nats.errors.AuthorizationError):
+            logger.warning("%s: %s", store.name, error)
+        if isinstance(error, OSError | nats.errors.Error):
+            raise NotDeliveredError(f"{store.name} cannot be reached") from error
+        raise
+    return client
+
+
+async def hang_up(client: Client) -> None:
+    # Closing flushes, which a frozen store would hold up for ever.
+    with contextlib.suppress(OSError, nats.errors.Error):
+        async with asyncio.timeout(0.5):
+            await client.close()
+
+
+class Link:
+    """Requests to one store. Dials when first used, and from then on whenever the line is lost."""
+
+    def __init__(self, access: Access, store: StoreAddress, account: Account) -> None:
+        self.name = store.name
+        self.let_down_at_s = 0.0  # when it last failed us, or was slow
+        # There are many workers, and none of them has to notice a lost quorum quickly.
+        ping_s = 10 if access.role == "worker" else 1
+        self._dial = functools.partial(dial, access, store, account, ping_s)
+        self._client: Client | None = None
+        self._keeper: asyncio.Task[None] | None = None
+        self._tried = asyncio.Event()
+        self._inbox = f"_INBOX.{uuid.uuid4().hex}"
+        self._numbers = itertools.count()
+        self._open: dict[str, asyncio.Queue[Msg | None]] = {}
+
+    @property
+    def known_down(self) -> bool:
+        return self._tried.is_set() and not (self._client and self._client.is_connected)
+
+    async def close(self) -> None:
+        if self._keeper is not None:
+            self._keeper.cancel()
+            await asyncio.wait([self._keeper])
+
+    async def tell(self, subject: str) -> None:
+        await self._send(subject, b"", "", None)
+
+    async def ask(
+        self, subject: str, data: bytes, timeout_s: float, headers: dict[str, str] | None = None
+    ) -> Msg:
+        (reply,) = await self.ask_until(lambda _: True, subject, data, timeout_s, headers)
+        return reply
+
+    async def ask_until(
+        self,
+        is_last: Callable[[Msg], bool],
+        subject: str,
+        data: bytes,
+        timeout_s: float,
+        headers: dict[str, str] | None = None,
+    ) -> list[Msg]:
+        """Every reply to one request, the last included."""
+        inbox = f"{self._inbox}.{next(self._numbers)}"
+        replies: list[Msg] = []
+        queue = self._open[inbox] = asyncio.Queue()
+        try:
+            async with asyncio.timeout(timeout_s):
+                await self._send(subject, data, inbox, headers)
+                while (reply := await queue.get()) is not None:
+                    if status_of(reply) == "503":
+                        raise NotDeliveredError(f"nobody at {self.name} takes {subject}")
+                    replies.append(reply)
+                    if is_last(reply):
+                        return replies
+            raise NoAnswerError(f"the connection to {self.name} was lost")
+        except TimeoutError:
+            raise NoAnswerError(f"{self.name} did not answer in time") from None
+        finally:
+            del self._open[inbox]
+
+    async def _send(
+        self, subject: str, data: bytes, inbox: str, headers: dict[str, str] | None
+    ) -> None:
+        if self._keeper is None:
+            self._keeper = asyncio.create_task(self._keep())
+        await self._tried.wait()
+        if self._client is None or not self._client.is_connected:
+            raise NotDeliveredError(f"{self.name} cannot be reached")
+        await self._client.publish(subject, data, reply=inbox, headers=headers)
+
+    async def _keep(self) -> None:
+        while True:
+            with contextlib.suppress(NotDeliveredError, nats.errors.Error):
+                await self._hold(await self._dial())
+            self._tried.set()
+            await asyncio.sleep(REDIAL_S * random.uniform(0.5, 1.5))
+
+    async def _hold(self, client: Client) -> None:
+        try:
+            await client.subscribe(f"{self._inbox}.*", cb=self._receive)
+            self._client = client
+            self._tried.set()
+            while client.is_connected:
+                await asyncio.sleep(REDIAL_S)
+        finally:
+            self._client = None
+            for queue in self._open.values():
+                queue.put_nowait(None)
+            await hang_up(client)
+
+    async def _receive(self, message: Msg) -> None:
+        if (queue := self._open.get(message.subject)) is not None:
+            queue.put_nowait(message)
+
+
+def status_of(reply: Msg) -> str | None:
+    return reply.headers.get("Status") if reply.headers else None
+
+
+def by_promise(links: Sequence[Link]) -> list[Link]:
+    """The links that may be up, shuffled to spread the load, with recent let-downs last."""
+    long_ago_s = time.monotonic() - 10
+    hopeful = [link for link in links if not link.known_down]
+    random.shuffle(hopeful)
+    return sorted(hopeful, key=lambda link: max(link.let_down_at_s, long_ago_s))
+
+
+async def first_answers(
+    links: Sequence[Link], ask: Callable[[Link], Awaitable[Answer]], needed: int, hedge_s: float
+) -> list[Answer]:
+    """Asks as few stores as it can, and one more for each that fails or is slow.
+
+    Gives fewer answers than needed only once every store has been tried.
+    """
+    spare: Iterator[Link] = iter(by_promise(links))
+    running: dict[asyncio.Future[Answer], Link] = {}
+    answers: list[Answer] = []
+
+    def start(count: int) -> None:
+        for link in itertools.islice(spare, count):
+            running[asyncio.ensure_future(ask(link))] = link
+
+    start(needed)
+    try:
+        while running and len(answers) < needed:
+            done, _ = await asyncio.wait(running, timeout=hedge_s, return_when="FIRST_COMPLETED")
+            if not done:
+                for link in running.values():
+                    link.let_down_at_s = time.monotonic()
+                start(needed - len(answers))
+            for task in done:
+                link = running.pop(task)
+                try:
+                    answers.append(task.result())
+                except NoAnswerError:
+                    link.let_down_at_s = time.monotonic()
+                    start(1)
+    finally:
+        abandon(list(running))
+    return answers
+
+
+def abandon(tasks: Sequence[asyncio.Future[Answer]]) -> None:
+    """Cancels tasks whose outcome, a failure too, no longer matters."""
+    for task in tasks:
+        task.cancel()
+        task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())

@@ -1,0 +1,117 @@
+"""What a coordinator knows of the stores: how they are, and how far they had got.
+
+The second is kept on its own disk. So if a whole quorum of stores goes back in time together,
+there is still someone to notice.
+"""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from msgspec import Struct
+
+from winnow.farm.config import QUORUM, REPLICAS, Access
+from winnow.farm.store.interface import DamagedError, Health, StoreHealth, UnavailableError
+from winnow.farm.store.memo import MemoFile
+from winnow.farm.store.roll_call import RollCall
+
+CALL_EVERY_S = 0.25
+
+logger = logging.getLogger(__name__)
+
+
+class _Memory(Struct):
+    stamps: dict[str, int] = {}
+    ledger_floor: int = 0
+    gone_back: bool = False
+
+
+class Witness:
+    def __init__(self, access: Access, folder: Path) -> None:
+        self._stores = access.stores
+        self._path = folder / f"witness-{access.farm_id}"
+        self._file = MemoFile(self._path, _Memory)
+        self._memory = self._file.load() or _Memory()
+        self._roll_call = RollCall(access, access.stores, self._memory.stamps)
+
+    async def run(self) -> None:
+        await self._roll_call.open()
+        await asyncio.gather(self._roll_call.run(CALL_EVERY_S), self._keep_saving())
+
+    def ledger_floor(self) -> int:
+        """The highest sequence number seen. Whatever is committed from now on must be above it."""
+        if self._memory.gone_back:
+            raise UnavailableError(self._gone_back())
+        return self._memory.ledger_floor
+
+    def saw_commit(self, sequence: int, floor_before: int) -> None:
+        if sequence <= floor_before:
+            # For good, since new writes would soon carry the sequence numbers past the floor.
+            self._memory.gone_back = True
+            raise UnavailableError(self._gone_back())
+        self._memory.ledger_floor = max(self._memory.ledger_floor, sequence)
+
+    def knows_of_damage(self) -> bool:
+        return any(report.ledger == "damaged" for report in self._roll_call.reports().values())
+
+    def require_nothing_lost(self, after: int) -> None:
+        for report in self._roll_call.reports().values():
+            if report.ledger_lost > after:
+                raise DamagedError(
+                    f"no store has a good copy of message {report.ledger_lost} of the ledger"
+                    " (see docs/operations.md, Salvage)"
+                )
+
+    def lack_of_room(self, group: int) -> str | None:
+        reports = self._roll_call.reports()
+        for store in self._stores:
+            report = reports.get(store.name)
+            if store.group == group and report is not None and report.nearly_full:
+                return (
+                    f"the disk of {store.name} is nearly full ({report.free_bytes // 2**20} MiB"
+                    " free): make room, or set a retention"
+                )
+        return None
+
+    def unfitness(self, group: int) -> str | None:
+        """Why this group should not be given new traces, if it should not."""
+        reports = self._roll_call.reports()
+        heard = [reports.get(store.name) for store in self._stores if store.group == group]
+        running = sum(report is not None and report.in_touch for report in heard)
+        if running < QUORUM:
+            return self.lack_of_room(group) or (
+                f"no storage quorum: {running} of {REPLICAS} stores are in touch,"
+                f" and {QUORUM} are needed"
+            )
+        return self.lack_of_room(group)
+
+    def health(self) -> Health:
+        reports = self._roll_call.reports()
+        stores = tuple(
+            StoreHealth(report.name, report.state, report.detail, report.free_bytes)
+            if (report := reports.get(store.name))
+            else StoreHealth(store.name, "unreachable")
+            for store in self._stores
+        )
+        return Health(self._gone_back() if self._memory.gone_back else self.unfitness(0), stores)
+
+    def _gone_back(self) -> str:
+        return (
+            "the stores have gone back in time: they have forgotten writes that they acknowledged"
+            f" (see docs/operations.md, Salvage; the evidence is in {self._path})"
+        )
+
+    async def _keep_saving(self) -> None:
+        saved = _Memory()
+        while True:
+            await asyncio.sleep(CALL_EVERY_S)
+            memory = self._memory
+            snapshot = _Memory(dict(memory.stamps), memory.ledger_floor, memory.gone_back)
+            if snapshot == saved:
+                continue
+            try:
+                await asyncio.to_thread(self._file.save, snapshot)
+                saved = snapshot
+            except OSError as error:
+                logger.warning("%s cannot be written: %s", self._path, error)
+                await asyncio.sleep(10)
