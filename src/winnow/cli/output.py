@@ -80,7 +80,8 @@ def finish(
     text: str, result: Mapping[str, object], as_json: bool, status: Status = Status.DONE
 ) -> NoReturn:
     """Ends a command with its result, in words and if wanted as JSON."""
-    say(text, as_json)
+    if text:
+        say(text, as_json)
     if as_json:
         print_json(result)
     raise typer.Exit(status)

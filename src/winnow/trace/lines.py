@@ -1,6 +1,6 @@
 """The lines of a scenario: inputs, and the settles between them."""
 
-from typing import Literal
+from typing import Literal, get_args
 
 from msgspec import Struct
 
@@ -25,6 +25,8 @@ Action = Literal[
     "run",
     "settle",
 ]
+ACTIONS: tuple[Action, ...] = get_args(Action)
+
 Direction = Literal["to-switch", "to-controller"]
 
 # A number, "master", "backup", or a name that an earlier line gave with "as".

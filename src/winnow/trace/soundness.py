@@ -26,14 +26,15 @@ from winnow.trace.topology_file import check_topology
 MAX_RECORDS = 5_000_000
 # The words of commands and the groups of state changes: few bytes in a file, but many in memory.
 MAX_WORDS = 5_000_000
+_LATEST_S = 1e11
 
 
 def check_cover(header: Header, summary: Summary) -> None:
     check_target(header.target)
     check_topology(header.topology)
     times = (header.started_unix_s, summary.seconds, summary.startup_s, summary.quiet_s)
-    if not all(map(math.isfinite, times)):
-        raise FlawError((), "a time in it is not a number")
+    if not all(0 <= seconds < _LATEST_S for seconds in times):
+        raise FlawError((), "a time in it is out of range")
     if summary.violation and not summary.violation.witnesses:
         raise FlawError((), "its violation has no witness")
 

@@ -32,12 +32,14 @@ _PHRASES: dict[Action, str] = {
 def describe_line(line: Line) -> str:
     """As in "link 7-9 goes down, after a FLOW_MOD to switch 7"."""
     replica = describe_replica(line.replica) if line.replica is not None else ""
+    if line.alias and not isinstance(line.replica, int):
+        replica += f' ("{line.alias}")'
     text = _PHRASES[line.do].format(
         a=line.a,
         b=line.b,
         switch=line.switch,
         port=line.port,
-        replica=f'{replica} ("{line.alias}")' if line.alias else replica,
+        replica=replica,
         host=line.host,
         to=line.to,
         command=shlex.join(line.command),
@@ -60,7 +62,7 @@ def describe_selector(selector: Selector) -> str:
             "peer message",
             ("from", None if selector.sender is None else describe_replica(selector.sender)),
             ("to", None if selector.receiver is None else describe_replica(selector.receiver)),
-            ("containing", None if selector.contains is None else f'"{selector.contains}"'),
+            ("containing", selector.contains and f'"{selector.contains}"'),
         )
     noun = selector.type or "message"
     switch = None if selector.switch is None else f"switch {selector.switch}"

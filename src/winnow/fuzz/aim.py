@@ -1,0 +1,160 @@
+"""Turns a plan into lines: times each input against the messages that the one before it causes.
+
+An input may follow at once, after a short pause, or just as a certain message is sent. That message
+may also be held across the inputs that follow, or dropped.
+"""
+
+import math
+import random
+
+from msgspec.structs import replace
+
+from winnow.fuzz.faults import REPLICA_INPUTS, Plan
+from winnow.fuzz.reactions import PeerMessage, Reaction, Repertoire, State, Stimulus, SwitchMessage
+from winnow.trace.lines import SETTLE, Line, ReplicaName, Selector
+from winnow.trace.target import Target
+
+# A controller can notice the loss of these, or make up for it by polling. It could not with a
+# packet-in, a handshake or one part of a multipart reply.
+_DROPPABLE_TYPES = frozenset(
+["FLOW_MOD", "GROUP_MOD", "PORT_STATUS", "BARRIER_REQUEST", "BARRIER_REPLY", "ROLE_REQUEST", "ROLE_REPLY", "MULTIPART_REQUEST"]
+)
+
+_AFTER_SHARE = 0.3
+_AFTER_SHARE_WHEN_CAUGHT = 0.8
+_PAUSE_SHARE = 0.15
+_PAUSE_S = (0.0005, 0.03)
+_RELEASE_SHARE = 0.3
+_LEAST_PATIENCE_S = 0.005
+
+
+class Aimer:
+    def __init__(self, chance: random.Random, target: Target, repertoire: Repertoire) -> None:
+        self._chance = chance
+        self._repertoire = repertoire
+        self._grace_s = target.check.grace_s
+        self._replicas = target.replicas
+        # Without framing, a drop would tear a message apart.
+        self._may_drop_peer_messages = target.peers.framing != "opaque"
+
+    def lines_for(self, plan: Plan) -> list[Line]:
+        """The plan's lines in their order, with holds, drops and timing added, and a settle."""
+        lines: list[Line] = []
+        holds: list[Selector] = []
+        timing = SETTLE
+        for line, sites in zip(plan.lines, plan.sites, strict=True):
+            stimulus = self._stimulus_of(line)
+            step = [line]
+            caught = None
+            if not line.after:
+                releases = self._release_some(holds)
+                traps, caught = self._lay_traps(plan, stimulus, sites)
+                holds += [trap.selector for trap in traps if trap.do == "hold" and trap.selector]
+                step = [*traps, line, *releases]
+                step[0] = _timed_like(timing, step[0])
+            lines += step
+            timing = self._draw_timing(stimulus, sites, caught)
+        # A settle would end the holds at once, before the last input had been answered.
+        lines.append(timing if holds else SETTLE)
+        if plan.has_long_wait:
+            position = self._chance.randrange(len(lines) // 2, len(lines))
+            wait_s = self._draw_seconds(self._grace_s / 10, self._grace_s * 2)
+            lines[position] = replace(lines[position], wait_s=wait_s)
+        return lines
+
+    def _stimulus_of(self, line: Line) -> Stimulus:
+        is_lone_master = self._replicas == 1 and line.do in ("controller-crash", "channel-down")
+        return Stimulus(line.do, line.replica == "master" or is_lone_master)
+
+    def _release_some(self, holds: list[Selector]) -> list[Line]:
+        if not holds or self._chance.random() > _RELEASE_SHARE:
+            return []
+        selector = holds.pop(self._chance.randrange(len(holds)))
+        # By now "master" may mean another replica, and then nothing would be released.
+        selector = replace(selector, replica=None, sender=None, receiver=None)
+        return [Line("release", selector=selector, wait_s=self._draw_seconds(*_PAUSE_S))]
+
+    def _lay_traps(
+        self, plan: Plan, stimulus: Stimulus, sites: tuple[int, ...]
+    ) -> tuple[list[Line], tuple[Reaction, Selector] | None]:
+        """Holds or drops for one of the things that this input will cause, and that thing."""
+        draw = self._chance.random()
+        is_hold = draw < plan.phase.hold_share
+        # Only some bursts are lossy, so they make up for the rest.
+        if not is_hold and not (plan.is_lossy and 1 - draw < 2 * plan.phase.drop_share):
+            return [], None
+        among = _is_message if is_hold else self._is_droppable
+        reaction = self._repertoire.pick(self._chance, stimulus, among)
+        if reaction is None:
+            return [], None
+        selectors = self._selectors_for(reaction, sites, is_trap=True)
+        traps = [Line("hold" if is_hold else "drop", selector=selector) for selector in selectors]
+        return traps, (reaction, selectors[0])
+
+    def _is_droppable(self, reaction: Reaction) -> bool:
+        if isinstance(reaction, SwitchMessage):
+            return reaction.type in _DROPPABLE_TYPES
+        return isinstance(reaction, PeerMessage) and self._may_drop_peer_messages
+
+    def _selectors_for(
+        self, reaction: Reaction, sites: tuple[int, ...], is_trap: bool
+    ) -> list[Selector]:
+        """News often travels two ways, from both ends of a link or to two peers; a trap may too."""
+        takes_both = is_trap and self._chance.random() < 0.5
+        match reaction:
+            case State(name):
+                return [Selector(state=name)]
+            case PeerMessage(word, is_from_master):
+                sender = "master" if is_from_master and is_trap else None
+                receiver = None
+                if is_trap and not takes_both:
+                    receiver = self._pick_backup() if is_from_master else None
+                selector = Selector(sender=sender, receiver=receiver, contains=word or "")
+                return [selector] * (1 + takes_both)
+        switches: list[int | None] = [None]
+        if reaction.is_local and sites:
+            switches = [*sites] if takes_both else [self._chance.choice(sites)]
+        elif is_trap and self._chance.random() < 0.3:
+            switches = [
+                self._chance.choice([*sites, *list(self._repertoire.programmed)[-4:], None])
+            ]
+        replica = None
+        if is_trap and reaction.type == "PORT_STATUS" and self._replicas > 1:
+            replica = "master" if self._chance.random() < 0.7 else self._pick_backup()
+        return [Selector(switch, reaction.direction, reaction.type, replica) for switch in switches]
+
+    def _pick_backup(self) -> ReplicaName:
+        return "backup" if self._chance.random() < 0.5 else self._chance.randrange(self._replicas)
+
+    def _draw_timing(
+        self, stimulus: Stimulus, sites: tuple[int, ...], caught: tuple[Reaction, Selector] | None
+    ) -> Line:
+        """When the next line goes in, as a settle that carries only `wait` or `after`."""
+        is_slow = stimulus.do in REPLICA_INPUTS
+        awaited = caught if self._chance.random() < _AFTER_SHARE_WHEN_CAUGHT else None
+        if awaited is None and self._chance.random() < _AFTER_SHARE * (2 if is_slow else 1):
+            reaction = self._repertoire.pick(self._chance, stimulus, lambda _: True)
+            if reaction is not None:
+                awaited = reaction, self._selectors_for(reaction, sites, is_trap=False)[0]
+        if awaited is not None:
+            reaction, selector = awaited
+            patience_s = 2 * self._repertoire.delay_s(stimulus, reaction) + _LEAST_PATIENCE_S
+            # A message that is held for long would cause an election of its own.
+            patience_s = min(patience_s, self._grace_s / (2 if is_slow else 25))
+            anyone = replace(selector, replica=None, sender=None, receiver=None)
+            return replace(SETTLE, after=anyone, within_s=round(patience_s, 4))
+        if self._chance.random() < _PAUSE_SHARE:
+            return replace(SETTLE, wait_s=self._draw_seconds(*_PAUSE_S))
+        return SETTLE
+
+    def _draw_seconds(self, least_s: float, most_s: float) -> float:
+        """Evenly on a log scale, since we do not know the scale of the controller's timers."""
+        return round(math.exp(self._chance.uniform(math.log(least_s), math.log(most_s))), 4)
+
+
+def _is_message(reaction: Reaction) -> bool:
+    return not isinstance(reaction, State)
+
+
+def _timed_like(timing: Line, line: Line) -> Line:
+    return replace(line, wait_s=timing.wait_s, after=timing.after, within_s=timing.within_s)

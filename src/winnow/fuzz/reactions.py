@@ -1,0 +1,161 @@
+"""Learns what the controller does after each kind of input, so that faults can be aimed at it."""
+
+import functools
+import random
+import re
+from collections import Counter, deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from winnow.trace.events import Input, Message, Record, StateChange
+from winnow.trace.lines import Action, Direction
+from winnow.trace.openflow_types import TYPE_NUMBERS, type_name
+
+_FLOW_MOD = TYPE_NUMBERS["FLOW_MOD"]
+_ECHOES = (TYPE_NUMBERS["ECHO_REQUEST"], TYPE_NUMBERS["ECHO_REPLY"])
+
+_WORD = re.compile(rb"(?<!\w)[A-Za-z][A-Za-z_-]{2,23}(?!\w)")
+_READ_BYTES = 200
+_PEER_MESSAGES_READ = 24  # after each input; reading words is the only costly part
+_MOST_WORDS = 2000
+_FEWEST_SIGHTINGS_OF_WORD = 3
+
+_LEAST_SHARE = 0.25
+_DELAYS_KEPT = 8
+
+
+class Stimulus(NamedTuple):
+    do: Action
+    hits_master: bool
+
+
+class SwitchMessage(NamedTuple):
+    direction: Direction
+    type: str
+    is_local: bool  # at a switch that the input names
+
+
+class PeerMessage(NamedTuple):
+    word: str | None  # its most telling one
+    is_from_master: bool
+
+
+class State(NamedTuple):
+    name: str
+
+
+Reaction = SwitchMessage | PeerMessage | State
+
+
+@dataclass
+class _Sightings:
+    count: int = 0
+    delays_s: deque[float] = field(default_factory=lambda: deque(maxlen=_DELAYS_KEPT))
+
+
+@dataclass
+class _Stretch:
+    """From one input to the next, with the time at which each thing was first seen."""
+
+    cause: Input
+    on_switches: dict[tuple[int, bool, int], int] = field(default_factory=dict)
+    elsewhere: dict[Reaction, int] = field(default_factory=dict)
+    peer_messages: int = 0
+
+
+class Repertoire:
+    def __init__(self) -> None:
+        self.programmed: deque[int] = deque(maxlen=64)  # the switches that last got flow-mods
+        self._stimuli: Counter[Stimulus] = Counter()
+        self._sightings: dict[Stimulus, dict[Reaction, _Sightings]] = {}
+        self._overall: Counter[Reaction] = Counter()
+        self._words: Counter[bytes] = Counter()
+
+    def learn(self, records: Sequence[Record]) -> None:
+        """From the records of one burst. An input is credited with all that came after it."""
+        on_switches: dict[tuple[int, bool, int], int] = {}
+        anywhere: dict[Reaction, int] = {}
+        for stretch in reversed(self._split(records)):
+            on_switches.update(stretch.on_switches)
+            anywhere.update(stretch.elsewhere)
+            for (_, is_to_switch, number), time_us in reversed(stretch.on_switches.items()):
+                anywhere[_switch_message(is_to_switch, number, is_local=False)] = time_us
+            line = stretch.cause.line
+            sites = (line.a, line.b, line.switch)
+            local = {
+                _switch_message(is_to_switch, number, is_local=True): time_us
+                for (switch, is_to_switch, number), time_us in on_switches.items()
+                if switch in sites
+            }
+            self._credit(stretch.cause, anywhere | local)
+        self.programmed.extend(key[0] for key in on_switches if key[2] == _FLOW_MOD)
+
+    def pick(
+        self, chance: random.Random, stimulus: Stimulus, among: Callable[[Reaction], bool]
+    ) -> Reaction | None:
+        """Favours what usually follows this input, and seldom follows others."""
+        inputs = self._stimuli.total()
+        weights = {}
+        for reaction, sightings in self._sightings.get(stimulus, {}).items():
+            share = sightings.count / self._stimuli[stimulus]
+            if share >= _LEAST_SHARE and among(reaction):
+                weights[reaction] = share * (1.5 - self._overall[reaction] / inputs)
+        return chance.choices(list(weights), list(weights.values()))[0] if weights else None
+
+    def delay_s(self, stimulus: Stimulus, reaction: Reaction) -> float:
+        """The median of late."""
+        delays_s = sorted(self._sightings[stimulus][reaction].delays_s)
+        return delays_s[len(delays_s) // 2]
+
+    def _split(self, records: Sequence[Record]) -> list[_Stretch]:
+        stretches: list[_Stretch] = []
+        for record in records:
+            if type(record) is Input:
+                if record.changed and record.line.selector is None:
+                    stretches.append(_Stretch(record))
+            elif not stretches:
+                continue
+            elif type(record) is Message:
+                self._note_message(record, stretches[-1])
+            elif type(record) is StateChange:
+                stretches[-1].elsewhere.setdefault(State(record.name), record.time_us)
+        return stretches
+
+    def _note_message(self, message: Message, stretch: _Stretch) -> None:
+        if message.source >= 0 or message.dest >= 0:
+            if len(message.data) > 1 and message.data[1] not in _ECHOES:
+                key = (max(message.source, message.dest), message.dest >= 0, message.data[1])
+                stretch.on_switches.setdefault(key, message.time_us)
+        elif stretch.peer_messages < _PEER_MESSAGES_READ:
+            stretch.peer_messages += 1
+            is_from_master = ~message.source == stretch.cause.master
+            reaction = PeerMessage(self._telling_word(message.data), is_from_master)
+            stretch.elsewhere.setdefault(reaction, message.time_us)
+
+    def _telling_word(self, data: bytes) -> str | None:
+        """The rarest word that recurs: "vote", and not the "type" that every message has."""
+        words = dict.fromkeys(_WORD.findall(data, 0, _READ_BYTES), 1)
+        if len(self._words) > _MOST_WORDS:
+            self._words = Counter(dict(self._words.most_common(_MOST_WORDS // 2)))
+        self._words.update(words)
+        recurring = [word for word in words if self._words[word] >= _FEWEST_SIGHTINGS_OF_WORD]
+        return min(recurring, key=self._words.__getitem__).decode() if recurring else None
+
+    def _credit(self, cause: Input, seen: dict[Reaction, int]) -> None:
+        hits_master = cause.line.replica is not None and cause.line.replica == cause.master
+        stimulus = Stimulus(cause.line.do, hits_master)
+        self._stimuli[stimulus] += 1
+        known = self._sightings.setdefault(stimulus, {})
+        for reaction, time_us in seen.items():
+            if reaction not in known:
+                known[reaction] = _Sightings()
+            known[reaction].count += 1
+            known[reaction].delays_s.append((time_us - cause.time_us) / 1e6)
+            self._overall[reaction] += 1
+
+
+@functools.cache
+def _switch_message(is_to_switch: bool, number: int, is_local: bool) -> Reaction:
+    direction: Direction = "to-switch" if is_to_switch else "to-controller"
+    return SwitchMessage(direction, type_name(number), is_local)

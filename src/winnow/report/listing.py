@@ -1,0 +1,146 @@
+"""A trace's records as rows of text, and filters over them."""
+
+import math
+from collections.abc import Iterator
+from typing import Literal
+
+from msgspec import Struct
+
+from winnow.fabric.describe import describe_message
+from winnow.trace.events import (
+    Caught,
+    Connection,
+    Fate,
+    Input,
+    Message,
+    Node,
+    Outcome,
+    Record,
+    Settle,
+    StateChange,
+    Trace,
+)
+from winnow.trace.lines import Selector
+from winnow.trace.openflow_types import type_of
+from winnow.trace.words import describe_line, describe_node
+
+Kind = Literal["input", "settle", "openflow", "peer", "state", "connection"]
+
+_SHOWN_PEER_BYTES = 200
+_FATES = {Fate.DELIVERED: "", Fate.HELD: " [held]", Fate.LOST: " [lost]"}
+
+
+class Row(Struct, frozen=True):
+    position: int
+    time_s: float
+    kind: Kind
+    type: str  # a message type, an input's action or a state's name
+    text: str
+
+
+class Filter(Struct, frozen=True):
+    """A record must pass every field. An empty set passes all."""
+
+    switches: frozenset[int] = frozenset()
+    replicas: frozenset[int] = frozenset()
+    kinds: frozenset[str] = frozenset()
+    types: frozenset[str] = frozenset()  # in lower case
+    contains: str = ""
+    # Both ends count. A record belongs to the last input before it, or to -1 before the first.
+    inputs: tuple[float, float] = (-math.inf, math.inf)
+    time_s: tuple[float, float] = (-math.inf, math.inf)
+
+
+def rows_of(trace: Trace, wanted: Filter) -> Iterator[Row]:
+    last_input = -1
+    replica_nodes = {~replica for replica in wanted.replicas}
+    for position, record in enumerate(trace.records):
+        if isinstance(record, Input):
+            last_input = record.number
+        time_s = record.time_us / 1e6
+        if not (_within(last_input, wanted.inputs) and _within(time_s, wanted.time_s)):
+            continue
+        subject = trace.records[record.message] if isinstance(record, Outcome | Caught) else record
+        kind, type_name = classify(subject)
+        if wanted.kinds and kind not in wanted.kinds:
+            continue
+        if wanted.types and type_name.lower() not in wanted.types:
+            continue
+        nodes = _nodes_of(subject)
+        if any(chosen and chosen.isdisjoint(nodes) for chosen in (wanted.switches, replica_nodes)):
+            continue
+        text = _text_of(record)
+        if wanted.contains in text:
+            yield Row(position, time_s, kind, type_name, text)
+
+
+def classify(record: Record) -> tuple[Kind, str]:
+    """A record's kind and type. What befalls a message counts as that message, so pass that."""
+    match record:
+        case Message() if record.source < 0 and record.dest < 0:
+            return "peer", ""
+        case Message():
+            return "openflow", type_of(record.data)
+        case Input():
+            return "input", record.line.do
+        case StateChange():
+            return "state", record.name
+        case Settle():
+            return "settle", ""
+    return "connection", ""
+
+
+def _within(value: float, bounds: tuple[float, float]) -> bool:
+    return bounds[0] <= value <= bounds[1]
+
+
+def _nodes_of(record: Record) -> list[Node]:
+    match record:
+        case Message():
+            return [record.source, record.dest]
+        case StateChange():
+            return [~record.replica]
+        case Connection():
+            return [record.switch, ~record.replica]
+        case Input(line=line):
+            selector = line.selector or Selector()
+            switches = (line.a, line.b, line.switch, selector.switch)
+            replicas = (line.replica, selector.replica, selector.sender, selector.receiver)
+            return [
+                *(switch for switch in switches if switch is not None),
+                *(~replica for replica in replicas if isinstance(replica, int)),
+            ]
+    return []
+
+
+def _text_of(record: Record) -> str:
+    match record:
+        case Message():
+            route = f"{describe_node(record.source)} > {describe_node(record.dest)}"
+            return f"{route}: {_content_of(record)}{_FATES[record.fate]}"
+        case Outcome():
+            fate = "lost" if record.fate is Fate.LOST else "delivered"
+            return f"the held message #{record.message} is {fate}"
+        case Caught():
+            return f"input {record.input_number} catches message #{record.message}"
+        case StateChange():
+            groups = "".join(f" {name}={value}" for name, value in record.groups)
+            return f"replica {record.replica}: state {record.name}{groups}"
+        case Input():
+            label = f" [{record.line.id}]" if record.line.id else ""
+            idle = "" if record.changed else " (changes nothing)"
+            return f"input {record.number}{label}: {describe_line(record.line)}{idle}"
+        case Settle():
+            return f"a settle ends, after {(record.time_us - record.began_us) / 1e6:.3f} s"
+        case Connection():
+            verb = "connects to" if record.is_open else "is disconnected from"
+            return f"switch {record.switch} {verb} replica {record.replica}"
+
+
+def _content_of(message: Message) -> str:
+    if message.source >= 0 or message.dest >= 0:
+        return describe_message(message.data)
+    shown = message.data[:_SHOWN_PEER_BYTES].rstrip(b"\r\n")
+    text = "".join(chr(byte) if 32 <= byte < 127 else f"\\x{byte:02x}" for byte in shown)
+    is_cut = len(message.data) > _SHOWN_PEER_BYTES
+    return f"{text}... ({len(message.data):,} bytes)" if is_cut else text
