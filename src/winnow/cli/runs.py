@@ -160,7 +160,11 @@ def _load_target(path: Path, settings: list[str] | None) -> Target:
 def _progress(events: int) -> Iterator[Callable[[int], bool]]:
     """Drawn between bursts, since a thread of its own would disturb their timing."""
     with typer.progressbar(
-        length=events, label="events", show_pos=True, file=sys.stderr, hidden=not sys.stderr.isatty()
+        length=events,
+        label="events",
+        show_pos=True,
+        file=sys.stderr,
+        hidden=not sys.stderr.isatty(),
     ) as bar:
 
         def on_burst(count: int) -> bool:
@@ -180,4 +184,6 @@ def _finish_run(summary: Summary, out: Path | None, as_json: bool, **more: objec
         f"in {summary.seconds:.1f} s. {saved}",
     ]
     result = {**summary_fields(summary), "trace": out and str(out), **more}
-    finish("\n".join(lines), result, as_json, Status.VIOLATION if summary.violation else Status.DONE)
+    finish(
+        "\n".join(lines), result, as_json, Status.VIOLATION if summary.violation else Status.DONE
+    )

@@ -105,7 +105,9 @@ def _parse_range(text: str, option: str) -> tuple[float, float]:
     try:
         return float(first or -math.inf), float((last if dash else first) or math.inf)
     except ValueError as error:
-        raise BadInputError(f'{option}: "{text}" is no range (write 10-20, 10-, -20 or 10)') from error
+        raise BadInputError(
+            f'{option}: "{text}" is no range (write 10-20, 10-, -20 or 10)'
+        ) from error
 
 
 def _check_names(wanted: "Filter", types: list[str], trace: Trace) -> None:
@@ -114,7 +116,9 @@ def _check_names(wanted: "Filter", types: list[str], trace: Trace) -> None:
         raise BadInputError(f"--switch: there is no switch {switch} (it has {listing(switches)})")
     replicas = range(target.replicas)
     for replica in wanted.replicas.difference(replicas):
-        raise BadInputError(f"--replica: there is no replica {replica} (it has {listing(replicas)})")
+        raise BadInputError(
+            f"--replica: there is no replica {replica} (it has {listing(replicas)})"
+        )
     known = [*TYPE_NAMES, *ACTIONS, *(state.name for state in target.states)]
     for name in types:
         if name.lower() not in map(str.lower, known):

@@ -17,7 +17,16 @@ from winnow.trace.target import Target
 # A controller can notice the loss of these, or make up for it by polling. It could not with a
 # packet-in, a handshake or one part of a multipart reply.
 _DROPPABLE_TYPES = frozenset(
-["FLOW_MOD", "GROUP_MOD", "PORT_STATUS", "BARRIER_REQUEST", "BARRIER_REPLY", "ROLE_REQUEST", "ROLE_REPLY", "MULTIPART_REQUEST"]
+    [
+        "FLOW_MOD",
+        "GROUP_MOD",
+        "PORT_STATUS",
+        "BARRIER_REQUEST",
+        "BARRIER_REPLY",
+        "ROLE_REQUEST",
+        "ROLE_REPLY",
+        "MULTIPART_REQUEST",
+    ]
 )
 
 _AFTER_SHARE = 0.3

@@ -163,7 +163,7 @@ class _Checker:
         self._edge_ports |= {(spare.switch, spare.port) for spare in topology.spare_ports}
 
     def check(self, line: Line) -> None:
-        for switch in (line.a, line.b, line.switch):
+        for switch in (line.a, line.switch):
             self._check_switch(switch)
         self._check_replica(line.replica)
         for host in (line.host, line.to):
