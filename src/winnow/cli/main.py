@@ -13,7 +13,7 @@ from typing import Annotated, Any, NoReturn
 import typer
 from typer.core import TyperGroup
 
-from winnow.cli import operate, topology
+from winnow.cli import operate, runs, show, topology
 from winnow.cli.output import (
     JSON_WANTED,
     CommandError,
@@ -100,6 +100,8 @@ def _winnow(
     """
 
 
+app.add_typer(runs.app)
+app.add_typer(show.app)
 app.add_typer(topology.app)
 app.add_typer(operate.app)
 

@@ -174,8 +174,8 @@ def _count_lines(trace: Trace) -> list[str]:
     counts: dict[str, Counter[str]] = {kind: Counter() for kind in titles}
     for record in trace.records:
         if isinstance(record, Message | Input | StateChange):
-            kind, type_name = classify(record)
-            counts[kind][type_name] += 1
+            its_kind, its_type = classify(record)
+            counts[its_kind][its_type] += 1
     lines = []
     for kind, title in titles.items():
         commonest = counts[kind].most_common(_TYPES_IN_SUMMARY)
