@@ -17,6 +17,8 @@ class OutlinedInput(Struct, frozen=True, array_like=True):
     suspicion: float  # a guess at the chance that the bug needs it
     failure: int | None = None  # for a recovery, the number of the input that it undoes
     switches: tuple[int, ...] = ()  # without which it could not be applied
+    had_effect: bool = True
+    wait_s: float = 0.0
 
 
 class Outline(Struct, frozen=True):
@@ -37,7 +39,16 @@ def outline_of(trace: Trace) -> Outline:
     steps = read_steps(trace)
     suspicions = guess_suspicion(steps, violation, header.topology)
     inputs = tuple(
-        OutlinedInput(step.number, step.burst, step.at_s, suspicion, step.failure, step.switches)
+        OutlinedInput(
+            number=step.number,
+            burst=step.burst,
+            at_s=step.at_s,
+            suspicion=suspicion,
+            failure=step.failure,
+            switches=step.switches,
+            had_effect=step.had_effect,
+            wait_s=step.line.wait_s,
+        )
         for step, suspicion in zip(steps, suspicions, strict=True)
     )
     switches = len(header.topology.switches)

@@ -1,0 +1,93 @@
+"""How likely each part of a lead is to be needed, and which parts to leave out next.
+
+This is group testing with a noisy test. A replay that leaves out a needed part misses, or at
+least hits less often, and one that leaves out none may still miss. Belief propagation shares the
+blame for each miss among the parts that it left out, and takes it back from the others once one of
+them explains it.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float64]
+
+_SWEEPS = 3
+# Keeps exp() finite, and leaves every conclusion open to further evidence.
+_MOST_BLAME = 30.0
+
+
+@dataclass(frozen=True)
+class Cut:
+    left_out: tuple[int, ...]  # positions among the parts
+    chance: float  # that none of them is needed
+
+
+class Belief:
+    def __init__(self, priors: Sequence[float], blames: dict[tuple[int, ...], float]) -> None:
+        """`blames` gives, for each set of parts that was left out, the log of how much likelier
+        its replays' outcomes are if one of those parts is needed than if none is."""
+        chances = np.array(priors, dtype=np.float64)
+        self._log_odds: Floats = np.log(chances) - np.log1p(-chances)
+        # Hits first, then the narrowest misses: those are the ones that explain others.
+        ordered = sorted(blames, key=lambda left_out: (blames[left_out] > 0, len(left_out)))
+        rows = [(np.array(left_out), blames[left_out]) for left_out in ordered if left_out]
+        shares = [np.zeros(len(positions)) for positions, _ in rows]
+        for _ in range(_SWEEPS):
+            for row, (positions, blame) in enumerate(rows):
+                without = self._log_odds[positions] - shares[row]
+                shares[row] = _share_blame(without, blame)
+                self._log_odds[positions] = without + shares[row]
+
+    def chances(self) -> Floats:
+        return np.exp(-np.logaddexp(0.0, -self._log_odds))
+
+    def suppose(self, left_out: tuple[int, ...], blame: float) -> None:
+        """Takes in one more outcome, without reconsidering the earlier ones."""
+        if left_out:
+            positions = np.array(left_out)
+            self._log_odds[positions] += _share_blame(self._log_odds[positions], blame)
+
+    def widest_cut(self, pinned_at: float) -> Cut | None:
+        """Every part that is not pinned."""
+        order, chances = self._unpinned(pinned_at)
+        return _prefix(order, chances, len(order)) if len(order) else None
+
+    def best_cut(self, pinned_at: float, part_cost: float) -> Cut | None:
+        """The cut whose replay tells the most for its cost. None once all parts are pinned.
+
+        `part_cost` is what keeping one part adds to a replay, where an empty replay costs 1.
+        """
+        order, chances = self._unpinned(pinned_at)
+        if not len(order):
+            return None
+        kept = len(self._log_odds) - np.arange(1, len(order) + 1)
+        worth = _entropy(chances) / (1.0 + part_cost * kept)
+        return _prefix(order, chances, int(np.argmax(worth)) + 1)
+
+    def _unpinned(self, pinned_at: float) -> tuple[NDArray[np.intp], Floats]:
+        """Parts from the least suspect up, and the chance that all up to each one can go."""
+        # Ties keep their order, so that cuts are runs of neighbours: causes cluster in time.
+        order = np.argsort(self._log_odds.round(6), kind="stable")
+        order = order[self._log_odds[order] < np.log(pinned_at / (1 - pinned_at))]
+        return order, np.exp(-np.cumsum(np.logaddexp(0.0, self._log_odds[order])))
+
+
+def _prefix(order: NDArray[np.intp], chances: Floats, count: int) -> Cut:
+    return Cut(tuple(np.sort(order[:count]).tolist()), float(chances[count - 1]))
+
+
+def _share_blame(log_odds: Floats, blame: float) -> Floats:
+    blame = min(_MOST_BLAME, max(-_MOST_BLAME, blame))
+    surprise = np.logaddexp(0.0, log_odds)
+    others_needless = np.exp(np.minimum(0.0, surprise - surprise.sum()))
+    shares: Floats = blame - np.log(others_needless + (1 - others_needless) * np.exp(blame))
+    return shares
+
+
+def _entropy(chances: Floats) -> Floats:
+    inside = np.clip(chances, 1e-12, 1 - 1e-12)
+    entropy: Floats = -inside * np.log(inside) - (1 - inside) * np.log1p(-inside)
+    return entropy

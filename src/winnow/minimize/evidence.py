@@ -1,0 +1,168 @@
+"""The attempts so far, as the passes weigh them."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from winnow.minimize.entries import Ended, Entry, Lost, Sealed, Started, Verdict
+from winnow.replay.attempt import Attempt, Subsequence
+
+# No question is put to more replays than this.
+MOST_TRIES = 20
+# A subsequence that is always inconclusive must not hold the search up for ever.
+_INCONCLUSIVE_AS_ONE_MISS = 3
+# The odds, as a logarithm, at which a question counts as answered.
+_RULED_OUT = math.log(50)
+_TRUSTED = math.log(90)
+
+
+@dataclass(eq=False)
+class Trial:
+    """The attempts at one candidate.
+
+    A candidate that keeps all its orderings has two spellings. The first hit lists the orderings,
+    and from then on `subsequence` names them, as a certified one must.
+    """
+
+    subsequence: Subsequence
+    hits: int = 0
+    missed: int = 0
+    inconclusive: int = 0
+    running: int = 0
+    orderings: int = 0  # known from the first hit on
+    verdict: Verdict | None = None
+    last_reason: str = ""  # for its latest miss
+
+    @cached_property
+    def inputs(self) -> frozenset[int]:
+        return frozenset(self.subsequence.inputs)
+
+    @cached_property
+    def gaps_s(self) -> float:
+        return sum(gap.seconds for gap in self.subsequence.gaps)
+
+    @property
+    def misses(self) -> int:
+        """For choosing what to try. A verdict counts true misses only."""
+        return self.missed + self.inconclusive // _INCONCLUSIVE_AS_ONE_MISS
+
+    @property
+    def tries(self) -> int:
+        return self.hits + self.misses
+
+    @property
+    def is_spent(self) -> bool:
+        return self.verdict is not None or self.tries >= MOST_TRIES
+
+
+def measured_rate(trials: Iterable[Trial], least: float, most: float) -> float:
+    """How often these hit. The first hit is left out, because it is why they were picked."""
+    hits = tries = 0
+    for trial in trials:
+        hits += trial.hits
+        tries += trial.tries
+    rate = (max(0, hits - 1) + 1.85) / (max(0, tries - 1) + 2)
+    return min(most, max(least, rate))
+
+
+@dataclass(frozen=True)
+class Standard:
+    """What it takes to believe that a candidate has kept all that matters."""
+
+    rate: float  # at which it hits if it has
+    # Whether it may go on hitting without a part that matters, only less often. Then one hit
+    # proves little.
+    strict: bool
+
+    @property
+    def _leak(self) -> float:
+        # Never 0: with two separate causes, one hit does not clear all that it left out.
+        return 0.6 if self.strict else 0.02
+
+    def blame(self, hits: int, misses: int) -> float:
+        """The log of how much likelier these outcomes are if something that matters is gone."""
+        miss_blame = math.log((1 - self.rate * self._leak) / (1 - self.rate))
+        return hits * math.log(self._leak) + misses * miss_blame
+
+    def trusts(self, trial: Trial) -> bool:
+        if not trial.hits or not self.strict:
+            return trial.hits > 0
+        return -self.blame(trial.hits, trial.misses) >= (0.0 if trial.is_spent else _TRUSTED)
+
+    def tries_to_trust(self, trial: Trial) -> int:
+        """How many tries it will have had when it is trusted, if the rest all hit."""
+        lacking = _TRUSTED + self.blame(trial.hits, trial.misses) if self.strict else 1.0
+        return trial.tries + max(0, math.ceil(lacking / -self.blame(1, 0)))
+
+    def tries_to_rule_out(self, trial: Trial) -> int:
+        """How many tries it will have had when it is ruled out, if the rest all miss."""
+        lacking = _RULED_OUT - self.blame(trial.hits, trial.misses)
+        return trial.tries + max(0, math.ceil(lacking / self.blame(0, 1)))
+
+
+class Evidence:
+    def __init__(self) -> None:
+        self.input_trials: list[Trial] = []  # with every ordering, on the whole topology
+        self.narrowed_trials: list[Trial] = []  # the rest
+        self.running: dict[int, Trial] = {}
+        self.spent_s = 0.0
+        self.has_missed = False
+        self.last_inconclusive: Attempt | None = None
+        self._trials: dict[Subsequence, Trial] = {}
+        self._by_identity: dict[str, Trial] = {}
+
+    def trial(self, subsequence: Subsequence) -> Trial:
+        return self._trials.get(subsequence) or Trial(subsequence)
+
+    def record(self, entry: Entry) -> None:
+        match entry:
+            case Started(number, subsequence):
+                trial = self._trials.get(subsequence) or self._add(subsequence)
+                trial.running += 1
+                self.running[number] = trial
+            case Lost(number):
+                self.running.pop(number).running -= 1
+            case Ended(number, attempt):
+                self._end(self.running.pop(number), attempt)
+            case Sealed(identity, verdict):
+                self._by_identity[identity].verdict = verdict
+
+    def _add(self, subsequence: Subsequence) -> Trial:
+        trial = self._trials[subsequence] = Trial(subsequence)
+        is_whole = subsequence.orderings is None and subsequence.switches is None
+        (self.input_trials if is_whole else self.narrowed_trials).append(trial)
+        return trial
+
+    def _end(self, trial: Trial, attempt: Attempt) -> None:
+        self._by_identity[attempt.subsequence] = trial
+        self.spent_s += attempt.seconds
+        trial.running -= 1
+        if attempt.outcome == "missed":
+            trial.missed += 1
+            trial.last_reason = attempt.reason
+            self.has_missed = True
+        elif attempt.outcome == "inconclusive":
+            trial.inconclusive += 1
+            self.last_inconclusive = attempt
+        else:
+            trial.hits += 1
+            trial.orderings = max(trial.orderings, attempt.orderings)
+            if trial.subsequence.orderings is None and attempt.ordering_ids is not None:
+                self._spell_out(trial, tuple(sorted(attempt.ordering_ids)))
+
+    def _spell_out(self, trial: Trial, ordering_ids: tuple[int, ...]) -> None:
+        trial.subsequence = replace(trial.subsequence, orderings=ordering_ids)
+        # Rarely, another pass has come to the same spelling first.
+        earlier = self._trials.setdefault(trial.subsequence, trial)
+        if earlier is not trial:
+            trial.hits += earlier.hits
+            trial.missed += earlier.missed
+            trial.running += earlier.running
+            trial.verdict = earlier.verdict
+            self._trials[trial.subsequence] = trial
+            self.narrowed_trials.remove(earlier)
+            for index in (self.running, self._by_identity):
+                index.update({key: trial for key, other in index.items() if other is earlier})

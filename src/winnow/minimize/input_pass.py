@@ -1,0 +1,221 @@
+"""Shrinks the inputs until no single one can go.
+
+The lead is the smallest candidate that has hit. Failures are cut with their recoveries first, then
+inputs one by one. What is left is then checked directly, since beliefs can be wrong: every single
+input, and every pair, is left out until it has missed often enough for this bug's rate.
+"""
+
+from collections.abc import Iterator
+from enum import Enum
+
+from winnow.minimize.agenda import Agenda
+from winnow.minimize.cutting import Cutting, Part
+from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
+from winnow.minimize.outline import Outline
+from winnow.minimize.pacing import Timeline, longest_gap_s, with_gaps_capped
+from winnow.replay.attempt import Subsequence
+
+# The whole trace is the dearest replay, so it waits until so many guesses have been tried.
+_GUESSES_BEFORE_WHOLE = 12
+WHOLE_TRIES = 8
+# So many inputs of any lead are expected to be needed for no reason that a guess can see.
+_UNFORESEEN_INPUTS = 0.7
+# One cut in so many keeps the lead's pace, in case the bug needs time.
+_PACED_EVERY = 10
+_GAP_CAPS_S = (0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0)
+
+# A lead that has never missed in so many tries is taken to be dependable.
+_CLEAN_TRIES = 6
+# One that has is weak if it misses so often in so many tries, while a larger lead hardly ever does.
+_WEAK_MISSES, _WEAK_TRIES = 3, 11
+_STEADY_HITS, _STEADY_MISSES = 16, 1
+
+
+class Stage(Enum):
+    GUESSING = "looking for a first hit"
+    CUTTING = "shrinking the inputs"
+    CHECKING = "checking each input"
+    DONE = "done"
+    HOPELESS = "does not come back"
+
+
+class InputPass:
+    """One look at the evidence. Nothing is carried from one look to the next."""
+
+    def __init__(self, outline: Outline, timeline: Timeline, evidence: Evidence) -> None:
+        self._inputs = {each.number: each for each in outline.inputs}
+        self._timeline = timeline
+        self._evidence = evidence
+        self.leads = sorted((trial for trial in evidence.input_trials if trial.hits), key=_size)
+        strict = self._strict_standard()
+        self._is_strict = strict is not None
+        trusted = (lead for lead in self.leads if strict is None or strict.trusts(lead))
+        self.lead = next(trusted, None) or evidence.trial(Subsequence(tuple(self._inputs)))
+        self._is_paced = bool(self.lead.gaps_s) and self._without_gaps().misses > 0
+        self._standard = strict or Standard(self._rate_so_far(), strict=False)
+
+    def ask(self, agenda: Agenda) -> Stage:
+        if not self.lead.hits:
+            return self._ask_for_first_hit(agenda)
+        is_open = self._ask_for_shorter_gaps(agenda)
+        if self._ask_for_cuts(agenda):
+            return Stage.CUTTING
+        is_open |= self._ask_how_dependable(agenda)
+        is_open |= self._ask_for_checks(agenda)
+        return Stage.CHECKING if is_open else Stage.DONE
+
+    def _ask_for_first_hit(self, agenda: Agenda) -> Stage:
+        whole = self.lead
+        if whole.misses >= WHOLE_TRIES or whole.is_spent:
+            return Stage.HOPELESS
+        if len(self._evidence.input_trials) >= _GUESSES_BEFORE_WHOLE:
+            agenda.want(whole, min(WHOLE_TRIES, 3 * whole.misses + 1))
+        if not self._ask_for_cuts(agenda):
+            agenda.want(whole, WHOLE_TRIES)
+        return Stage.GUESSING
+
+    def _ask_for_cuts(self, agenda: Agenda) -> bool:
+        trials = self._evidence.input_trials
+        paced = sum(bool(trial.gaps_s) for trial in trials)
+        pairs = self._pairs()
+        if not self._is_paced and len(trials) > _PACED_EVERY * (paced + 1) and not agenda.is_full:
+            self._cutting(pairs, is_paced=True).ask(agenda, most=1)
+        if self._cutting(pairs, self._is_paced).ask(agenda):
+            return True
+        singles = self._singles()
+        return len(singles) > len(pairs) and self._cutting(singles, self._is_paced).ask(agenda)
+
+    def _ask_for_checks(self, agenda: Agenda) -> bool:
+        standard = self._standard
+        if not self._is_strict:
+            standard = Standard(measured_rate([self.lead], least=0.4, most=0.9), strict=False)
+        is_open = False
+        for group in dict.fromkeys([*self._singles(), *self._pairs()]):
+            kept = self.lead.inputs - group
+            trial = self._trial_of(kept, self._is_paced)
+            is_open |= agenda.want(trial, standard.tries_to_rule_out(trial))
+            if len(group) == 1 and not self._is_paced:
+                # It may be filler that does nothing but take time.
+                is_open |= agenda.want(self._trial_of(kept, is_paced=True), 1)
+        return is_open
+
+    def _ask_for_shorter_gaps(self, agenda: Agenda) -> bool:
+        if not self.lead.gaps_s:
+            return False
+        is_open = agenda.want(self._without_gaps(), 2)
+        if not self._is_paced:
+            return is_open
+        too_hurried = (
+            longest_gap_s(trial.subsequence)
+            for trial in self._evidence.input_trials
+            if trial.misses and not trial.hits and trial.inputs >= self.lead.inputs
+            if trial.gaps_s < self.lead.gaps_s
+        )
+        too_short_s = max(too_hurried, default=0.0)
+        for cap_s in _GAP_CAPS_S:
+            if too_short_s < cap_s < 0.7 * longest_gap_s(self.lead.subsequence):
+                capped = with_gaps_capped(self.lead.subsequence, cap_s)
+                is_open |= agenda.want(self._evidence.trial(capped), 1)
+        return is_open
+
+    def _ask_how_dependable(self, agenda: Agenda) -> bool:
+        """A lead that misses may have lost an input that helps, or the bug may be flaky."""
+        lead = self.lead
+        if self._is_strict:
+            return False
+        if agenda.want(lead, _WEAK_TRIES if lead.misses else _CLEAN_TRIES):
+            return True
+        if not _is_weak(lead):
+            return False
+        most_s = self.most_worthwhile_s()
+        larger = [
+            other
+            for other in self.leads[1:]
+            if self._timeline.cost_s(other.subsequence) <= most_s and other.verdict is None
+        ]
+        if not larger:
+            return False
+        # Staying with the one that was tried most keeps a flaky bug from having many goes.
+        control = max(reversed(larger), key=lambda other: other.tries)
+        if control.misses > _STEADY_MISSES:
+            return False
+        return agenda.want(control, min(control.tries + 6, _STEADY_HITS + control.misses))
+
+    def most_worthwhile_s(self) -> float:
+        """A replay that costs more than this has been overtaken."""
+        return 2 * self._timeline.cost_s(self.lead.subsequence) + 2 * self._timeline.empty_cost_s
+
+    def _strict_standard(self) -> Standard | None:
+        """Once a lead has proved weaker than a larger one, a single hit is no longer enough."""
+        weak = next((lead for lead in self.leads if _is_weak(lead)), None)
+        steady = [
+            lead
+            for lead in self.leads
+            if lead.hits >= _STEADY_HITS and lead.misses <= _STEADY_MISSES
+        ]
+        if weak is None or not steady or _size(steady[-1]) <= _size(weak):
+            return None
+        return Standard(measured_rate(steady, least=0.9, most=0.95), strict=True)
+
+    def _rate_so_far(self) -> float:
+        complete = (
+            trial
+            for trial in self._bearing_on(self._is_paced)
+            if trial.inputs >= self.lead.inputs
+        )
+        return measured_rate(complete, least=0.5, most=0.9)
+
+    def _bearing_on(self, is_paced: bool) -> Iterator[Trial]:
+        """A miss in a hurry says nothing of what would happen with more time."""
+        least_s = max(0.01, 0.8 * self.lead.gaps_s) if is_paced else 0.0
+        for trial in self._evidence.input_trials:
+            if trial.hits or trial.gaps_s >= least_s:
+                yield trial
+
+    def _cutting(self, groups: list[frozenset[int]], is_paced: bool) -> Cutting[int]:
+        unforeseen = _UNFORESEEN_INPUTS / max(1, len(groups))
+        return Cutting(
+            parts=[Part(group, self._prior(group, unforeseen)) for group in groups],
+            trials=[(trial.inputs, trial) for trial in self._bearing_on(is_paced)],
+            standard=self._standard,
+            trial_of=lambda kept: self._trial_of(kept, is_paced),
+            part_cost=0.0 if is_paced else self._part_cost(groups),
+        )
+
+    def _part_cost(self, groups: list[frozenset[int]]) -> float:
+        inputs_each = len(self.lead.inputs) / max(1, len(groups))
+        return inputs_each * self._timeline.input_cost_s / self._timeline.empty_cost_s
+
+    def _prior(self, group: frozenset[int], unforeseen: float) -> float:
+        members = [self._inputs[number] for number in group]
+        if not any(member.had_effect for member in members):
+            return 0.05 * unforeseen
+        return min(0.6, unforeseen + max(member.suspicion for member in members))
+
+    def _trial_of(self, kept: frozenset[int], is_paced: bool) -> Trial:
+        if is_paced:
+            return self._evidence.trial(self._timeline.at_same_pace(self.lead.subsequence, kept))
+        return self._evidence.trial(Subsequence(tuple(sorted(kept))))
+
+    def _without_gaps(self) -> Trial:
+        return self._trial_of(self.lead.inputs, is_paced=False)
+
+    def _singles(self) -> list[frozenset[int]]:
+        return [frozenset([number]) for number in self.lead.subsequence.inputs]
+
+    def _pairs(self) -> list[frozenset[int]]:
+        """Each failure with its recovery: a fault that is left in force can hide the bug."""
+        groups: dict[int, list[int]] = {}
+        for number in self.lead.subsequence.inputs:
+            failure = self._inputs[number].failure
+            first = failure if failure is not None and failure in groups else number
+            groups.setdefault(first, []).append(number)
+        return [frozenset(group) for group in groups.values()]
+
+
+def _size(trial: Trial) -> tuple[int, float]:
+    return len(trial.inputs), trial.gaps_s
+
+
+def _is_weak(lead: Trial) -> bool:
+    return lead.misses >= _WEAK_MISSES and lead.misses / lead.tries >= _WEAK_MISSES / _WEAK_TRIES

@@ -1,0 +1,79 @@
+"""How long a candidate takes, and the gaps that give a controller's timers their time.
+
+A replay does not sit out the time that pruned inputs took. So a bug that needs a timer keeps noise
+alive as filler, unless the noise is traded for gaps.
+"""
+
+import math
+
+from msgspec.structs import replace
+
+from winnow.minimize.outline import Outline
+from winnow.replay.attempt import END, Gap, Subsequence
+
+# Gaps are whole multiples of this, and a shorter one is not worth having.
+_GAP_STEP_S = 0.05
+# A replay may take longer over the same inputs than the recording did.
+_SLACK = 1.2
+
+
+class Timeline:
+    def __init__(self, outline: Outline) -> None:
+        self._inputs = {each.number: each for each in outline.inputs}
+        self._end_s = max(0.0, outline.end_s - outline.grace_s)
+        began_s: dict[int, float] = {}
+        for each in outline.inputs:
+            began_s.setdefault(each.burst, each.at_s - each.wait_s)
+        starts_s = list(began_s.values())
+        self._settled_s = dict(zip(began_s, [*starts_s[1:], self._end_s], strict=False))
+        self.empty_cost_s = outline.startup_s + outline.grace_s / 2 + 0.25
+        self.input_cost_s = self._end_s / max(1, len(outline.inputs))
+
+    def cost_s(self, subsequence: Subsequence) -> float:
+        gaps_s = sum(gap.seconds for gap in subsequence.gaps)
+        return self.empty_cost_s + self.input_cost_s * len(subsequence.inputs) + gaps_s
+
+    def at_same_pace(self, lead: Subsequence, kept: frozenset[int]) -> Subsequence:
+        """Some of a lead's inputs, as far apart in time as they are in the lead."""
+        lead_gaps_s = {gap.before: gap.seconds for gap in lead.gaps}
+        gaps = []
+        previous = last_kept = None
+        elapsed_s = 0.0
+        for number in (*lead.inputs, END):
+            elapsed_s += max(lead_gaps_s.get(number, 0.0), self._unforced_s(previous, number))
+            if number in kept or number == END:
+                seconds = lead_gaps_s.get(number, 0.0)
+                if previous != last_kept:
+                    seconds = _SLACK * min(elapsed_s, self._at_s(number) - self._at_s(last_kept))
+                if seconds >= _GAP_STEP_S:
+                    steps = math.ceil(round(seconds / _GAP_STEP_S, 6))
+                    gaps.append(Gap(number, round(steps * _GAP_STEP_S, 2)))
+                last_kept, elapsed_s = number, 0.0
+            previous = number
+        return Subsequence(tuple(sorted(kept)), gaps=tuple(sorted(gaps, key=_position)))
+
+    def _at_s(self, number: int | None) -> float:
+        if number is None:
+            return 0.0
+        return self._end_s if number == END else self._inputs[number].at_s
+
+    def _unforced_s(self, previous: int | None, number: int) -> float:
+        """About how long it is from one input to the next, if no gap lies between them."""
+        wait_s = 0.0 if number == END else self._inputs[number].wait_s
+        if previous is None:
+            return wait_s
+        until_s = min(self._at_s(number), self._settled_s[self._inputs[previous].burst] + wait_s)
+        return max(0.0, until_s - self._at_s(previous))
+
+
+def longest_gap_s(subsequence: Subsequence) -> float:
+    return max((gap.seconds for gap in subsequence.gaps), default=0.0)
+
+
+def with_gaps_capped(subsequence: Subsequence, cap_s: float) -> Subsequence:
+    gaps = (Gap(gap.before, min(gap.seconds, cap_s)) for gap in subsequence.gaps)
+    return replace(subsequence, orderings=None, gaps=tuple(gap for gap in gaps if gap.seconds))
+
+
+def _position(gap: Gap) -> int:
+    return gap.before

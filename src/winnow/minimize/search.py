@@ -1,0 +1,306 @@
+"""The search for a certified minimal trace. It decides, and an executor acts.
+
+An executor records every entry here, in the order of its log, and asks for a plan whenever it has
+recorded something. A plan depends on nothing but the outline and those entries, so whoever reads
+the log can carry on. The passes run in turn: inputs, orderings, and after the result, topology.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import chain, islice
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from winnow.minimize.agenda import Agenda, Ask
+from winnow.minimize.entries import (
+    BATCH_SIZE,
+    Certificate,
+    Closed,
+    Ended,
+    Entry,
+    Finished,
+    Reported,
+    Started,
+)
+from winnow.minimize.evidence import Evidence, Trial
+from winnow.minimize.input_pass import InputPass, Stage
+from winnow.minimize.ledger import Ledger, Standing
+from winnow.minimize.ordering_pass import OrderingPass
+from winnow.minimize.outline import Outline
+from winnow.minimize.pacing import Timeline
+from winnow.minimize.topology_pass import TopologyPass
+
+# Every further batch is one more go at passing by luck, so they are few.
+_MOST_BATCHES_AT_THE_END = 7
+_TRIES_FOR_A_LEAD = 5
+_MOST_REPLACED = 15
+_REPLAYS_KEPT_FOR_THE_END = 15
+# Results along the way may take about one part in so many of the work.
+_WORK_FOR_EACH_INTERIM = 8
+# A lead that is larger than this is far from the end, and may be reported without being vetted.
+_FAR_FROM_MINIMAL = 32
+_INCONCLUSIVE_TO_GIVE_UP = 40
+_MISSES_FOR_A_VERDICT = 2
+
+
+class Limits(Struct, frozen=True):
+    replays: int = 5000
+    topology: bool = True  # whether to go on to an extra result on fewer switches
+
+
+@dataclass(frozen=True)
+class Plan:
+    entries: list[Entry] = field(default_factory=list)  # record these, and then plan again
+    start: list[Ask] = field(default_factory=list)  # the best first
+    stop: list[int] = field(default_factory=list)  # running attempts that are no longer wanted
+
+
+class Progress(Struct, frozen=True):
+    """For display. A lead is not a result, and may be given up."""
+
+    doing: str
+    lead_inputs: int
+    lead_orderings: int | None
+
+
+class Search:
+    def __init__(self, outline: Outline, limits: Limits = Limits()) -> None:  # noqa: B008
+        self.outline = outline
+        self.ledger = Ledger()
+        self._limits = limits
+        self._evidence = Evidence()
+        self._timeline = Timeline(outline)
+        self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
+        self._spent_at_last_batch_s = 0.0
+        self._reason_to_wrap_up: str | None = None
+        self._topology_pass: TopologyPass | None = None
+        self._progress = Progress(Stage.GUESSING.value, len(outline.inputs), None)
+
+    def record(self, entry: Entry) -> None:
+        self.ledger.record(entry)
+        self._evidence.record(entry)
+        if isinstance(entry, Started) and entry.in_batch:
+            standing = self.ledger.running[entry.number]
+            self._unsealed[standing.identity] = standing
+            self._spent_at_last_batch_s = self._evidence.spent_s
+        elif not isinstance(entry, Started | Ended):
+            self._unsealed = {
+                identity: each for identity, each in self._unsealed.items() if not each.verdict
+            }
+
+    def wrap_up(self, reason: str) -> None:
+        """From now on, plans try nothing new: they certify the best lead, and finish."""
+        self._reason_to_wrap_up = reason
+
+    def progress(self) -> Progress:
+        """As of the last plan."""
+        return self._progress
+
+    def plan(self, slots: int) -> Plan:
+        """What to do now, if this search may have so many attempts running in all."""
+        ledger = self.ledger
+        if ledger.closed:
+            return Plan(stop=list(ledger.running))
+        verdicts = [sealed for each in self._unsealed.values() if (sealed := each.seal())]
+        if verdicts:
+            return Plan(entries=[*verdicts])
+        free_slots = min(slots - len(ledger.running), self._limits.replays - ledger.replays)
+        agenda = Agenda(self._evidence, self._timeline, free_slots)
+        if ledger.finished is not None:
+            return self._plan_extra(agenda)
+        inputs = InputPass(self.outline, self._timeline, self._evidence)
+        entries = self._plan_result(inputs, agenda)
+        if entries:
+            return Plan(entries=entries)
+        if not ledger.running and ledger.replays >= self._limits.replays:
+            return Plan(entries=self._finish(self._why_wrap_up() or ""))
+        return Plan(start=agenda.asks, stop=self._overtaken(inputs))
+
+    def _plan_result(self, inputs: InputPass, agenda: Agenda) -> list[Entry]:
+        reason = self._why_wrap_up()
+        if reason is not None:
+            return self._conclude(inputs, agenda, reason)
+        if entries := self._certify_along_the_way(inputs, agenda):
+            return entries
+        stage = inputs.ask(agenda)
+        self._show(stage.value, inputs.lead)
+        if stage is Stage.HOPELESS or (stage is Stage.GUESSING and self._cannot_replay()):
+            return self._finish(self._why_hopeless(inputs.lead))
+        if stage in (Stage.GUESSING, Stage.CUTTING):
+            return []
+        # The checks seldom find anything, so the orderings need not wait for them.
+        orderings = OrderingPass(inputs.lead, self._evidence)
+        if stage is Stage.CHECKING:
+            orderings.ask(agenda)
+            return []
+        if orderings.lead is inputs.lead or self._has_batch(inputs.lead):
+            if report := self._report(inputs.lead):
+                return [report]
+            self._certify(inputs.lead, agenda)
+        if orderings.ask(agenda):
+            self._show("shrinking the orderings", orderings.lead)
+            return []
+        return self._conclude(inputs, agenda, None)
+
+    def _conclude(self, inputs: InputPass, agenda: Agenda, reason: str | None) -> list[Entry]:
+        """Certifies the smallest lead, or else its nearest neighbour that passes."""
+        if not inputs.lead.hits:
+            return self._finish(reason or "")
+        orderings = OrderingPass(inputs.lead, self._evidence)
+        candidates = filter(self._improves, self._nearest_first(inputs, orderings))
+        for trial in islice(candidates, _MOST_BATCHES_AT_THE_END):
+            self._show("certifying", trial)
+            if report := self._report(trial):
+                return [report]
+            if self._certify(trial, agenda):
+                return []
+        if reason is not None:
+            return self._finish(reason)
+        if self.ledger.best is None:
+            return self._finish("it comes back, but too seldom to pass 3 of 5 replays")
+        if self.ledger.best.subsequence != orderings.lead.subsequence:
+            return self._finish("the smallest lead did not pass, and this is the nearest that did")
+        return self._finish("no single input can go")
+
+    def _nearest_first(self, inputs: InputPass, orderings: OrderingPass) -> Iterator[Trial]:
+        lead = orderings.lead.subsequence
+        spare = (each for each in self.outline.inputs if each.number not in inputs.lead.inputs)
+        harmless = sorted(spare, key=lambda each: (each.had_effect, each.failure is None))
+        with_one_more = (
+            self._evidence.trial(replace(lead, inputs=tuple(sorted((*lead.inputs, each.number)))))
+            for each in harmless[:_MOST_BATCHES_AT_THE_END]
+        )
+        nearest = islice(orderings.neighbours(), _MOST_BATCHES_AT_THE_END - 3)
+        yield from dict.fromkeys(chain([orderings.lead], nearest, [inputs.lead]))
+        yield from with_one_more
+
+    def _improves(self, trial: Trial) -> bool:
+        best, subsequence = self.ledger.best, trial.subsequence
+        if best is None:
+            return True
+        listed = len(subsequence.orderings or ()) + len(subsequence.gaps)
+        size = len(subsequence.inputs), trial.orderings if trial.hits else listed
+        return self.ledger.may_report(*size) and size != (best.inputs, best.orderings)
+
+    def _certify_along_the_way(self, inputs: InputPass, agenda: Agenda) -> list[Entry]:
+        """A result never grows, so only leads that are well above the minimum are reported."""
+        least = min(2 * len(inputs.lead.inputs) + 2, _FAR_FROM_MINIMAL)
+        best = self.ledger.best
+        leads = [
+            lead
+            for lead in inputs.leads
+            if len(lead.inputs) >= least and self._improves(lead) and lead.verdict != "flaky"
+            if lead.subsequence.orderings is not None
+        ]
+        for lead in leads:
+            if report := self._report(lead):
+                return [report]
+            if self._has_batch(lead) and self._certify(lead, agenda):
+                return []
+        leads = [lead for lead in leads if best is None or 3 * len(lead.inputs) <= best.inputs]
+        if leads:
+            # Leads come fast, so stay with one that has been started on.
+            lead = next((each for each in leads if each.tries + each.running > 1), leads[0])
+            cost_s = BATCH_SIZE * self._timeline.cost_s(lead.subsequence)
+            spent_s = self._evidence.spent_s - self._spent_at_last_batch_s
+            if spent_s >= _WORK_FOR_EACH_INTERIM * cost_s:
+                self._certify(lead, agenda)
+        return []
+
+    def _has_batch(self, trial: Trial) -> bool:
+        standing = self.ledger.standings.get(trial.subsequence)
+        return standing is not None and standing.batch_places < BATCH_SIZE
+
+    def _certify(self, trial: Trial, agenda: Agenda) -> bool:
+        """Asks for a hit under this very identity, and then for the batch. False if it is over."""
+        standing = self.ledger.standings.get(trial.subsequence)
+        if trial.verdict is not None or not (self.ledger.finished or self._improves(trial)):
+            return False
+        if standing is None or not standing.hits:
+            misses = standing.misses if standing else 0
+            return misses < _TRIES_FOR_A_LEAD and agenda.want(trial, trial.tries + 1)
+        if len(standing.replaced) >= _MOST_REPLACED:
+            return False
+        agenda.want_batch(trial.subsequence, standing.batch_places)
+        return True
+
+    def _report(self, trial: Trial) -> Reported | None:
+        is_extra = self.ledger.finished is not None
+        if trial.verdict != "certified" or not (is_extra or self._improves(trial)):
+            return None
+        standing = self.ledger.standings[trial.subsequence]
+        certificate = Certificate(
+            subsequence=trial.subsequence,
+            orderings=trial.orderings,
+            attempts=tuple(standing.batch),
+            replaced=tuple(standing.replaced),
+            original=self.outline.original,
+        )
+        return Reported(certificate, is_extra)
+
+    def _plan_extra(self, agenda: Agenda) -> Plan:
+        ledger = self.ledger
+        best = ledger.best
+        is_wanted = self._limits.topology and self._why_wrap_up() is None
+        if best is None or ledger.extra is not None or not is_wanted:
+            return Plan(entries=[Closed()])
+        if self._topology_pass is None:
+            self._topology_pass = TopologyPass(self.outline, best, self._evidence)
+        self._progress = Progress("shrinking the topology", best.inputs, best.orderings)
+        leads = self._topology_pass.leads()
+        lead = leads[0] if leads and ledger.may_report(best.inputs, leads[0].orderings) else None
+        if lead is not None and (report := self._report(lead)):
+            return Plan(entries=[report, Closed()])
+        is_certifying = lead is not None and self._has_batch(lead)
+        is_open = not is_certifying and self._topology_pass.ask(agenda)
+        if not is_open and (lead is None or not self._certify(lead, agenda)):
+            return Plan(entries=[Closed()])
+        asks = [Ask(ask.subsequence, ask.in_batch, True, ask.cost_s) for ask in agenda.asks]
+        running = ledger.running.items()
+        stop = [number for number, each in running if each.subsequence.switches is None]
+        return Plan(start=asks, stop=stop)
+
+    def _overtaken(self, inputs: InputPass) -> list[int]:
+        if not inputs.lead.hits:
+            return []
+        is_wrapping_up = self._why_wrap_up() is not None
+        return [
+            number
+            for number, standing in self.ledger.running.items()
+            if standing.subsequence.orderings is None and not standing.running[number].in_batch
+            if self._evidence.running[number] is not inputs.lead
+            if is_wrapping_up
+            or self._timeline.cost_s(standing.subsequence) > inputs.most_worthwhile_s()
+        ]
+
+    def _finish(self, reason: str) -> list[Entry]:
+        missed: Iterable[Standing] = (
+            standing
+            for standing in self.ledger.standings.values()
+            if standing.misses >= _MISSES_FOR_A_VERDICT
+            if not self._evidence.trial(standing.subsequence).hits
+        )
+        verdicts = [sealed for standing in missed if (sealed := standing.seal())]
+        return [*verdicts, Finished(self.ledger.best is not None, reason)]
+
+    def _why_wrap_up(self) -> str | None:
+        budget = self._limits.replays
+        if self.ledger.replays >= budget - min(_REPLAYS_KEPT_FOR_THE_END, budget // 2):
+            return f"the budget of {budget} replays ran out"
+        return self._reason_to_wrap_up
+
+    def _cannot_replay(self) -> bool:
+        trials = self._evidence.input_trials
+        inconclusive = sum(trial.inconclusive for trial in trials)
+        return not self._evidence.has_missed and inconclusive >= _INCONCLUSIVE_TO_GIVE_UP
+
+    def _why_hopeless(self, whole: Trial) -> str:
+        inconclusive = self._evidence.last_inconclusive
+        if inconclusive is not None and not whole.missed:
+            return f"its replays are inconclusive: {inconclusive.reason}"
+        reason = f"the whole trace missed {whole.missed} times, and no part of it reproduced"
+        return f"{reason}: {whole.last_reason}" if whole.last_reason else reason
+
+    def _show(self, doing: str, lead: Trial) -> None:
+        self._progress = Progress(doing, len(lead.inputs), lead.orderings if lead.hits else None)

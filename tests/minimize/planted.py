@@ -1,0 +1,178 @@
+"""A stand-in for a controller and its replayer, with a planted answer, in simulated time."""
+
+import heapq
+import random
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import msgspec
+
+from winnow.minimize.entries import Ended, Entry, Lost, Original, Started
+from winnow.minimize.outline import Outline, OutlinedInput
+from winnow.minimize.search import Limits, Search
+from winnow.replay.attempt import END, Attempt, Subsequence
+from winnow.trace.topology import Link, Topology
+from winnow.trace.violation import Violation, Witness
+
+RECORDED = Violation("loop", (Witness("loop", "link 1-2", "a frame goes round"),))
+ANOTHER = Violation("blackhole", (Witness("no-entry", "switch 3", "a frame is dropped"),))
+
+INPUTS_IN_A_BURST = 5
+INPUT_S = 0.015
+STARTUP_S = 1.0
+GRACE_S = 2.0
+SWITCHES = 30
+
+
+@dataclass(frozen=True)
+class Bug:
+    inputs: int
+    causes: tuple[frozenset[int], ...]  # any one of them is enough
+    rate: float = 1.0
+    inconclusive_rate: float = 0.0
+    # Each hides the bug when it is kept without the input after it, which is its recovery.
+    masks: frozenset[int] = frozenset()
+    # Without this input, the bug comes only now and then.
+    helper: int | None = None
+    orderings_of_each_input: int = 3
+    # The race needs one ordering out of each of these sets.
+    races: tuple[frozenset[int], ...] = ()
+    chance_of_a_free_race: float = 0.5
+    timer_s: float = 0.0  # must pass between the first and the last input of the cause
+    another_bug: frozenset[int] | None = None
+    switches: frozenset[int] = frozenset([1, 2])
+
+    def outline(self) -> Outline:
+        """It gives no hints, so the search has to find the cause by itself."""
+        inputs = tuple(
+            OutlinedInput(
+                number=number,
+                burst=number // INPUTS_IN_A_BURST,
+                at_s=number * INPUT_S,
+                suspicion=min(0.3, 2 / self.inputs),
+                failure=number - 1 if number % 4 == 1 else None,
+                switches=(1,),
+            )
+            for number in range(self.inputs)
+        )
+        switches = tuple(range(1, SWITCHES + 1))
+        ring = tuple(Link(switch, 1, switch % SWITCHES + 1, 2) for switch in switches)
+        return Outline(
+            original=Original("planted", self.inputs, 100 * self.inputs, SWITCHES, RECORDED),
+            inputs=inputs,
+            startup_s=STARTUP_S,
+            end_s=self.inputs * INPUT_S + GRACE_S,
+            grace_s=GRACE_S,
+            topology=Topology(switches, ring),
+            witness_switches=(1, 2),
+        )
+
+    def ordering_ids(self, subsequence: Subsequence) -> list[int]:
+        each = self.orderings_of_each_input
+        ids = [each * number + extra for number in subsequence.inputs for extra in range(each)]
+        if subsequence.orderings is None:
+            return ids
+        return sorted(set(ids).intersection(subsequence.orderings))
+
+    def true_rate(self, subsequence: Subsequence) -> float:
+        kept = frozenset(subsequence.inputs)
+        times_s = _times_s(subsequence)
+        if not any(
+            cause <= kept and (not cause or times_s[max(cause)] - times_s[min(cause)] >= self.timer_s)
+            for cause in self.causes
+        ):
+            return 0.0
+        if any(mask in kept and mask + 1 not in kept for mask in self.masks):
+            return 0.0
+        if subsequence.switches is not None and not self.switches <= set(subsequence.switches):
+            return 0.0
+        ids = set(self.ordering_ids(subsequence))
+        free_races = sum(ids.isdisjoint(race) for race in self.races)
+        free_races += self.helper is not None and self.helper not in kept
+        return self.rate * self.chance_of_a_free_race**free_races
+
+    def attempt(self, subsequence: Subsequence, chance: random.Random) -> Attempt:
+        identity = subsequence.identity()
+        seconds = (STARTUP_S + _times_s(subsequence)[END]) * chance.uniform(0.8, 1.5)
+        if chance.random() < self.inconclusive_rate:
+            return Attempt("inconclusive", identity, reason="starved of CPU", seconds=seconds)
+        if chance.random() >= self.true_rate(subsequence):
+            strays = self.another_bug is not None and self.another_bug <= set(subsequence.inputs)
+            violation = ANOTHER if strays else None
+            return Attempt("missed", identity, "", "it went quiet", violation, seconds)
+        ids = self.ordering_ids(subsequence)
+        return Attempt(
+            outcome="reproduced",
+            subsequence=identity,
+            violation=RECORDED,
+            seconds=seconds + GRACE_S,
+            orderings=len(ids) + len(subsequence.gaps),
+            ordering_ids=tuple(ids) if len(ids) <= 2000 else None,
+        )
+
+
+def _times_s(subsequence: Subsequence) -> dict[int, float]:
+    gaps_s = {gap.before: gap.seconds for gap in subsequence.gaps}
+    times_s, now_s = {}, 0.0
+    for number in (*subsequence.inputs, END):
+        now_s += max(INPUT_S, gaps_s.get(number, 0.0))
+        times_s[number] = now_s
+    return times_s
+
+
+@dataclass
+class Run:
+    """An executor. Its log goes through MessagePack, as a real one's does."""
+
+    bug: Bug
+    seed: int
+    slots: int = 15
+    limits: Limits = field(default_factory=lambda: Limits(topology=False))
+    restart_chance: float = 0.0  # after each entry
+    log: list[Entry] = field(default_factory=list)
+    now_s: float = 0.0
+
+    def __post_init__(self) -> None:
+        self.search = Search(self.bug.outline(), self.limits)
+        self._chance = random.Random(self.seed)
+        self._answers: list[tuple[float, int, Attempt]] = []
+
+    def until(self, is_over: Callable[[Search], object] = lambda _: False) -> Search:
+        while not self.search.ledger.closed and not is_over(self.search):
+            plan = self.search.plan(self.slots)
+            entries: list[Entry | None] = [*plan.entries]
+            entries += [Lost(number, "overtaken") for number in plan.stop]
+            first = self.search.ledger.next_number
+            for number, ask in enumerate(plan.start, first):
+                entries.append(Started(number, ask.subsequence, ask.in_batch))
+            if not (plan.entries or plan.stop):
+                entries.append(None)
+            for entry in entries:
+                self._record(entry or self._next_answer())
+                if self._chance.random() < self.restart_chance:
+                    self.restart()
+                    break
+        return self.search
+
+    def restart(self) -> None:
+        self.search = Search(self.bug.outline(), self.limits)
+        for entry in msgspec.msgpack.decode(msgspec.msgpack.encode(self.log), type=list[Entry]):
+            self.search.record(entry)
+        for number in list(self.search.ledger.running):
+            self._record(Lost(number, "restarted"))
+
+    def _record(self, entry: Entry) -> None:
+        self.search.record(entry)
+        self.log.append(entry)
+        assert len(self.search.ledger.running) <= self.slots
+        if isinstance(entry, Started):
+            attempt = self.bug.attempt(entry.subsequence, self._chance)
+            heapq.heappush(self._answers, (self.now_s + attempt.seconds, entry.number, attempt))
+
+    def _next_answer(self) -> Ended:
+        assert self.search.ledger.running, "the search waits for nothing, and asks for nothing"
+        while True:
+            due_s, number, attempt = heapq.heappop(self._answers)
+            if number in self.search.ledger.running:
+                self.now_s = due_s
+                return Ended(number, attempt)
