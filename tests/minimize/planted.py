@@ -78,7 +78,8 @@ class Bug:
         kept = frozenset(subsequence.inputs)
         times_s = _times_s(subsequence)
         if not any(
-            cause <= kept and (not cause or times_s[max(cause)] - times_s[min(cause)] >= self.timer_s)
+            cause <= kept
+            and (not cause or times_s[max(cause)] - times_s[min(cause)] >= self.timer_s)
             for cause in self.causes
         ):
             return 0.0

@@ -43,7 +43,8 @@ class Agenda:
         return lacking > 0
 
     def want_batch(self, subsequence: Subsequence, places: int) -> None:
-        self._add(subsequence, places, in_batch=True, speculative=False)
+        if not any(ask.in_batch and ask.subsequence == subsequence for ask in self.asks):
+            self._add(subsequence, places, in_batch=True, speculative=False)
 
     def _add(self, subsequence: Subsequence, count: int, in_batch: bool, speculative: bool) -> None:
         count = min(count, self._free_slots - len(self.asks))

@@ -164,5 +164,5 @@ class Evidence:
             trial.verdict = earlier.verdict
             self._trials[trial.subsequence] = trial
             self.narrowed_trials.remove(earlier)
-            for index in (self.running, self._by_identity):
-                index.update({key: trial for key, other in index.items() if other is earlier})
+            self._by_identity[trial.subsequence.identity()] = trial
+            self.running |= {key: trial for key, other in self.running.items() if other is earlier}

@@ -127,19 +127,25 @@ class InputPass:
             return True
         if not _is_weak(lead):
             return False
-        most_s = self.most_worthwhile_s()
-        larger = [
-            other
-            for other in self.leads[1:]
-            if self._timeline.cost_s(other.subsequence) <= most_s and other.verdict is None
-        ]
-        if not larger:
-            return False
-        # Staying with the one that was tried most keeps a flaky bug from having many goes.
-        control = max(reversed(larger), key=lambda other: other.tries)
-        if control.misses > _STEADY_MISSES:
+        control = self._control()
+        if control is lead or control.misses > _STEADY_MISSES:
             return False
         return agenda.want(control, min(control.tries + 6, _STEADY_HITS + control.misses))
+
+    def _control(self) -> Trial:
+        """A larger candidate that is likely to hold whatever helped, and is not too dear."""
+        most_s = 0.8 * self.most_worthwhile_s()
+        affordable = (
+            lead
+            for lead in reversed(self.leads)
+            if self._timeline.cost_s(lead.subsequence) <= most_s and lead.verdict is None
+        )
+        larger = next(affordable, self.lead)
+        if larger.gaps_s:
+            return larger
+        bursts = {self._inputs[number].burst for number in self.lead.inputs}
+        mates = (each.number for each in self._inputs.values() if each.burst in bursts)
+        return self._trial_of(larger.inputs.union(mates), is_paced=False)
 
     def most_worthwhile_s(self) -> float:
         """A replay that costs more than this has been overtaken."""
@@ -159,9 +165,7 @@ class InputPass:
 
     def _rate_so_far(self) -> float:
         complete = (
-            trial
-            for trial in self._bearing_on(self._is_paced)
-            if trial.inputs >= self.lead.inputs
+            trial for trial in self._bearing_on(self._is_paced) if trial.inputs >= self.lead.inputs
         )
         return measured_rate(complete, least=0.5, most=0.9)
 

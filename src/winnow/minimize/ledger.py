@@ -23,7 +23,7 @@ from winnow.minimize.entries import (
     Started,
     Verdict,
 )
-from winnow.replay.attempt import Subsequence
+from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.violation import Violation
 
 
@@ -102,6 +102,11 @@ class Ledger:
         best = self.best
         return best is None or (inputs <= best.inputs and orderings <= best.orderings)
 
+    def is_new_finding(self, attempt: Attempt) -> bool:
+        if attempt.outcome != "missed" or attempt.violation is None:
+            return False
+        return _kind_of(attempt.violation) not in self.findings
+
     def record(self, entry: Entry) -> None:
         match entry:
             case Started():
@@ -156,10 +161,8 @@ class Ledger:
         if started.in_batch:
             place = standing.replaced if attempt.outcome == "inconclusive" else standing.batch
             place.append(NumberedAttempt(number, attempt))
-        if attempt.outcome == "missed" and attempt.violation is not None:
-            violation = attempt.violation
-            kind = (violation.invariant, violation.witnesses[0].kind)
-            self.findings.setdefault(kind, Finding(number, violation))
+        if attempt.violation is not None and self.is_new_finding(attempt):
+            self.findings[_kind_of(attempt.violation)] = Finding(number, attempt.violation)
 
     def _seal(self, sealed: Sealed) -> None:
         standing = self._by_identity.get(sealed.subsequence)
@@ -185,6 +188,10 @@ class Ledger:
             self.extra = certificate
         else:
             self.best = certificate
+
+
+def _kind_of(violation: Violation) -> tuple[str, str]:
+    return violation.invariant, violation.witnesses[0].kind
 
 
 def _require(holds: bool, complaint: str) -> None:

@@ -93,6 +93,10 @@ class Search:
         """From now on, plans try nothing new: they certify the best lead, and finish."""
         self._reason_to_wrap_up = reason
 
+    @property
+    def is_wrapping_up(self) -> bool:
+        return self._why_wrap_up() is not None
+
     def progress(self) -> Progress:
         """As of the last plan."""
         return self._progress
@@ -242,7 +246,7 @@ class Search:
     def _plan_extra(self, agenda: Agenda) -> Plan:
         ledger = self.ledger
         best = ledger.best
-        is_wanted = self._limits.topology and self._why_wrap_up() is None
+        is_wanted = self._limits.topology and not self.is_wrapping_up
         if best is None or ledger.extra is not None or not is_wanted:
             return Plan(entries=[Closed()])
         if self._topology_pass is None:
@@ -264,13 +268,12 @@ class Search:
     def _overtaken(self, inputs: InputPass) -> list[int]:
         if not inputs.lead.hits:
             return []
-        is_wrapping_up = self._why_wrap_up() is not None
         return [
             number
             for number, standing in self.ledger.running.items()
             if standing.subsequence.orderings is None and not standing.running[number].in_batch
             if self._evidence.running[number] is not inputs.lead
-            if is_wrapping_up
+            if self.is_wrapping_up
             or self._timeline.cost_s(standing.subsequence) > inputs.most_worthwhile_s()
         ]
 

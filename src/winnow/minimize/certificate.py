@@ -1,0 +1,124 @@
+"""A result file, and the check of its certificate against its logs.
+
+A result is the log of one replay that reproduced. Its attachments add the certificate, and the log
+of every attempt in the batch, misses included.
+"""
+
+from collections.abc import Mapping
+
+from msgspec import DecodeError, msgpack
+from msgspec.structs import replace
+
+from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
+from winnow.replay.attempt import ATTEMPT, Attempt
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Input, Trace
+from winnow.trace.file import encode_trace, parse_trace
+
+CERTIFICATE = "certificate"
+
+
+class CertificateError(BadInputError):
+    """The file has no certificate, or its logs do not bear it out."""
+
+
+def log_name(number: int) -> str:
+    """The attachment that holds this attempt's log."""
+    return f"log/{number}"
+
+
+def build_result(certificate: Certificate, logs: Mapping[int, bytes]) -> bytes:
+    """`logs` has the batch's logs by number, and those of replaced attempts that left one."""
+    hits = [each for each in certificate.attempts if each.attempt.outcome == "reproduced"]
+    shown = parse_trace(logs[hits[0].number], f"the log of attempt {hits[0].number}")
+    attachments = {**shown.attachments, CERTIFICATE: msgpack.encode(certificate)}
+    attachments |= {log_name(each.number): logs[each.number] for each in certificate.attempts}
+    for each in certificate.replaced:
+        if each.number in logs:
+            attachments[log_name(each.number)] = logs[each.number]
+    result = replace(shown, attachments=attachments)
+    verify_trace(result)
+    return encode_trace(result)
+
+
+def read_certificate(attachments: Mapping[str, bytes]) -> Certificate | None:
+    """What a trace claims, unchecked. None if it is not a result."""
+    if CERTIFICATE not in attachments:
+        return None
+    try:
+        return msgpack.decode(attachments[CERTIFICATE], type=Certificate)
+    except DecodeError as error:
+        raise CertificateError(f"its certificate cannot be read: {error}") from error
+
+
+def verify(data: bytes) -> Certificate:
+    return verify_trace(parse_trace(data))
+
+
+def verify_trace(result: Trace) -> Certificate:
+    certificate = read_certificate(result.attachments)
+    if certificate is None:
+        raise CertificateError("it has no certificate (`winnow minimize` makes one)")
+    attempts = certificate.attempts
+    _require(len(attempts) == BATCH_SIZE, f"its batch has {len(attempts)} attempts, not five")
+    logs = [_checked_log(result, certificate, each) for each in attempts]
+    run_ids = {log.header.run_id for log in logs} - {certificate.original.run_id}
+    _require(len(run_ids) == BATCH_SIZE, "its logs are not of five fresh runs")
+    _require(
+        certificate.reproduced >= HITS_TO_CERTIFY,
+        f"only {certificate.reproduced} of its five replays reproduced the violation",
+    )
+    own = {
+        name: content
+        for name, content in result.attachments.items()
+        if name != CERTIFICATE and not name.startswith("log/")
+    }
+    shown = replace(result, attachments=own)
+    _require(
+        any(
+            each.attempt.outcome == "reproduced" and log == shown
+            for each, log in zip(attempts, logs, strict=True)
+        ),
+        "the run that it shows is not one of those that reproduced",
+    )
+    return certificate
+
+
+def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt) -> Trace:
+    name, attempt = f"the log of attempt {claim.number}", claim.attempt
+    data = result.attachments.get(log_name(claim.number))
+    if data is None:
+        raise CertificateError(f"{name} is missing")
+    try:
+        log = parse_trace(data)
+        logged = msgpack.decode(log.attachments[ATTEMPT], type=Attempt)
+    except (BadInputError, DecodeError, KeyError) as error:
+        raise CertificateError(f"{name} is not a replay's log: {error}") from error
+    _require(
+        logged == attempt and log.header.run_id == attempt.run_id,
+        f"{name} tells of another run or outcome than the certificate does",
+    )
+    _require(attempt.outcome != "inconclusive", f"{name} is inconclusive, and does not count")
+    _require(
+        (log.header.target, log.header.topology) == (result.header.target, result.header.topology),
+        f"{name} is of another controller or topology",
+    )
+    applied = {record.number for record in log.records if isinstance(record, Input)}
+    _require(
+        attempt.subsequence == certificate.subsequence.identity()
+        and applied <= set(certificate.subsequence.inputs),
+        f"{name} is of another subsequence",
+    )
+    if attempt.outcome == "reproduced":
+        seen = log.summary.violation
+        _require(
+            seen is not None and seen.invariant == certificate.original.violation.invariant,
+            f"{name} does not end in the recorded violation",
+        )
+        _require(attempt.orderings <= certificate.orderings, f"{name} needed more orderings")
+    return log
+
+
+def _require(holds: bool, complaint: str) -> None:
+    if not holds:
+        raise CertificateError(complaint)

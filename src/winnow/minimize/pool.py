@@ -1,0 +1,118 @@
+"""Runs replays side by side, each in a process that can be ended at any moment.
+
+The processes are forked, so they share the trace that has been read and prepared.
+"""
+
+import ctypes
+import gc
+import multiprocessing
+import os
+import signal
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from multiprocessing.connection import Connection, wait
+from pathlib import Path
+
+from winnow.replay.attempt import Attempt, Subsequence
+
+Replay = Callable[[Subsequence, Path], Attempt]
+
+_PR_SET_PDEATHSIG = 1
+_TIME_TO_TIDY_S = 3.0
+
+
+class _Worker:
+    def __init__(self, replay: Replay) -> None:
+        context = multiprocessing.get_context("fork")
+        self.connection, theirs = context.Pipe()
+        self.process = context.Process(target=_serve, args=(replay, theirs, os.getpid()))
+        self.process.start()
+        theirs.close()
+
+
+@dataclass(frozen=True)
+class _Task:
+    worker: _Worker
+    subsequence: Subsequence
+    deadline_s: float
+
+
+class Pool:
+    def __init__(self, replay: Replay) -> None:
+        self._replay = replay
+        self._idle: list[_Worker] = []
+        self._dismissed: list[_Worker] = []
+        self._tasks: dict[int, _Task] = {}
+
+    def start(self, number: int, subsequence: Subsequence, log: Path, patience_s: float) -> None:
+        worker = self._idle.pop() if self._idle else _Worker(self._replay)
+        self._tasks[number] = _Task(worker, subsequence, time.monotonic() + patience_s)
+        try:
+            worker.connection.send((subsequence, log))
+        except OSError:
+            return  # it has died, and `collect` will find that out
+
+    def stop(self, number: int) -> None:
+        self._dismiss(self._tasks.pop(number).worker)
+
+    def collect(self, timeout_s: float) -> dict[int, Attempt]:
+        """Waits for attempts to end. One whose process dies or hangs is inconclusive."""
+        ready = wait([task.worker.connection for task in self._tasks.values()], timeout_s)
+        ended = {}
+        for number, task in list(self._tasks.items()):
+            if task.worker.connection in ready:
+                ended[number] = self._answer(number)
+            elif time.monotonic() > task.deadline_s:
+                ended[number] = self._give_up(number, "the replay hung")
+        return ended
+
+    def close(self) -> None:
+        for worker in [*self._idle, *(task.worker for task in self._tasks.values())]:
+            self._dismiss(worker)
+        deadline_s = time.monotonic() + _TIME_TO_TIDY_S
+        for worker in self._dismissed:
+            worker.process.join(max(0.0, deadline_s - time.monotonic()))
+            worker.process.kill()
+            worker.process.join()
+
+    def _answer(self, number: int) -> Attempt:
+        worker = self._tasks[number].worker
+        try:
+            attempt: Attempt = worker.connection.recv()
+        except (EOFError, OSError):
+            return self._give_up(number, "the replay's process died")
+        del self._tasks[number]
+        self._idle.append(worker)
+        return attempt
+
+    def _give_up(self, number: int, reason: str) -> Attempt:
+        task = self._tasks.pop(number)
+        task.worker.process.kill()
+        self._dismiss(task.worker)
+        return Attempt("inconclusive", task.subsequence.identity(), reason=reason)
+
+    def _dismiss(self, worker: _Worker) -> None:
+        worker.process.terminate()
+        worker.connection.close()
+        self._dismissed = [each for each in self._dismissed if each.process.is_alive()]
+        self._dismissed.append(worker)
+
+
+def _serve(replay: Replay, connection: Connection, parent: int) -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        return
+    # Ctrl-C is for the parent alone. A replay that it cut short must not be taken for a miss.
+    os.setpgid(0, 0)
+    # Leaving by an exception lets the replay remove its folders.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    # The collector would write to every shared object, and so copy it.
+    gc.freeze()
+    while True:
+        try:
+            subsequence, log = connection.recv()
+        except EOFError:
+            return
+        connection.send(replay(subsequence, log))

@@ -1,0 +1,250 @@
+"""The search against a stand-in with a planted answer, over hundreds of seeds."""
+
+import random
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import replace
+from itertools import pairwise
+
+import pytest
+
+from tests.minimize.planted import ANOTHER, Bug, Run
+from winnow.minimize.entries import Certificate, Ended, Lost, Reported, Sealed, Started
+from winnow.minimize.search import Limits
+
+INPUTS = 200
+
+
+def planted(seed: int, size: int = 4, races: int = 0, inputs: int = INPUTS) -> Bug:
+    chance = random.Random(seed)
+    cause = chance.sample(range(inputs), size)
+    raced = tuple(frozenset([3 * number]) for number in cause[:races])
+    return Bug(inputs, (frozenset(cause),), races=raced)
+
+
+def result_of(run: Run) -> Certificate:
+    best = run.until().ledger.best
+    assert_promises_kept(run)
+    assert best is not None, run.search.ledger.finished
+    return best
+
+
+def assert_promises_kept(run: Run) -> None:
+    """Reads the log by itself, without the ledger whose rules it checks."""
+    started: dict[int, Started] = {}
+    running: set[int] = set()
+    leads: set[str] = set()
+    sealed: set[str] = set()
+    batches: dict[str, list[str]] = {}
+    sizes = []
+    for entry in run.log:
+        if isinstance(entry, Started):
+            identity = entry.subsequence.identity()
+            assert entry.number not in started
+            assert identity not in sealed
+            assert identity in leads or not entry.in_batch
+            started[entry.number] = entry
+            running.add(entry.number)
+        elif isinstance(entry, Ended | Lost):
+            running.remove(entry.number)
+        if isinstance(entry, Ended):
+            identity, outcome = entry.attempt.subsequence, entry.attempt.outcome
+            if outcome == "reproduced":
+                leads.add(identity)
+            if started[entry.number].in_batch and outcome != "inconclusive":
+                batches.setdefault(identity, []).append(outcome)
+        elif isinstance(entry, Sealed):
+            assert entry.subsequence not in sealed
+            assert all(
+                started[each].subsequence.identity() != entry.subsequence for each in running
+            )
+            sealed.add(entry.subsequence)
+        elif isinstance(entry, Reported):
+            certificate = entry.certificate
+            batch = batches[certificate.subsequence.identity()]
+            assert len(batch) == 5
+            assert batch.count("reproduced") >= 3
+            assert run.bug.true_rate(certificate.subsequence) > 0
+            sizes.append((certificate.inputs, certificate.orderings))
+    assert all(len(batch) <= 5 for batch in batches.values())
+    for before, after in pairwise(sizes):
+        assert after[0] <= before[0]
+        assert after[1] <= before[1]
+
+
+def surpluses(bugs: Iterator[Bug], **settings: float) -> Counter[int]:
+    """How many inputs above the cause each search ended with."""
+    counts: Counter[int] = Counter()
+    for seed, bug in enumerate(bugs):
+        best = result_of(Run(bug, seed, restart_chance=settings.get("restart_chance", 0.0)))
+        counts[best.inputs - len(bug.causes[0])] += 1
+    return counts
+
+
+@pytest.mark.parametrize("slots", [1, 4, 15, 120])
+@pytest.mark.parametrize("size", [0, 1, 3, 12])
+def test_a_dependable_bug_shrinks_to_its_cause_on_any_number_of_slots(
+    slots: int, size: int
+) -> None:
+    for seed in range(3):
+        bug = planted(seed, size)
+        best = result_of(Run(bug, seed, slots))
+        assert set(best.subsequence.inputs) == bug.causes[0]
+        assert best.subsequence.orderings == ()
+
+
+@pytest.mark.parametrize(("rate", "exact"), [(0.9, 38), (0.7, 36), (0.5, 30)])
+def test_a_flaky_bug_is_certified_and_nearly_always_exact(rate: float, exact: int) -> None:
+    counts = surpluses(replace(planted(seed), rate=rate) for seed in range(40))
+    assert counts[0] >= exact
+
+
+def test_inconclusive_attempts_are_replaced_and_pin_nothing() -> None:
+    bugs = (replace(planted(seed), inconclusive_rate=0.3) for seed in range(30))
+    assert surpluses(bugs) == {0: 30}
+
+
+def test_faults_that_mask_the_bug_do_not_stay_in_the_result() -> None:
+    def masked(seed: int) -> Bug:
+        bug = planted(seed)
+        masks = frozenset(random.Random(-seed).sample(range(INPUTS - 1), 10))
+        return replace(bug, masks=masks - bug.causes[0])
+
+    assert surpluses(masked(seed) for seed in range(30)) == {0: 30}
+
+
+def test_of_two_separate_causes_one_is_found_whole() -> None:
+    for seed in range(30):
+        bug = Bug(INPUTS, (planted(seed, 3).causes[0], planted(seed + 100, 4).causes[0]))
+        assert frozenset(result_of(Run(bug, seed)).subsequence.inputs) in bug.causes
+
+
+def test_a_restart_at_any_point_loses_no_verdict_and_changes_no_answer() -> None:
+    bugs = (replace(planted(seed, races=1), inconclusive_rate=0.1) for seed in range(30))
+    assert surpluses(bugs, restart_chance=0.02) == {0: 30}
+
+
+def test_whoever_reads_the_log_makes_the_same_plan() -> None:
+    for replays in range(0, 200, 20):
+        run = Run(replace(planted(1, races=2), rate=0.8), seed=1)
+        search = run.until(lambda search, least=replays: search.ledger.replays >= least)  # type: ignore[misc]
+        successor = Run(run.bug, seed=2).search
+        for entry in run.log:
+            successor.record(entry)
+        assert successor.plan(30) == search.plan(30)
+
+
+def test_the_orderings_shrink_to_those_that_the_race_needs() -> None:
+    bugs = [planted(seed, races=2) for seed in range(30)]
+    results = [result_of(Run(bug, seed)) for seed, bug in enumerate(bugs)]
+    rates = [bug.true_rate(best.subsequence) for bug, best in zip(bugs, results, strict=True)]
+    assert rates.count(1.0) >= 29
+    assert sum(best.orderings == 2 for best in results) >= 27
+
+
+def test_an_input_that_only_makes_the_bug_dependable_is_kept() -> None:
+    def helped(seed: int) -> Bug:
+        bug = planted(seed, size=3)
+        return replace(bug, helper=min(bug.causes[0]) ^ 2, chance_of_a_free_race=0.4)
+
+    bugs = [helped(seed) for seed in range(20)]
+    results = [result_of(Run(bug, seed)) for seed, bug in enumerate(bugs)]
+    rates = [bug.true_rate(best.subsequence) for bug, best in zip(bugs, results, strict=True)]
+    assert rates.count(1.0) >= 16
+
+
+def test_noise_that_only_passes_time_is_traded_for_a_gap() -> None:
+    for seed in range(15):
+        bug = Bug(1000, (frozenset([100 + seed, 900]),), timer_s=3.0)
+        best = result_of(Run(bug, seed))
+        assert set(best.subsequence.inputs) == bug.causes[0]
+        [gap] = best.subsequence.gaps
+        assert 3.0 <= gap.seconds <= 6.0
+
+
+def test_another_bug_is_kept_as_a_finding_and_never_followed() -> None:
+    bug = replace(planted(1), another_bug=frozenset([min(planted(1).causes[0])]))
+    run = Run(bug, seed=1)
+    assert set(result_of(run).subsequence.inputs) == bug.causes[0]
+    assert [each.violation for each in run.search.ledger.findings.values()] == [ANOTHER]
+
+
+@pytest.mark.parametrize("slots", [1, 15])
+def test_a_trace_that_never_comes_back_ends_not_certified(slots: int) -> None:
+    ledger = Run(replace(planted(1), rate=0.0), seed=1, slots=slots).until().ledger
+    assert ledger.finished is not None
+    assert not ledger.finished.certified
+    assert "the whole trace missed 8 times" in ledger.finished.reason
+    assert ledger.replays < 120
+
+
+def test_a_controller_that_never_starts_gets_no_verdict() -> None:
+    run = Run(replace(planted(1), inconclusive_rate=1.0), seed=1)
+    finished = run.until().ledger.finished
+    assert finished is not None
+    assert finished.reason == "its replays are inconclusive: starved of CPU"
+    assert not any(isinstance(entry, Sealed) for entry in run.log)
+
+
+def test_a_bug_that_hardly_ever_comes_back_is_seldom_certified() -> None:
+    runs = [Run(replace(planted(seed, 2, inputs=40), rate=0.15), seed) for seed in range(20)]
+    assert sum(run.until().ledger.best is not None for run in runs) <= 5
+    for run in runs:
+        assert_promises_kept(run)
+
+
+def test_a_lead_that_fails_its_batch_gives_way_to_a_near_neighbour() -> None:
+    runs = [Run(replace(planted(seed, 2, inputs=40), rate=0.55), seed) for seed in range(30)]
+    results = [result_of(run) for run in runs]
+    after_a_failure = [
+        best.inputs
+        for run, best in zip(runs, results, strict=True)
+        if any(isinstance(entry, Sealed) and entry.verdict == "flaky" for entry in run.log)
+    ]
+    assert len(after_a_failure) >= 5
+    assert sorted(after_a_failure)[len(after_a_failure) // 2] <= 3
+
+
+def test_results_appear_along_the_way() -> None:
+    run = Run(planted(1, size=12, races=2, inputs=1000), seed=1)
+    result_of(run)
+    sizes = [entry.certificate.inputs for entry in run.log if isinstance(entry, Reported)]
+    assert sizes[0] > 12
+    assert len(sizes) >= 3
+
+
+@pytest.mark.parametrize("budget", [40, 80, 120])
+def test_a_budget_is_kept_and_still_gives_a_result(budget: int) -> None:
+    run = Run(planted(1, size=3, races=2), seed=1, limits=Limits(replays=budget))
+    result_of(run)
+    assert run.search.ledger.replays <= budget
+
+
+def test_wrapping_up_certifies_the_lead_and_tries_nothing_new() -> None:
+    run = Run(planted(1, size=6), seed=1)
+    search = run.until(lambda search: search.progress().lead_inputs < 100)
+    search.wrap_up("time is up")
+    replays = search.ledger.replays
+    assert result_of(run).inputs < 100
+    assert search.ledger.replays <= replays + 18
+
+
+def test_the_topology_shrinks_only_after_the_result_is_final() -> None:
+    for seed in range(10):
+        bug = replace(planted(seed), switches=frozenset([1, 2, 3, 17]))
+        run = Run(bug, seed, limits=Limits())
+        ledger = run.until(lambda search: search.ledger.finished).ledger
+        assert all(each.switches is None for each in ledger.standings)
+        assert result_of(run).subsequence.switches is None
+        assert ledger.extra is not None
+        assert ledger.extra.subsequence.switches == (1, 2, 3, 17)
+
+
+def test_more_slots_shorten_the_wait() -> None:
+    def wait_s(slots: int) -> float:
+        runs = [Run(planted(seed, 6, races=2, inputs=1000), seed, slots) for seed in range(3)]
+        for run in runs:
+            run.until()
+        return sum(run.now_s for run in runs)
+
+    assert wait_s(100) < 0.7 * wait_s(15) < 0.3 * wait_s(2)
