@@ -37,7 +37,7 @@ SIZES = {
     "small": Size(("leaf-spine:16",), 100, 3_000, 2.0, 1),
     "medium": Size(("fat-tree:100", "leaf-spine:100"), 280, 20_000, 4.0, 1),
     "full": Size(
-        ("fat-tree:400", "leaf-spine:400"), 2_150, 168_000, 25.0, 5, 2_000, range(150_000, 200_001)
+        ("fat-tree:400", "leaf-spine:400"), 2_100, 162_000, 25.0, 6, 2_000, range(150_000, 200_001)
     ),
 }
 

@@ -27,6 +27,7 @@ _UPDATE = Selector(sender="master", contains='"update"')
 _SERVING = Selector(state="serving")
 _MOST_FAILURES_OF_A_LINK = 2
 _MOST_MOVES_OF_A_HOST = 8
+_UPLINK_SHARE = 0.5
 _REPLICA_FAULTS: tuple[Action, ...] = ("controller-crash", "controller-pause", "partition")
 
 
@@ -51,7 +52,7 @@ class Motifs:
         self._aliases = (f"replica-{number}" for number in itertools.count(1))
 
         idle = self._idle_switches()
-        links = [(link.a, link.b) for link in topology.links]
+        links = [(min(link.a, link.b), max(link.a, link.b)) for link in topology.links]
         self._idle_links = [link for link in links if idle.intersection(link)]
         self._live_links = [link for link in links if not idle.intersection(link)]
         self._switches = list(topology.switches)
@@ -68,7 +69,12 @@ class Motifs:
         )
 
     def live_link(self) -> Motif | None:
+        """Mostly an uplink of a switch that has a host, since these are sure to carry routes."""
         link = self._rng.choice(self._live_links)
+        if self._rng.random() < _UPLINK_SHARE:
+            edge = self._rng.choice(list(self._places.values())).switch
+            uplink = self._rng.choice(self._neighbours[edge])
+            link = (min(edge, uplink), max(edge, uplink))
         claim = Claim(exclusive=(link,), shared=link)
         if self._uses[link] >= _MOST_FAILURES_OF_A_LINK or not self.claims.take(claim):
             return None

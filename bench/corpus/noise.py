@@ -35,15 +35,16 @@ class Noise:
             motifs.move: 0.5,
         }
         self._heavy: Mix = self._light | {
+            motifs.idle_link: 1,
             motifs.live_link: 6,
-            motifs.reboot: 3,
-            motifs.move: 3,
-            motifs.backup_fault: 0.4,
+            motifs.reboot: 4,
+            motifs.move: 6,
+            motifs.backup_fault: 1,
         }
 
     def burst(self, *, is_heavy: bool) -> list[Line]:
         self._begin()
-        motifs = self._draw(self._heavy if is_heavy else self._light, self._rng.randint(1, 6))
+        motifs = self._draw(self._heavy if is_heavy else self._light, self._rng.randint(1, 11))
         motifs = self._recoveries(_RECOVERY_CHANCE) + motifs
         self._rng.shuffle(motifs)
         return self._play(motifs)
