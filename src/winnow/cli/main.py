@@ -13,7 +13,7 @@ from typing import Annotated, Any, NoReturn
 import typer
 from typer.core import TyperGroup
 
-from winnow.cli import operate, runs, show, topology
+from winnow.cli import jobs, nodes, operate, runs, show, topology
 from winnow.cli.output import (
     JSON_WANTED,
     CommandError,
@@ -103,7 +103,9 @@ def _winnow(
 app.add_typer(runs.app)
 app.add_typer(show.app)
 app.add_typer(topology.app)
+app.add_typer(jobs.app)
 app.add_typer(operate.app)
+app.add_typer(nodes.app)
 
 
 def main() -> None:

@@ -63,7 +63,7 @@ def record(
     from winnow.trace.scenario import load_scenario
     from winnow.trace.topology_file import load_topology
 
-    target = _load_target(target_path, env)
+    target = load_target_with(target_path, env)
     topology = load_topology(topology_spec)
     states = [state.name for state in target.states]
     lines = load_scenario(scenario, topology, target.replicas, states)
@@ -110,7 +110,7 @@ def fuzz(
     from winnow.testbed.options import Options
     from winnow.trace.topology_file import load_topology
 
-    target = _load_target(target_path, env)
+    target = load_target_with(target_path, env)
     target = replace(target, fuzz_weights=target.fuzz_weights | parse_weights(weight or []))
     topology = load_topology(topology_spec)
     if seed is None:
@@ -139,7 +139,7 @@ def parse_weights(settings: list[str]) -> dict[str, float]:
     return weights
 
 
-def _load_target(path: Path, settings: list[str] | None) -> Target:
+def load_target_with(path: Path, settings: list[str] | None) -> Target:
     from winnow.trace.flaws import FlawError
     from winnow.trace.target_file import check_target, load_target
 

@@ -1,0 +1,1 @@
+"""Figures of the farm. Each module runs with `python -m bench.farm.NAME`."""

@@ -1,0 +1,42 @@
+"""Runs coordinators and workers through many seeded crash schedules, in simulated time."""
+
+import argparse
+import logging
+import sys
+import traceback
+from concurrent.futures import ProcessPoolExecutor
+
+from tests.farm.simulation.schedule import Tally, run_schedule
+
+
+def _try(seed: int) -> Tally | str:
+    logging.disable(logging.WARNING)
+    try:
+        return run_schedule(seed)
+    except Exception:
+        return f"seed {seed}: {traceback.format_exc(limit=-2)}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--schedules", type=int, default=2000)
+    parser.add_argument("--processes", type=int, default=4)
+    arguments = parser.parse_args()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.schedules)
+    with ProcessPoolExecutor(arguments.processes) as pool:
+        outcomes = list(pool.map(_try, seeds, chunksize=4))
+    tallies = [outcome for outcome in outcomes if isinstance(outcome, Tally)]
+    failures = [outcome for outcome in outcomes if isinstance(outcome, str)]
+    print(*failures, sep="\n")
+    print(
+        f"{len(seeds)} schedules, {len(failures)} failed. The others had "
+        f"{sum(each.faults for each in tallies)} faults, "
+        f"{sum(each.takeovers for each in tallies)} takeovers and "
+        f"{sum(each.replays for each in tallies)} replays."
+    )
+    sys.exit(bool(failures))
+
+
+if __name__ == "__main__":
+    main()

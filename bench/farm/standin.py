@@ -1,0 +1,104 @@
+"""Replays that only take time, for trying the farm with more workers than there are cores.
+
+A stand-in trace is a real trace file with a planted bug attached. Everything else is the farm's own
+code: the search, the scheduler, the ledger and the workers' side of the conversation.
+"""
+
+import asyncio
+import random
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tests.minimize.planted import Bug
+from winnow.farm import messages
+from winnow.farm.messages import Outcome, Replay, Task
+from winnow.farm.store.interface import Blobs
+from winnow.farm.worker.node import Permit
+from winnow.trace.events import Header, Summary, Trace
+from winnow.trace.file import encode_trace, parse_cover
+from winnow.trace.target import Target
+from winnow.trace.topology import Topology
+from winnow.trace.violation import Violation, Witness
+
+TARGET = Target("stand-in", ("true",))
+TOPOLOGY = Topology((1,))
+
+Watcher = Callable[[Literal["start", "end"], str, Replay], None]
+
+
+class Planted(Struct, frozen=True):
+    bug: Bug
+    replay_s: float  # each takes this long, give or take a fifth
+    load_s: float = 0.0  # for a worker that has not parsed the trace
+
+
+def standin_trace(planted: Planted, look: str, run_id: str, padding: bytes = b"") -> bytes:
+    """Traces with the same `look` are in one group."""
+    violation = Violation("loop", (Witness(look, "link 1-2", "a frame goes round"),))
+    summary = Summary(0, 0, 1.0, 0.1, 0.01, violation)
+    attachments = {"planted": msgspec.msgpack.encode(planted), "padding": padding}
+    return encode_trace(
+        Trace(Header(run_id, "fuzz", 0.0, TARGET, TOPOLOGY), [], summary, attachments)
+    )
+
+
+class StandinPerformer:
+    def __init__(
+        self,
+        blobs: Blobs,
+        chance: random.Random,
+        known: dict[str, Planted],
+        watch: Watcher,
+        campaign_s: float = 5.0,
+    ) -> None:
+        """The workers of one process share `known`, which holds each trace's planted bug."""
+        self.warm_job: str | None = None
+        self._blobs = blobs
+        self._chance = chance
+        self._known = known
+        self._watch = watch
+        self._campaign_s = campaign_s
+
+    async def perform(self, task: Task, permit: Permit) -> Outcome:
+        match task.work:
+            case messages.Survey(trace):
+                outline = (await self._load(task.job, trace)).bug.outline()
+                return messages.Surveyed(messages.pack_outline(outline))
+            case Replay():
+                return await self._replay(task.job, task.work, permit)
+            case messages.Assemble(certificate, logs):
+                for blob in logs.values():
+                    await self._blobs.get(blob)
+                return messages.Assembled(await self._blobs.put(msgspec.json.encode(certificate)))
+            case messages.Fuzz(campaign):
+                self.warm_job = None
+                await asyncio.sleep(self._campaign_s)
+                return messages.Fuzzed(campaign.events)
+
+    async def _load(self, job: str, trace: str) -> Planted:
+        if trace not in self._known:
+            attached = parse_cover(await self._blobs.get(trace)).attachments["planted"]
+            self._known[trace] = msgspec.msgpack.decode(attached, type=Planted)
+        if self.warm_job != job:
+            self.warm_job = None
+            await asyncio.sleep(self._known[trace].load_s)
+            self.warm_job = job
+        return self._known[trace]
+
+    async def _replay(self, job: str, replay: Replay, permit: Permit) -> Outcome:
+        planted = await self._load(job, replay.trace)
+        await permit()
+        self._watch("start", job, replay)
+        seconds = planted.replay_s * self._chance.uniform(0.8, 1.2)
+        try:
+            await asyncio.sleep(seconds)
+        finally:
+            self._watch("end", job, replay)
+        attempt = planted.bug.attempt(replay.subsequence, self._chance)
+        attempt = replace(attempt, run_id=f"{self._chance.getrandbits(64):x}", seconds=seconds)
+        log = await self._blobs.put(msgspec.json.encode(attempt)) if replay.keep_log else None
+        return messages.Replayed(attempt, log)

@@ -1,0 +1,49 @@
+"""`winnow coordinator` and `winnow worker`."""
+
+import socket
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from winnow.cli.output import example
+
+app = typer.Typer()
+
+ConfigOption = Annotated[
+    Path, typer.Option("--config", metavar="FILE", help="As made by `winnow configure`.")
+]
+FolderOption = Annotated[Path, typer.Option("--dir", metavar="DIR", help="This node's own folder.")]
+
+
+@app.command(
+    epilog=example(
+        "winnow coordinator --config coordinator.json --name coordinator-0 --dir /var/lib/winnow"
+    )
+)
+def coordinator(
+    config: ConfigOption,
+    name: Annotated[str, typer.Option(help="One of the coordinators in the configuration.")],
+    folder: FolderOption,
+) -> None:
+    """Run one coordinator, until it is stopped."""
+    from winnow.farm.coordinator.__main__ import serve
+    from winnow.farm.service import run_node
+
+    run_node(serve, config, name, folder)
+
+
+@app.command(epilog=example("winnow worker --config worker.json --dir /var/lib/winnow/worker-0"))
+def worker(
+    config: ConfigOption,
+    folder: FolderOption,
+    name: Annotated[str | None, typer.Option(help="By default, the machine's name.")] = None,
+) -> None:
+    """Run one worker, until it is stopped. It does one replay at a time; run one for each core.
+
+    A worker runs the code of whoever submits a trace or a campaign.
+    """
+    from winnow.farm.service import run_node
+    from winnow.farm.worker.__main__ import serve
+
+    run_node(serve, config, name or socket.gethostname(), folder)

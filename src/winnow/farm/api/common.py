@@ -1,0 +1,116 @@
+"""What every route may use: the coordinator, tokens, and the way to answer or to refuse."""
+
+import asyncio
+import hashlib
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Annotated, Any, TypeVar, get_args
+
+import msgspec
+from fastapi import Depends, Request, Response
+from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
+
+from winnow.farm.api.shapes import Code, Problem
+from winnow.farm.config import Right, Token
+from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.store.interface import StoreError
+
+STATUS_OF: dict[Code, int] = {
+    "bad-input": 400,
+    "no-token": 401,
+    "not-allowed": 403,
+    "not-found": 404,
+    "key-in-use": 409,
+    "too-large": 413,
+    "busy": 429,
+    "recovering": 503,
+    "refused": 503,
+    "unknown": 504,
+}
+
+# A refusal must reach the user within 5 s, the start of the command included.
+PROOF_PATIENCE_S = 3.0
+DOUBTFUL_PROOF_PATIENCE_S = 1.0
+
+# The records that the OpenAPI description refers to.
+DESCRIBED: set[type] = set()
+
+Result = TypeVar("Result")
+
+
+class ApiError(Exception):
+    def __init__(self, code: Code, text: str) -> None:
+        super().__init__(text)
+        self.code = code
+
+
+@dataclass(frozen=True)
+class Context:
+    coordinator: Coordinator
+    tokens: dict[bytes, Token]  # by digest, so that the time a look-up takes tells nothing
+
+    async def prove(self, proof: Awaitable[Result]) -> Result:
+        """Waits briefly for storage, and otherwise says why not. `proof` must change nothing."""
+        health = self.coordinator.storage.health
+        patience_s = DOUBTFUL_PROOF_PATIENCE_S if health().refusal else PROOF_PATIENCE_S
+        try:
+            async with asyncio.timeout(patience_s):
+                return await proof
+        except (StoreError, TimeoutError) as error:
+            raise self.refusal(str(error) or "the stores do not answer") from error
+
+    def refusal(self, text: str) -> ApiError:
+        known_reason = self.coordinator.storage.health().refusal
+        return ApiError("refused", known_reason) if known_reason else ApiError("recovering", text)
+
+
+def digest_of(secret: str) -> bytes:
+    return hashlib.sha256(secret.encode()).digest()
+
+
+async def _context(request: Request) -> Context:
+    context: Context = request.app.state.context
+    return context
+
+
+Farm = Annotated[Context, Depends(_context)]
+_Credentials = Annotated[HTTPAuthorizationCredentials | None, Depends(HTTPBearer(auto_error=False))]
+
+
+def _holder_of(right: Right) -> Callable[..., Awaitable[Token]]:
+    rights = get_args(Right)
+
+    async def check(farm: Farm, credentials: _Credentials) -> Token:
+        token = farm.tokens.get(digest_of(credentials.credentials)) if credentials else None
+        if token is None:
+            raise ApiError("no-token", "the token is missing or wrong (set WINNOW_TOKEN)")
+        if rights.index(token.right) < rights.index(right):
+            raise ApiError("not-allowed", f"the token {token.name!r} may not {right}")
+        return token
+
+    return check
+
+
+Reader = Annotated[Token, Depends(_holder_of("read"))]
+Submitter = Annotated[Token, Depends(_holder_of("submit"))]
+
+
+def answer(body: object, status: int = 200) -> Response:
+    return Response(msgspec.json.encode(body), status, media_type="application/json")
+
+
+def content_of(shape: type) -> dict[str, Any]:
+    """For the OpenAPI description. `bytes` stands for a trace file."""
+    if shape is bytes:
+        return {"application/octet-stream": {"schema": {"type": "string", "format": "binary"}}}
+    DESCRIBED.add(shape)
+    return {"application/json": {"schema": {"$ref": f"#/components/schemas/{shape.__name__}"}}}
+
+
+def gives(shape: type) -> dict[int | str, dict[str, Any]]:
+    problem = {"description": "See `code` and `error`.", "content": content_of(Problem)}
+    return {200: {"content": content_of(shape)}, "4XX": problem, 503: problem, 504: problem}
+
+
+def takes(shape: type) -> dict[str, Any]:
+    return {"requestBody": {"required": True, "content": content_of(shape)}}

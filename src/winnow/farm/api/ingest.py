@@ -1,0 +1,141 @@
+"""Takes in traces and campaigns, in bounded memory."""
+
+import asyncio
+import uuid
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Annotated
+
+import msgspec
+from fastapi import APIRouter, Query, Request, Response
+from starlette.requests import ClientDisconnect
+
+from winnow.farm.api.common import ApiError, Farm, Submitter, answer, gives, takes
+from winnow.farm.api.shapes import KEY_PATTERN, MAX_KEY_LENGTH, CampaignReceipt, CampaignRequest
+from winnow.farm.jobs import CampaignPlan, Receipt
+from winnow.trace.blocks import MAX_FILE_BYTES
+from winnow.trace.errors import BadInputError
+from winnow.trace.flaws import FlawError
+from winnow.trace.target_file import check_target
+from winnow.trace.topology_file import check_topology
+
+ROOM_BYTES = MAX_FILE_BYTES + 64 * 2**20
+# However small its body, a request costs about this much, which bounds how many are in hand.
+LEAST_CHARGE_BYTES = 2 * 2**20
+MAX_CAMPAIGN_BYTES = 100 * 2**20
+WAIT_FOR_ROOM_S = 1.0
+# A sender that stalls or trickles would keep room from the others.
+STALL_S = 10.0
+SLOWEST_BYTES_PER_S = 100_000
+
+router = APIRouter(prefix="/v1")
+
+Key = Annotated[
+    str | None,
+    Query(
+        max_length=MAX_KEY_LENGTH,
+        pattern=KEY_PATTERN,
+        description="A request that is repeated with the same key takes effect once.",
+    ),
+]
+
+
+class Intake:
+    """Room for the bodies that are in hand. A request that finds none is told to come back."""
+
+    def __init__(self, max_trace_bytes: int) -> None:
+        self.max_trace_bytes = min(max_trace_bytes, MAX_FILE_BYTES)
+        self._free_bytes = ROOM_BYTES
+        self._in_line = asyncio.Lock()
+        self._was_freed = asyncio.Event()
+
+    @asynccontextmanager
+    async def body(self, request: Request, limit_bytes: int) -> AsyncIterator[bytes]:
+        declared = request.headers.get("content-length", "")
+        size_bytes = int(declared) if declared.isdecimal() else limit_bytes
+        if size_bytes > limit_bytes:
+            raise _too_large(limit_bytes)
+        charge_bytes = max(size_bytes, LEAST_CHARGE_BYTES)
+        await self._reserve(charge_bytes)
+        try:
+            yield await _receive(request, size_bytes)
+        finally:
+            self._free_bytes += charge_bytes
+            self._was_freed.set()
+
+    async def _reserve(self, size_bytes: int) -> None:
+        try:
+            # In order of arrival, or small traces would keep a large one out for ever.
+            async with asyncio.timeout(WAIT_FOR_ROOM_S), self._in_line:
+                while self._free_bytes < size_bytes:
+                    self._was_freed.clear()
+                    await self._was_freed.wait()
+                self._free_bytes -= size_bytes
+        except TimeoutError:
+            raise ApiError("busy", "more is arriving than can be saved; try again") from None
+
+
+def _too_large(limit_bytes: int) -> ApiError:
+    return ApiError("too-large", f"this farm takes at most {limit_bytes:,} bytes in one request")
+
+
+async def _receive(request: Request, most_bytes: int) -> bytes:
+    loop = asyncio.get_running_loop()
+    began_s, chunks, size_bytes = loop.time(), [], 0
+    try:
+        async with asyncio.timeout(STALL_S) as deadline:
+            async for chunk in request.stream():
+                chunks.append(chunk)
+                size_bytes += len(chunk)
+                if size_bytes > most_bytes:
+                    raise _too_large(most_bytes)
+                earned_s = began_s + size_bytes / SLOWEST_BYTES_PER_S
+                deadline.reschedule(min(earned_s, loop.time()) + STALL_S)
+    except ClientDisconnect:
+        raise BadInputError(f"the upload was cut off after {size_bytes:,} bytes") from None
+    except TimeoutError:
+        # It may be this coordinator that was paused, so the sender is asked to try again.
+        raise ApiError("busy", f"the upload stalled after {size_bytes:,} bytes") from None
+    return b"".join(chunks)
+
+
+@router.post("/traces", responses=gives(Receipt), openapi_extra=takes(bytes))
+async def submit(
+    request: Request, farm: Farm, token: Submitter, key: Key = None, minimize: bool = True
+) -> Response:
+    """Save a trace, and give it a job. The answer comes only once three stores have it on disk."""
+    intake: Intake = request.app.state.intake
+    await farm.prove(farm.coordinator.storage.require_writable())
+    async with intake.body(request, intake.max_trace_bytes) as data:
+        desk = farm.coordinator.desk
+        return answer(await desk.submit(data, key or uuid.uuid4().hex, minimize, token.name))
+
+
+@router.post("/campaigns", responses=gives(CampaignReceipt), openapi_extra=takes(CampaignRequest))
+async def start_campaign(
+    request: Request, farm: Farm, token: Submitter, key: Key = None
+) -> Response:
+    """Fuzz a target on workers. Each run is a job, and each failure gets a job of its own."""
+    intake: Intake = request.app.state.intake
+    await farm.prove(farm.coordinator.storage.require_writable())
+    async with intake.body(request, MAX_CAMPAIGN_BYTES) as data:
+        wanted = await asyncio.to_thread(_parse_campaign, data)
+        jobs = await farm.coordinator.desk.start_campaign(
+            CampaignPlan(wanted.target, wanted.topology),
+            range(wanted.seed, wanted.seed + wanted.count),
+            wanted.events,
+            key or uuid.uuid4().hex,
+            token.name,
+        )
+        return answer(CampaignReceipt(jobs))
+
+
+def _parse_campaign(data: bytes) -> CampaignRequest:
+    try:
+        wanted = msgspec.json.decode(data, type=CampaignRequest)
+        check_target(wanted.target)
+        check_topology(wanted.topology)
+        msgspec.msgpack.encode(wanted)  # JSON has integers that MessagePack has not
+    except (msgspec.DecodeError, FlawError, UnicodeError, OverflowError, RecursionError) as error:
+        raise BadInputError(f"the campaign is not valid: {error}") from error
+    return wanted

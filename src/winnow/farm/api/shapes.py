@@ -1,0 +1,83 @@
+"""The bodies of requests and answers, shared by the server and the client."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from winnow.farm.jobs import Job
+from winnow.farm.store.interface import StoreHealth
+from winnow.trace.target import Target
+from winnow.trace.topology import Topology
+
+MAX_KEY_LENGTH = 200
+KEY_PATTERN = r"^[^\x00-\x1f]+$"
+MAX_RUNS = 10_000
+MAX_PAGE = 10_000
+
+Code = Literal[
+    "bad-input",
+    "no-token",
+    "not-allowed",
+    "not-found",
+    "key-in-use",
+    "too-large",
+    "busy",  # try again shortly
+    "recovering",  # enough stores are there, and they are choosing a leader; try again shortly
+    "refused",
+    "unknown",
+]
+
+
+class Problem(Struct, frozen=True):
+    """Unless the code is `unknown`, the request has changed nothing."""
+
+    code: Code
+    error: str
+
+
+class CampaignRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    """Run number N, from 0, gets the seed `seed + N`."""
+
+    target: Target
+    topology: Topology
+    seed: Annotated[int, Meta(ge=-(2**62), le=2**62)]
+    events: Annotated[int, Meta(ge=0, le=10**9)]
+    count: Annotated[int, Meta(ge=1, le=MAX_RUNS)] = 1
+
+
+class CampaignReceipt(Struct, frozen=True):
+    jobs: list[str]
+
+
+class JobPage(Struct, frozen=True):
+    jobs: list[Job]
+    next: str | None  # pass it as `before` for the next page
+
+
+class Share(Struct, frozen=True):
+    """What one job has just now; or, in the group `campaigns`, all of a coordinator's campaigns."""
+
+    job: str
+    group: str
+    coordinator: str
+    share: float  # in workers
+    running: int
+    speculating: int
+    waiting: int
+
+
+class FarmView(Struct, frozen=True):
+    """As one coordinator sees it, up to a second or two ago."""
+
+    coordinator: str
+    coordinators: list[str]
+    refusal: str | None
+    stores: tuple[StoreHealth, ...]
+    workers: int
+    idle_workers: int
+    jobs: dict[str, int]  # by state
+    shares: list[Share]
+
+
+class Ready(Struct, frozen=True):
+    coordinator: str

@@ -1,0 +1,170 @@
+"""Every job's latest record, as one coordinator has read it from the ledger.
+
+It is only a cache. A client is answered after a `refresh` that began after its request, so it sees
+all that anyone has seen, through whichever coordinator. Every change is a compare-and-set.
+"""
+
+import asyncio
+import sqlite3
+import uuid
+from collections.abc import Callable
+
+import msgspec
+from msgspec.structs import replace
+
+from winnow.farm.jobs import Job
+from winnow.farm.store.interface import (
+    EMPTY,
+    ConflictError,
+    Ledger,
+    StoreError,
+    UnknownOutcomeError,
+)
+
+SETTLE_TRIES = 3
+PAGE = 2000
+
+_SCHEMA = """
+CREATE TABLE jobs (
+    job TEXT PRIMARY KEY, first INTEGER, last INTEGER,
+    state TEXT, kind TEXT, job_group TEXT, trace TEXT, record BLOB
+);
+CREATE INDEX by_age ON jobs (first);
+CREATE INDEX by_state ON jobs (state, first);
+CREATE INDEX by_group ON jobs (job_group, first);
+CREATE INDEX by_trace ON jobs (trace);
+"""
+
+_decoder = msgspec.json.Decoder(Job)
+
+
+async def append_settled(ledger: Ledger, log: str, entry: bytes, after: int) -> int:
+    """An append that tries to find out what became of a write that was not acknowledged."""
+    write_id = uuid.uuid4().hex
+    try:
+        return await ledger.append(log, [entry], after, write_id)
+    except UnknownOutcomeError:
+        for _ in range(SETTLE_TRIES):
+            try:
+                return await ledger.append(log, [entry], after, write_id)
+            except ConflictError:
+                raise
+            except StoreError:
+                await asyncio.sleep(0.25)
+        raise
+
+
+class Catalog:
+    def __init__(self, ledger: Ledger) -> None:
+        self.held: dict[str, Job] = {}  # those that have an owner
+        # The ids of open jobs that have none, for each group, oldest first.
+        self.waiting: dict[str, dict[str, None]] = {}
+        self.on_claim: Callable[[str], None] = lambda owner: None
+        self._ledger = ledger
+        self._cursor = EMPTY
+        # With no name, SQLite keeps a few pages in memory and the rest in a file that it deletes.
+        self._database = sqlite3.connect("", isolation_level=None)
+        self._database.execute("PRAGMA journal_mode = OFF")
+        self._database.executescript(_SCHEMA)
+        self._reading = asyncio.Lock()
+        self._next_read: asyncio.Task[None] | None = None
+
+    async def refresh(self) -> None:
+        """All who ask while one read is on its way share the next."""
+        if self._next_read is None:
+            self._next_read = asyncio.create_task(self._read())
+            # Everyone who waited for it may have given up by the time that it fails.
+            self._next_read.add_done_callback(lambda read: read.cancelled() or read.exception())
+        await asyncio.shield(self._next_read)
+
+    def get(self, job_id: str) -> Job | None:
+        return self._look_up(job_id)[0]
+
+    def records(
+        self, filters: dict[str, str], before: str | None, limit: int
+    ) -> list[tuple[str, bytes]]:
+        """Ids and JSON, newest first. A filter's key is `state`, `kind`, `job_group` or `trace`."""
+        conditions = [f"{column} = ?" for column in filters]
+        values: list[str | int] = list(filters.values())
+        if before is not None:
+            conditions.append("first < (SELECT first FROM jobs WHERE job = ?)")
+            values.append(before)
+        where = " AND ".join(conditions) or "1"
+        query = f"SELECT job, record FROM jobs WHERE {where} ORDER BY first DESC LIMIT ?"
+        return self._database.execute(query, [*values, limit]).fetchall()
+
+    def count_by_state(self) -> dict[str, int]:
+        return dict(self._database.execute("SELECT state, count(*) FROM jobs GROUP BY state"))
+
+    def is_in_use(self, trace: str) -> bool:
+        rows = self._database.execute("SELECT record FROM jobs WHERE trace = ?", [trace])
+        jobs = [_decoder.decode(record) for (record,) in rows]
+        return any(job.is_open or job.owner is not None for job in jobs)
+
+    async def create(self, job: Job) -> Job:
+        """Gives the job that has this id, which is an earlier one if there is one."""
+        while (existing := self.get(job.job)) is None:
+            if await self._write(job, EMPTY):
+                return job
+        return existing
+
+    async def update(self, job_id: str, change: Callable[[Job], Job]) -> Job:
+        """Applies `change` to the latest record. To leave it be, `change` returns it as it is."""
+        while True:
+            job, version = self._look_up(job_id)
+            assert job is not None
+            changed = change(job)
+            if changed == job:
+                return job
+            changed = replace(changed, version=job.version + 1)
+            if await self._write(changed, version):
+                return changed
+
+    async def _write(self, job: Job, after: int) -> bool:
+        record = msgspec.json.encode(job)
+        try:
+            version = await append_settled(self._ledger, f"job.{job.job}", record, after)
+        except ConflictError:
+            await self.refresh()
+            return False
+        self._take(record, version)
+        return True
+
+    async def _read(self) -> None:
+        async with self._reading:
+            self._next_read = None
+            while True:
+                page = await self._ledger.read("job.*", self._cursor, PAGE)
+                for append in page.appends:
+                    self._take(append.entries[-1], append.version)
+                self._cursor = page.version
+                if len(page.appends) < PAGE:
+                    return
+
+    def _look_up(self, job_id: str) -> tuple[Job | None, int]:
+        query = "SELECT record, last FROM jobs WHERE job = ?"
+        row = self._database.execute(query, [job_id]).fetchone()
+        return (None, EMPTY) if row is None else (_decoder.decode(row[0]), row[1])
+
+    def _take(self, record: bytes, version: int) -> None:
+        job = _decoder.decode(record)
+        is_news = self._database.execute(
+            """INSERT INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (job) DO UPDATE
+            SET last = excluded.last, state = excluded.state, trace = excluded.trace,
+                record = excluded.record WHERE excluded.last > last""",
+            [job.job, version, version, job.state, job.kind, job.group, job.trace, record],
+        ).rowcount
+        if not is_news:
+            return
+        before = self.held.pop(job.job, None)
+        if job.owner is not None:
+            self.held[job.job] = job
+            if before is None or before.tenure != job.tenure:
+                self.on_claim(job.owner)
+        queue = self.waiting.setdefault(job.group, {})
+        if job.is_open and job.owner is None:
+            queue[job.job] = None
+        else:
+            queue.pop(job.job, None)
+        if not queue:
+            del self.waiting[job.group]

@@ -1,0 +1,252 @@
+"""Talks to a farm through whichever coordinator answers. Every request is safe to repeat."""
+
+import os
+import queue
+import random
+import ssl
+import threading
+import time
+import uuid
+from collections.abc import Iterator, Mapping, Sequence
+from typing import TypeVar
+from urllib.parse import quote
+
+import httpx
+import msgspec
+
+from winnow.farm.api.shapes import CampaignReceipt, CampaignRequest, FarmView, JobPage, Problem
+from winnow.farm.history import History
+from winnow.farm.jobs import Job, Receipt
+from winnow.farm.store import pieces
+from winnow.trace.errors import BadInputError
+
+PATIENCE_S = 60.0
+CHOOSE_WITHIN_S = 3.6
+# The coordinator that is asked first has this long before the others are asked too.
+HEAD_START_S = 0.15
+READ_TIMEOUT_S = 8.0
+WRITE_TIMEOUT_S = 20.0
+SLOWEST_SAVE_BYTES_PER_S = 2**20
+
+Shape = TypeVar("Shape")
+
+
+class FarmError(Exception):
+    pass
+
+
+class RefusedError(FarmError):
+    """The farm said no, or could not be reached. Nothing was changed."""
+
+
+class UnknownError(FarmError):
+    """The request may have taken effect. Repeating it with the same key settles that."""
+
+
+class _TryAgainError(Exception):
+    def __init__(self, text: str, may_have_landed: bool = False) -> None:
+        super().__init__(text)
+        self.may_have_landed = may_have_landed
+
+
+class Client:
+    """Threads may share one."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        authority: str | None = None,
+        patience_s: float = PATIENCE_S,
+    ) -> None:
+        """`authority` is the file of the certificate that signed the coordinators' own."""
+        self._urls = [url.strip().rstrip("/") for url in urls]
+        for url in self._urls:
+            _check_url(url)
+        if not (token and token.isascii() and token.isprintable()):
+            raise BadInputError("the token is missing or wrong (set WINNOW_TOKEN)")
+        self._patience_s = patience_s
+        self._chosen: str | None = None
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {token}"},
+            verify=_tls_context(self._urls, authority),
+            trust_env=False,
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
+        )
+
+    @classmethod
+    def from_environment(cls) -> "Client":
+        urls = [url for url in os.environ.get("WINNOW_URL", "").split(",") if url.strip()]
+        if not urls:
+            raise BadInputError("WINNOW_URL is not set (`winnow up` prints it, and WINNOW_TOKEN)")
+        token = os.environ.get("WINNOW_TOKEN", "").strip()
+        return cls(urls, token, os.environ.get("WINNOW_CA_FILE") or None)
+
+    def submit(self, trace: bytes, key: str | None = None, minimize: bool = True) -> Receipt:
+        query = {"key": key or uuid.uuid4().hex, "minimize": str(minimize).lower()}
+        return _decode(self._request("POST", "/v1/traces", query, trace), Receipt)
+
+    def start_campaign(self, request: CampaignRequest, key: str | None = None) -> list[str]:
+        query, body = {"key": key or uuid.uuid4().hex}, msgspec.json.encode(request)
+        return _decode(self._request("POST", "/v1/campaigns", query, body), CampaignReceipt).jobs
+
+    def status(self, job: str) -> Job:
+        return _decode(self._request("GET", f"/v1/jobs/{_segment(job)}"), Job)
+
+    def jobs(self, **filters: str) -> Iterator[Job]:
+        """Newest first. The filters are `state`, `kind`, `group` and `trace`."""
+        query = filters
+        while True:
+            page = _decode(self._request("GET", "/v1/jobs", query), JobPage)
+            yield from page.jobs
+            if page.next is None:
+                return
+            query = filters | {"before": page.next}
+
+    def cancel(self, job: str) -> Job:
+        return _decode(self._request("POST", f"/v1/jobs/{_segment(job)}/cancel"), Job)
+
+    def history(self, job: str) -> History:
+        return _decode(self._request("GET", f"/v1/jobs/{_segment(job)}/history"), History)
+
+    def farm(self) -> FarmView:
+        return _decode(self._request("GET", "/v1/farm"), FarmView)
+
+    def fetch(self, identifier: str) -> bytes:
+        """A trace's id gives that trace, and a job's gives its result."""
+        blob = identifier if pieces.is_blob_id(identifier) else self.status(identifier).file()
+        data = self._request("GET", f"/v1/traces/{blob}")
+        if pieces.blob_id(data) != blob:
+            raise RefusedError(f"{blob} was damaged on its way here (fetch it again)")
+        return data
+
+    def _request(
+        self, method: str, path: str, query: Mapping[str, str] | None = None, body: bytes = b""
+    ) -> bytes:
+        give_up_s = time.monotonic() + self._patience_s
+        may_have_landed = False
+        pause_s = 0.1
+        while True:
+            try:
+                return self._try(method, path, query, body)
+            except _TryAgainError as error:
+                may_have_landed |= error.may_have_landed and method == "POST"
+                if time.monotonic() > give_up_s:
+                    raise (UnknownError if may_have_landed else RefusedError)(str(error)) from None
+            except RefusedError as error:
+                if may_have_landed:
+                    raise UnknownError(f"an answer was lost, and since then: {error}") from None
+                raise
+            time.sleep(random.uniform(0, pause_s))
+            pause_s = min(2 * pause_s, 2.0)
+
+    def _try(self, method: str, path: str, query: Mapping[str, str] | None, body: bytes) -> bytes:
+        was_chosen = self._chosen
+        url = self._chosen = was_chosen or self._choose(to_write=bool(body))
+        timeout_s = READ_TIMEOUT_S
+        if method == "POST":
+            timeout_s = WRITE_TIMEOUT_S + len(body) / SLOWEST_SAVE_BYTES_PER_S
+        try:
+            return self._exchange(method, url + path, query, body, timeout_s)
+        except _TryAgainError:
+            self._chosen = None
+            raise
+        except RefusedError as error:
+            self._chosen = None
+            if was_chosen:  # it may be the only one that is cut off from the stores
+                raise _TryAgainError(str(error)) from None
+            raise
+
+    def _choose(self, to_write: bool) -> str:
+        """Races the coordinators, so that one that is frozen or cut off costs no timeout."""
+        answers: queue.SimpleQueue[str | Exception] = queue.SimpleQueue()
+        is_over = threading.Event()
+
+        def ask(url: str, delay_s: float) -> None:
+            if is_over.wait(delay_s):
+                return
+            try:
+                query = {"to_write": str(to_write).lower()}
+                self._exchange("GET", f"{url}/v1/ready", query, b"", CHOOSE_WITHIN_S)
+                answers.put(url)
+            except Exception as error:
+                answers.put(error)
+
+        for rank, url in enumerate(random.sample(self._urls, len(self._urls))):
+            threading.Thread(target=ask, args=(url, HEAD_START_S * bool(rank)), daemon=True).start()
+        errors = []
+        for _ in self._urls:
+            if isinstance(found := answers.get(), str):
+                is_over.set()
+                return found
+            errors.append(found)
+        raise _most_telling(errors)
+
+    def _exchange(
+        self, method: str, url: str, query: Mapping[str, str] | None, body: bytes, timeout_s: float
+    ) -> bytes:
+        timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, CHOOSE_WITHIN_S))
+        try:
+            response = self._http.request(method, url, params=query, content=body, timeout=timeout)
+        except httpx.RequestError as error:
+            was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+            text = f"{httpx.URL(url).netloc.decode()}: {error or type(error).__name__}"
+            raise _TryAgainError(text, was_sent) from error
+        if response.is_success:
+            return response.content
+        try:
+            problem = msgspec.json.decode(response.content, type=Problem)
+        except (msgspec.DecodeError, UnicodeError):
+            raise _TryAgainError(
+                f"{url} answered with status {response.status_code}", True
+            ) from None
+        if problem.code in ("busy", "recovering", "unknown"):
+            raise _NotYetError(problem.error, problem.code == "unknown")
+        if problem.code in ("refused", "no-token", "not-allowed"):
+            raise RefusedError(problem.error)
+        raise BadInputError(problem.error)
+
+
+class _NotYetError(_TryAgainError):
+    """A coordinator answered, and expects to do better soon."""
+
+
+def _most_telling(errors: list[Exception]) -> Exception:
+    for error in errors:
+        if isinstance(error, _NotYetError):
+            return error
+    for error in errors:
+        if not isinstance(error, _TryAgainError):
+            return error
+    return RefusedError(f"no coordinator can be reached ({'; '.join(map(str, errors))})")
+
+
+def _check_url(url: str) -> None:
+    try:
+        parsed = httpx.URL(url)
+    except httpx.InvalidURL:
+        parsed = httpx.URL()
+    if parsed.scheme not in ("http", "https") or not parsed.host:
+        raise BadInputError(f"WINNOW_URL: {url!r} is not like http://127.0.0.1:8000")
+
+
+def _tls_context(urls: list[str], authority: str | None) -> ssl.SSLContext:
+    if not any(url.startswith("https") for url in urls):
+        return ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # loading the system's authorities is slow
+    try:
+        return ssl.create_default_context(cafile=authority)
+    except OSError as error:
+        raise BadInputError(f"WINNOW_CA_FILE: cannot load {authority}: {error}") from error
+
+
+def _segment(identifier: str) -> str:
+    return quote(identifier, safe="", errors="replace").replace(".", "%2E") or "%20"
+
+
+def _decode(body: bytes, shape: type[Shape]) -> Shape:
+    try:
+        return msgspec.json.decode(body, type=shape)
+    except msgspec.DecodeError as error:
+        raise UnknownError(
+            f"the farm's answer makes no sense (another version?): {error}"
+        ) from None

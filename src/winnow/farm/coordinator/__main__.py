@@ -1,0 +1,94 @@
+"""Runs one coordinator."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import uvicorn
+
+from winnow.farm import service
+from winnow.farm.api.app import make_app
+from winnow.farm.config import CoordinatorConfig, Identity, load_config
+from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.messages import new_session
+from winnow.farm.shelf import Shelf
+from winnow.farm.store.client import connect
+from winnow.farm.store.interface import StoreError
+from winnow.minimize.search import Limits
+from winnow.trace.errors import BadInputError
+
+logger = logging.getLogger(__name__)
+
+DAY_S = 86400
+# Far longer than it takes to give a saved trace its job, which is what keeps it from then on.
+LEAST_RETENTION_S = 3600
+SWEEP_EVERY_S = 600
+
+
+class _Server(uvicorn.Server):
+    @contextlib.contextmanager
+    def capture_signals(self) -> Iterator[None]:
+        """A coordinator just stops. Its clients must cope with a crash anyway."""
+        yield
+
+
+async def serve(config_path: Path, name: str, folder: Path) -> None:
+    config = load_config(config_path, CoordinatorConfig)
+    listener = _listen(config, config_path, name)
+    async with connect(config.access, folder) as storage, asyncio.TaskGroup() as tasks:
+        coordinator = Coordinator(new_session(name), storage, config.campaign_share, Limits())
+        pem = _write_identity(config.identity, folder) if config.identity else None
+        settings = uvicorn.Config(
+            make_app(coordinator, config.tokens, config.max_trace_bytes),
+            lifespan="off",
+            ws="none",
+            log_config=None,
+            access_log=False,
+            server_header=False,
+            timeout_keep_alive=30,
+            ssl_certfile=pem,
+        )
+        logger.info("coordinator %s listens at %s", coordinator.session, listener.getsockname())
+        tasks.create_task(coordinator.serve())
+        tasks.create_task(_Server(settings).serve([listener]))
+        if config.retention_days is not None:
+            tasks.create_task(_keep_sweeping(coordinator.desk.shelf, config.retention_days))
+
+
+def _listen(config: CoordinatorConfig, config_path: Path, name: str) -> socket.socket:
+    addresses = {each.name: each for each in config.coordinators}
+    if name not in addresses:
+        raise BadInputError(f"{config_path}: no coordinator {name} (it has {', '.join(addresses)})")
+    host, port = config.listen or addresses[name].host, addresses[name].port
+    try:
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        return socket.create_server((host, port), family=family, backlog=2048)
+    except OSError as error:
+        raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
+
+
+def _write_identity(identity: Identity, folder: Path) -> Path:
+    path = folder / "identity.pem"
+    path.touch(mode=0o600)
+    path.write_text(f"{identity.key}\n{identity.certificate}")
+    return path
+
+
+async def _keep_sweeping(shelf: Shelf, retention_days: float) -> None:
+    while True:
+        try:
+            if deleted := await shelf.sweep(
+                time.time() - max(retention_days * DAY_S, LEAST_RETENTION_S)
+            ):
+                logger.info("deleted %d traces that were past the retention", deleted)
+        except StoreError as error:
+            logger.warning("old traces must wait: %s", error)
+        await asyncio.sleep(SWEEP_EVERY_S)
+
+
+if __name__ == "__main__":
+    service.main(serve)

@@ -1,0 +1,323 @@
+"""Matches the workers that call this coordinator with the tasks of its runs.
+
+A task is given back to its run only once it is fenced off: its worker has said that it does not
+hold it, or has been silent for longer than any permit lasts. So no replay starts after a verdict.
+"""
+
+import logging
+import math
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+
+from winnow.farm.coordinator.minimize_run import MinimizeRun
+from winnow.farm.coordinator.runs import Run
+from winnow.farm.coordinator.scheduler import Bulletin, Claim, Pick, Scheduler
+from winnow.farm.jobs import CAMPAIGNS
+from winnow.farm.messages import PERMIT_S, WRITE_OFF_S, Call, Order, Replay, Surveyed, Task
+
+logger = logging.getLogger(__name__)
+
+# Coordinators whose bulletins disagree could otherwise pass a worker back and forth.
+MAX_REFERRALS = 3
+# An idle worker that has missed a call is given nothing, since it may be gone.
+IDLE_TRUSTED_S = 1.5
+FORGIVE_WITHIN_S = 300.0
+
+
+@dataclass(eq=False)
+class Duty:
+    worker: "Worker"
+    task: Task
+    run: Run
+    speculative: bool
+    began_s: float
+    permit_until_s: float | None = None
+    permit_needs: int = 0  # the permit counts once the run has saved this many entries
+    is_sent: bool = False
+    is_held: bool = False  # the worker has said so
+    stop_reason: str | None = None
+
+
+@dataclass(eq=False)
+class Worker:
+    call: Call  # its latest
+    heard_s: float
+    duty: Duty | None = None
+
+
+@dataclass
+class Holding:
+    """A run, and the workers that it has."""
+
+    run: Run
+    claim: Claim
+    is_first_of_group: bool
+    duties: dict[str, Duty] = field(default_factory=dict)
+    counted: tuple[int, int] = (0, 0)  # its part of the claim's `waiting` and `spare_waiting`
+
+
+class Dispatcher:
+    """After each call, the driver sends `orders` and attends to the runs in `changed`."""
+
+    def __init__(self, session: str, campaign_share: float) -> None:
+        self.scheduler = Scheduler(session, campaign_share)
+        self.orders: list[tuple[str, Order]] = []
+        self.changed: set[str] = set()
+        self.workers: dict[str, Worker] = {}
+        self._session = session
+        self._campaigns_key = f"{CAMPAIGNS}-{session}"
+        self._holdings: dict[str, Holding] = {}
+        self._idle: dict[str, Worker] = {}
+        self._stopping: set[Duty] = set()
+        self._written_off: dict[str, tuple[Run, float]] = {}
+
+    def adopt(self, run: Run, now_s: float, is_first_of_group: bool) -> None:
+        job = run.job
+        key = self._campaigns_key if job.group == CAMPAIGNS else job.job
+        claim = self.scheduler.open_claim(key, job.group)
+        claim.urgent += is_first_of_group
+        self._holdings[job.job] = Holding(run, claim, is_first_of_group)
+        self._review(self._holdings[job.job], now_s)
+
+    def drop(self, run: Run) -> None:
+        """The job has ended, or is no longer ours."""
+        holding = self._holding_of(run)
+        if holding is None:
+            return
+        for duty in list(holding.duties.values()):
+            self._stop(duty, "its job has ended")
+        del self._holdings[run.job.job]
+        holding.claim.waiting -= holding.counted[0]
+        if holding.claim.key != self._campaigns_key:
+            self.scheduler.close_claim(holding.claim.key)
+
+    def saved(self, run: Run, count: int) -> None:
+        """The first `count` of the run's entries are in the ledger."""
+        before, run.saved = run.saved, count
+        if holding := self._holding_of(run):
+            for duty in holding.duties.values():
+                if before < duty.permit_needs <= count:
+                    self._answer(duty.worker)
+
+    def hear(self, call: Call, now_s: float) -> None:
+        worker = self.workers.get(call.worker)
+        if worker is None:
+            worker = self.workers[call.worker] = Worker(call, now_s)
+            if call.worker in self._written_off:
+                self._written_off.pop(call.worker)[0].forgive()
+        elif call.serial <= worker.call.serial:
+            return
+        worker.call, worker.heard_s = call, now_s
+        self._idle.pop(call.worker, None)
+        if worker.duty is not None:
+            self._hear_of(worker.duty, call, now_s)
+        is_free = call.task is None or call.outcome is not None
+        if worker.duty is None and is_free and not call.resting and not self._place(worker, now_s):
+            self._idle[call.worker] = worker
+        if call.worker in self.workers:
+            self._answer(worker)
+
+    def tick(self, now_s: float) -> Bulletin:
+        for worker in list(self.workers.values()):
+            if now_s - worker.heard_s > (WRITE_OFF_S if worker.duty else IDLE_TRUSTED_S):
+                self._write_off(worker, now_s)
+        self._written_off = {
+            name: (run, at_s)
+            for name, (run, at_s) in self._written_off.items()
+            if now_s - at_s < FORGIVE_WITHIN_S
+        }
+        for holding in self._holdings.values():
+            self._review(holding, now_s)
+        self._reckon(now_s)
+        self._place_idle(now_s)
+        for pick in self.scheduler.victims(now_s):
+            self._pre_empt(pick)
+        workers, idle = self._head_count()
+        return Bulletin(self._session, workers, idle, list(self.scheduler.own.values()))
+
+    def _head_count(self) -> tuple[int, int]:
+        resting = sum(worker.call.resting for worker in self.workers.values())
+        return len(self.workers) - resting, len(self._idle) + len(self._stopping)
+
+    def _reckon(self, now_s: float) -> None:
+        self.scheduler.reckon(*self._head_count(), now_s)
+        for claim in self.scheduler.own.values():
+            if claim.urgent and claim.share:
+                claim.urgent = min(claim.urgent, max(math.ceil(claim.share) - claim.running, 0))
+
+    def _hear_of(self, duty: Duty, call: Call, now_s: float) -> None:
+        if call.task != duty.task.id:
+            if duty.is_held or duty.stop_reason is not None or call.resting:
+                self._lose(duty, duty.stop_reason or "its worker let go of it", now_s)
+        elif call.outcome is not None:
+            holding = self._release(duty, now_s)
+            if holding is not None:
+                with self._blaming(holding.run):
+                    duty.run.finish(duty.task, call.outcome, duty.began_s, now_s)
+                if holding.is_first_of_group and isinstance(call.outcome, Surveyed):
+                    holding.claim.urgent = 1  # it has not really started before its first replay
+                self._review(holding, now_s)
+        else:
+            duty.is_held = True
+            is_saved = duty.permit_needs <= duty.run.saved
+            if call.wants_permit and duty.stop_reason is None and is_saved:
+                self._ask_permit(duty)
+
+    def _ask_permit(self, duty: Duty) -> None:
+        work, run = duty.task.work, duty.run
+        if isinstance(work, Replay) and isinstance(run, MinimizeRun):
+            run.permit(work, duty.worker.call.worker)
+            duty.permit_until_s = duty.worker.call.clock_s + PERMIT_S
+        duty.permit_needs = run.recorded
+        self.changed.add(run.job.job)
+
+    def _answer(self, worker: Worker) -> None:
+        call, duty = worker.call, worker.duty
+        order = Order(self._session, call.serial)
+        if duty is not None and duty.stop_reason is None:
+            is_saved = duty.permit_needs <= duty.run.saved
+            if is_saved or duty.is_sent:
+                duty.is_sent = True
+                task = None if duty.is_held else duty.task
+                permit_until_s = duty.permit_until_s if is_saved else None
+                order = Order(self._session, call.serial, duty.task.id, task, permit_until_s)
+            elif call.outcome is not None:
+                return  # its next task is about to follow
+        self.orders.append((call.worker, order))
+
+    def _place(self, worker: Worker, now_s: float) -> bool:
+        """Gives it a task, or sends it to another coordinator. False if nobody has use for it."""
+        call = worker.call
+        while pick := self.scheduler.pick(call.warm_job, call.referrals >= MAX_REFERRALS):
+            if pick.claim.session != self._session:
+                self.scheduler.count_on(pick)
+                del self.workers[call.worker]
+                order = Order(self._session, call.serial, refer_to=pick.claim.session)
+                self.orders.append((call.worker, order))
+                return True
+            if self._assign(worker, pick, now_s):
+                return True
+        return False
+
+    def _place_idle(self, now_s: float) -> None:
+        # Those who know a waiting job's trace go first.
+        waiting = {each.key for each in self.scheduler.claims if each.waiting or each.spare_waiting}
+        if not waiting:
+            return
+        for worker in sorted(self._idle.values(), key=lambda w: w.call.warm_job not in waiting):
+            if not self._place(worker, now_s):
+                if worker.call.referrals >= MAX_REFERRALS:
+                    continue
+                break
+            del self._idle[worker.call.worker]
+            if worker.duty is not None and worker.duty.permit_needs <= worker.duty.run.saved:
+                self._answer(worker)
+
+    def _assign(self, worker: Worker, pick: Pick, now_s: float) -> bool:
+        claim = pick.claim
+        holding = self._holdings.get(claim.key) or next(
+            each for each in self._holdings.values() if each.claim is claim and each.counted[0]
+        )
+        task = None
+        with self._blaming(holding.run):
+            task = holding.run.next_task(pick.speculative)
+        self._count_wants(holding)
+        if task is None:
+            return False
+        worker.duty = Duty(worker, task, holding.run, pick.speculative, now_s)
+        holding.duties[task.id] = worker.duty
+        self._count_running(claim, worker.duty, +1)
+        claim.urgent = max(claim.urgent - 1, 0)
+        self._ask_permit(worker.duty)
+        return True
+
+    def _review(self, holding: Holding, now_s: float) -> None:
+        run = holding.run
+        if isinstance(run, MinimizeRun):
+            with self._blaming(run):
+                unwanted = run.plan(self.scheduler.slots_for(holding.claim), now_s)
+                for duty in list(holding.duties.values()) if unwanted else []:
+                    if isinstance(duty.task.work, Replay) and duty.task.work.number in unwanted:
+                        self._stop(duty, "the search no longer wants it")
+            holding.claim.cost_s = run.cost_s
+        self._count_wants(holding)
+        if run.unsaved or run.failure is not None:
+            self.changed.add(run.job.job)
+
+    def _count_wants(self, holding: Holding) -> None:
+        wants = holding.run.wants()
+        holding.claim.waiting += wants[0] - holding.counted[0]
+        holding.claim.spare_waiting += wants[1] - holding.counted[1]
+        holding.counted = wants
+
+    @staticmethod
+    def _count_running(claim: Claim, duty: Duty, change: int) -> None:
+        if duty.speculative:
+            claim.spare_running += change
+        else:
+            claim.running += change
+
+    def _pre_empt(self, pick: Pick) -> None:
+        duties = [
+            duty
+            for holding in self._holdings.values()
+            if holding.claim is pick.claim
+            for duty in holding.duties.values()
+            if duty.speculative == pick.speculative and duty.stop_reason is None
+        ]
+        if duties:
+            self._stop(max(duties, key=lambda duty: duty.began_s), "it was pre-empted")
+
+    def _stop(self, duty: Duty, reason: str) -> None:
+        if duty.stop_reason is None:
+            duty.stop_reason = reason
+            self._stopping.add(duty)
+            self._count_running(self._holdings[duty.run.job.job].claim, duty, -1)
+            call = duty.worker.call
+            self.orders.append((call.worker, Order(self._session, call.serial)))
+
+    def _write_off(self, worker: Worker, now_s: float) -> None:
+        name, duty = worker.call.worker, worker.duty
+        del self.workers[name]
+        self._idle.pop(name, None)
+        if duty is None:
+            return
+        reason = f"nothing more was heard from its worker, {name}"
+        if duty.is_sent and duty.stop_reason is None:
+            if duty.run.strike(reason, duty.began_s, now_s):
+                self._written_off[name] = (duty.run, now_s)
+            if not duty.speculative and (holding := self._holding_of(duty.run)):
+                holding.claim.urgent += 1
+        self._lose(duty, reason, now_s)
+
+    def _lose(self, duty: Duty, reason: str, now_s: float) -> None:
+        if holding := self._release(duty, now_s):
+            with self._blaming(duty.run):
+                duty.run.lose(duty.task, reason)
+            self._review(holding, now_s)
+
+    def _release(self, duty: Duty, now_s: float) -> Holding | None:
+        duty.worker.duty = None
+        duty.run.worker_s += now_s - duty.began_s
+        self._stopping.discard(duty)
+        holding = self._holding_of(duty.run)
+        if holding is not None:
+            del holding.duties[duty.task.id]
+            if duty.stop_reason is None:
+                self._count_running(holding.claim, duty, -1)
+            self.changed.add(duty.run.job.job)
+        return holding
+
+    def _holding_of(self, run: Run) -> Holding | None:
+        holding = self._holdings.get(run.job.job)
+        return holding if holding is not None and holding.run is run else None
+
+    @contextmanager
+    def _blaming(self, run: Run) -> Iterator[None]:
+        """A trace that trips up the search must cost its own job, and not every coordinator."""
+        try:
+            yield
+        except Exception as error:
+            logger.exception("job %s fails", run.job.job)
+            run.failure = f"an error in Winnow itself: {error!r} (see the coordinator's log)"

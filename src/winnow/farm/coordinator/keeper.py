@@ -1,0 +1,200 @@
+"""One tenure of one job: takes it, saves what its run records, and keeps its status up to date."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Iterator
+from itertools import count
+
+from msgspec.structs import asdict, replace
+
+from winnow.farm import history
+from winnow.farm.catalog import Catalog
+from winnow.farm.coordinator.admission import is_first_of_group
+from winnow.farm.coordinator.dispatcher import Dispatcher
+from winnow.farm.coordinator.minimize_run import MinimizeRun
+from winnow.farm.coordinator.runs import CampaignRun, Progress, Run
+from winnow.farm.jobs import Job
+from winnow.farm.messages import PERMIT_S
+from winnow.farm.store.interface import MAX_APPEND_BYTES, ConflictError, Ledger, StoreError
+from winnow.farm.store.lease import Lease
+from winnow.minimize.search import Limits
+
+logger = logging.getLogger(__name__)
+
+RETRY_S = 0.5
+# Room for clocks that run at different rates.
+PERMIT_MARGIN_S = 0.5
+# The ledger keeps every record for good, so a mere count of replays is saved ever more seldom.
+COUNT_EVERY_S = (2.0, 30.0)
+
+
+class Keeper:
+    def __init__(
+        self,
+        job: Job,
+        catalog: Catalog,
+        ledger: Ledger,
+        dispatcher: Dispatcher,
+        act: Callable[[], None],
+    ) -> None:
+        """`act` carries out whatever the dispatcher has decided."""
+        self.wake = asyncio.Event()
+        self._job = job
+        self._session = dispatcher.scheduler.session
+        self._tenure = job.tenure + 1
+        self._catalog = catalog
+        self._ledger = ledger
+        self._dispatcher = dispatcher
+        self._act = act
+        self._lease: Lease | None = None
+        self._is_claimed = False
+
+    @property
+    def is_deposed(self) -> bool:
+        return self._is_claimed and not self._is_ours(self._catalog.held.get(self._job.job))
+
+    async def keep(self, limits: Limits) -> None:
+        """Returns once the job is over or someone else's. After an error it is simply retaken."""
+        run: Run | None = None
+        try:
+            job = await self._catalog.update(self._job.job, self._claim)
+            if not self._is_ours(job):
+                return
+            self._is_claimed = True
+            is_first = is_first_of_group(job, self._catalog.held.values())
+            run = CampaignRun(job) if job.campaign else await self._resume(job, limits)
+            self._dispatcher.adopt(run, asyncio.get_running_loop().time(), is_first)
+            self._act()
+            await self._follow(run)
+        except ConflictError:
+            logger.warning("job %s has been taken over", self._job.job)
+            await asyncio.sleep(RETRY_S)
+        except StoreError as error:
+            logger.warning("job %s cannot be taken up yet: %s", self._job.job, error)
+            await asyncio.sleep(RETRY_S)
+        finally:
+            if self._lease is not None:
+                self._lease.close()
+            if run is not None:
+                self._dispatcher.drop(run)
+                self._act()
+
+    def _is_ours(self, job: Job | None) -> bool:
+        return job is not None and (job.owner, job.tenure) == (self._session, self._tenure)
+
+    def _claim(self, job: Job) -> Job:
+        if job.tenure != self._job.tenure or (job.owner is None and not job.is_open):
+            return job
+        return replace(job, owner=self._session, tenure=self._tenure)
+
+    async def _resume(self, job: Job, limits: Limits) -> MinimizeRun:
+        entries = await self._take_lease(history.log_name(job.job))
+        taken_s = asyncio.get_running_loop().time()
+        run = MinimizeRun(job, limits)
+        try:
+            for start in range(0, len(entries), 200):
+                run.restore(entries[start : start + 200])
+                await asyncio.sleep(0)
+        except Exception as error:
+            logger.exception("the log of job %s does not add up", job.job)
+            run.failure = f"its log cannot be taken up again: {error!r}"
+            return run
+        if orphans := run.orphans:
+            # The last permit that the old owner gave out was asked for before we took the lease.
+            waited_s = asyncio.get_running_loop().time() - taken_s
+            await asyncio.sleep(PERMIT_S + PERMIT_MARGIN_S - waited_s)
+            run.write_off(orphans)
+        return run
+
+    async def _take_lease(self, log: str) -> list[history.Entry]:
+        claim = history.encode(history.Claimed(self._session, self._tenure), time.time())
+        entries: list[history.Entry] = []
+        page = await self._ledger.read(log)
+        while True:
+            for position, data in enumerate(page.entries, 1):
+                entry = history.decode(data).entry
+                if isinstance(entry, history.Claimed) and entry.tenure >= self._tenure:
+                    raise ConflictError(f"{log} has a later owner")
+                entries.append(entry)
+                if position % 200 == 0:
+                    await asyncio.sleep(0)
+            try:
+                self._lease = await Lease.take(self._ledger, log, page.version, claim)
+            except ConflictError:
+                page = await self._ledger.read(log, page.version)
+            else:
+                return entries
+
+    async def _follow(self, run: Run) -> None:
+        loop = asyncio.get_running_loop()
+        began_s = counted_s = loop.time()
+        shown: Progress | None = None
+        while True:
+            self.wake.clear()
+            # Taken together with the entries, so that it tells of nothing that is not yet saved.
+            progress, is_over = run.progress(), run.is_over
+            await self._save(run)
+            least_s, most_s = COUNT_EVERY_S
+            is_due = loop.time() - counted_s >= min(max((counted_s - began_s) / 4, least_s), most_s)
+            is_news = shown is None or replace(shown, replays=progress.replays) != progress
+            if is_over or is_news or (is_due and progress != shown):
+                await self._show(progress, run.worker_s, is_over)
+                shown, counted_s = progress, loop.time()
+            if is_over:
+                return
+            await self.wake.wait()
+
+    async def _save(self, run: Run) -> None:
+        entries, run.unsaved, recorded = run.unsaved, [], run.recorded
+        if not entries:
+            return
+        assert self._lease is not None
+        now = time.time()
+        encoded = [history.encode(entry, now) for entry in entries]
+        if max(map(len, encoded)) > MAX_APPEND_BYTES:
+            await self._show(Progress("failed", "it has too many inputs to record"), 0.0, True)
+            raise ConflictError(f"job {run.job.job} has failed")
+        for batch in _batches(encoded):
+            await self._lease.append(batch)
+        self._dispatcher.saved(run, recorded)
+        self._act()
+
+    async def _show(self, progress: Progress, worker_s: float, is_over: bool) -> None:
+        def change(job: Job) -> Job:
+            if not self._is_ours(job):
+                return job
+            job = advance(job, progress, worker_s, time.time())
+            return replace(job, owner=None) if is_over else job
+
+        for tries in count():
+            try:
+                await self._catalog.update(self._job.job, change)
+            except StoreError as error:
+                if not tries:
+                    logger.warning("the status of job %s must wait: %s", self._job.job, error)
+                await asyncio.sleep(RETRY_S)
+            else:
+                return
+
+
+def advance(job: Job, progress: Progress, worker_s: float, unix_s: float) -> Job:
+    if not job.is_open:
+        return replace(job, small_result=progress.small_result or job.small_result)
+    known = {name: value for name, value in asdict(progress).items() if value is not None}
+    job = replace(job, **known, worker_s=round(max(worker_s, job.worker_s), 1))
+    if job.state != "queued" and job.started_unix_s is None:
+        job = replace(job, started_unix_s=unix_s)
+    return job if job.is_open else replace(job, ended_unix_s=unix_s)
+
+
+def _batches(encoded: list[bytes]) -> Iterator[list[bytes]]:
+    batch: list[bytes] = []
+    size_bytes = 0
+    for data in encoded:
+        if size_bytes + len(data) > MAX_APPEND_BYTES:
+            yield batch
+            batch, size_bytes = [], 0
+        batch.append(data)
+        size_bytes += len(data)
+    yield batch

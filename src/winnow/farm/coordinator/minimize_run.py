@@ -1,0 +1,213 @@
+"""The run of a minimization job: one search, with the farm's workers as its executor."""
+
+from collections import deque
+from collections.abc import Iterable
+
+from winnow.farm.coordinator.runs import CHORE_LIMIT_S, Progress, Run
+from winnow.farm.history import Claimed, Entry, Logged, Outlined, Permitted, Published
+from winnow.farm.jobs import Job
+from winnow.farm.messages import (
+    Assemble,
+    Assembled,
+    Outcome,
+    Replay,
+    Replayed,
+    Survey,
+    Surveyed,
+    Work,
+    unpack_outline,
+)
+from winnow.minimize.agenda import Ask
+from winnow.minimize.entries import Certificate, Closed, Ended, Lost, Reported, Started
+from winnow.minimize.ledger import LedgerError
+from winnow.minimize.search import Limits, Search
+from winnow.replay.attempt import Attempt
+
+PLAN_EVERY_S = 0.25
+# The search for a result on a smaller topology lives on spare workers, and there may be none.
+EXTRA_SEARCH_S = 300.0
+
+
+class MinimizeRun(Run):
+    """Surveys the trace, runs its search, and has a file made of each result."""
+
+    def __init__(self, job: Job, limits: Limits) -> None:
+        super().__init__(job)
+        assert job.trace is not None
+        self.cost_s = 0.0
+        self._trace = job.trace
+        self._limits = limits
+        self._search: Search | None = None
+        self._original_s = 0.0
+        self._logs: dict[int, str] = {}
+        self._reports: dict[str, Reported] = {}  # by subsequence
+        self._published: dict[bool, tuple[Certificate, str]] = {}  # the last, extra or not
+        self._chore: Work | None = None  # a survey or an assembly that a worker holds
+        self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}
+        self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
+        self._has_news = True
+        self._finished_s: float | None = None
+
+    @property
+    def is_over(self) -> bool:
+        if self.failure is not None:
+            return True
+        return self._search is not None and self._search.ledger.closed and not self._unpublished()
+
+    def restore(self, entries: Iterable[Entry]) -> None:
+        """Takes up what earlier tenures saved."""
+        for entry in entries:
+            self._apply(entry)
+
+    @property
+    def orphans(self) -> list[int]:
+        """Straight after `restore`: the attempts that an earlier tenure left running."""
+        return list(self._search.ledger.running) if self._search else []
+
+    def write_off(self, numbers: list[int]) -> None:
+        for number in numbers:
+            self._record(Lost(number, "its coordinator was replaced"))
+
+    def permit(self, replay: Replay, worker: str) -> None:
+        self._record(Permitted(replay.number, worker))
+
+    def plan(self, slots: int, now_s: float) -> list[int]:
+        """Brings the asks up to date if it is time to. Gives the attempts that should stop."""
+        search = self._search
+        if search is None or self.failure is not None or search.ledger.closed:
+            return []
+        if search.ledger.finished is not None:
+            self._finished_s = self._finished_s or now_s
+            if now_s - self._finished_s > EXTRA_SEARCH_S:
+                self._record(Closed())
+        planned_slots, planned_s = self._planned
+        is_due = now_s - planned_s >= PLAN_EVERY_S
+        is_dry = not self._asks[False]
+        if not (self._has_news and (is_due or is_dry)) and not (is_due and slots != planned_slots):
+            return []
+        while (plan := search.plan(slots)).entries:
+            for entry in plan.entries:
+                self._record(entry)
+        self._planned, self._has_news = (slots, now_s), False
+        for speculative in (False, True):
+            self._asks[speculative] = deque(
+                ask for ask in plan.start if ask.speculative == speculative
+            )
+        if plan.start:
+            self.cost_s = plan.start[0].cost_s
+        return list(plan.stop)
+
+    def _wants(self) -> tuple[int, int]:
+        return len(self._asks[False]) + (self._due_chore() is not None), len(self._asks[True])
+
+    def _due_chore(self) -> Work | None:
+        if self._chore is not None:
+            return None
+        if self._search is None:
+            return Survey(self._trace)
+        for certificate in self._unpublished():
+            numbers = [each.number for each in certificate.attempts + certificate.replaced]
+            logs = {number: self._logs[number] for number in numbers if number in self._logs}
+            return Assemble(certificate, logs)
+        return None
+
+    def _unpublished(self) -> list[Certificate]:
+        if self._search is None:
+            return []
+        ledger = self._search.ledger
+        published = [certificate for certificate, _ in self._published.values()]
+        return [each for each in (ledger.best, ledger.extra) if each and each not in published]
+
+    def _next_work(self, speculative: bool) -> tuple[Work, float] | None:
+        if not speculative and (chore := self._due_chore()):
+            self._chore = chore
+            return chore, CHORE_LIMIT_S
+        asks = self._asks[speculative]
+        while asks and self._search is not None:
+            ask, ledger = asks.popleft(), self._search.ledger
+            if ledger.may_start(ask.subsequence, ask.in_batch):
+                number = ledger.next_number
+                self._record(Started(number, ask.subsequence, ask.in_batch))
+                replay = Replay(self._trace, number, ask.subsequence, ask.in_batch)
+                return replay, 120 + 10 * max(self._original_s, ask.cost_s)
+        return None
+
+    def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
+        match work, outcome:
+            case Survey(), Surveyed(outline):
+                self._chore = None
+                self._record(Outlined(outline))
+            case Assemble(certificate), Assembled(blob):
+                self._chore = None
+                self._record(Published(certificate.subsequence.identity(), blob))
+            case Replay(), Replayed():
+                return self._take_attempt(work, outcome)
+            case _:
+                return False
+        return True
+
+    def _take_attempt(self, replay: Replay, replayed: Replayed) -> bool:
+        if replayed.log is not None:
+            self._record(Logged(replay.number, replayed.log))
+        elif replay.keep_log and replayed.attempt.outcome != "inconclusive":
+            return False
+        try:
+            self._record(Ended(replay.number, replayed.attempt))
+        except LedgerError:
+            return False
+        self._has_news = True
+        return True
+
+    def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
+        if not isinstance(work, Replay):
+            self._chore = None
+            return
+        self._has_news = True
+        if was_tried:  # the search asks again for what was lost, however often it crashes
+            attempt = Attempt("inconclusive", work.subsequence.identity(), reason=reason)
+            self._record(Ended(work.number, attempt))
+        else:
+            self._record(Lost(work.number, reason))
+
+    def _record(self, entry: Entry) -> None:
+        self._apply(entry)
+        self.unsaved.append(entry)
+        self.recorded += 1
+
+    def _apply(self, entry: Entry) -> None:
+        match entry:
+            case Claimed() | Permitted():
+                pass
+            case Outlined(packed):
+                outline = unpack_outline(packed)
+                self._search = Search(outline, self._limits)
+                self._original_s = outline.startup_s + outline.end_s + outline.grace_s
+            case Logged(number, blob):
+                self._logs[number] = blob
+            case Published(subsequence, blob):
+                report = self._reports[subsequence]
+                self._published[report.extra] = (report.certificate, blob)
+            case _:
+                assert self._search is not None
+                self._search.record(entry)
+                if isinstance(entry, Reported):
+                    self._reports[entry.certificate.subsequence.identity()] = entry
+
+    def _progress(self) -> Progress:
+        if self._search is None:
+            return Progress(self._open_state())
+        ledger = self._search.ledger
+        best, result = self._published.get(False, (None, None))
+        _, small_result = self._published.get(True, (None, None))
+        state, reason = self._open_state(), ""
+        if ledger.finished is not None and best is ledger.best:
+            state, reason = "done" if best else "not-certified", ledger.finished.reason
+        return Progress(
+            state,
+            reason,
+            inputs=best.inputs if best else None,
+            orderings=best.orderings if best else None,
+            result=result,
+            small_result=small_result,
+            replays=ledger.replays,
+        )

@@ -1,0 +1,183 @@
+"""Drives one coordinator: the bus, the clock, and a keeper for each job that it holds."""
+
+import asyncio
+import logging
+from collections.abc import Coroutine
+from typing import Any
+
+import msgspec
+
+from winnow.farm import messages
+from winnow.farm.catalog import Catalog
+from winnow.farm.coordinator.admission import Peers, admit, home_of
+from winnow.farm.coordinator.dispatcher import Dispatcher
+from winnow.farm.coordinator.keeper import Keeper
+from winnow.farm.coordinator.scheduler import Bulletin
+from winnow.farm.desk import Desk
+from winnow.farm.jobs import Receipt
+from winnow.farm.messages import Call, Found, Taken, ToCoordinator, ToWorker
+from winnow.farm.store.interface import NoSuchBlobError, Storage, StoreError
+from winnow.minimize.search import Limits
+from winnow.trace.errors import BadInputError
+
+logger = logging.getLogger(__name__)
+
+TICK_S = 0.1
+ROLL_EVERY_S = 0.5
+READ_EVERY_S = 0.25
+# A coordinator that cannot read the ledger for this long falls silent, so that others take over.
+STALE_S = 10.0
+MAX_CLAIMS_AT_ONCE = 50
+MAX_FINDINGS_AT_ONCE = 4
+
+_call_decoder: msgspec.msgpack.Decoder[ToCoordinator] = msgspec.msgpack.Decoder(ToCoordinator)
+_bulletin_decoder = msgspec.msgpack.Decoder(Bulletin)
+
+
+class Coordinator:
+    def __init__(
+        self, session: str, storage: Storage, campaign_share: float, limits: Limits
+    ) -> None:
+        """`session` is new for each start, so nothing meant for an earlier life reaches this."""
+        self.session = session
+        self.storage = storage
+        self.catalog = Catalog(storage.ledger)
+        self.desk = Desk(storage, self.catalog)
+        self.dispatcher = Dispatcher(session, campaign_share)
+        self.peers = Peers(session)
+        self._limits = limits
+        self._keepers: dict[str, tuple[Keeper, asyncio.Task[None]]] = {}
+        self._findings: set[str] = set()
+        self._outgoing: asyncio.Queue[tuple[str, bytes]] = asyncio.Queue()
+        self._tasks = asyncio.TaskGroup()
+        self._read_s: float | None = None
+
+    @property
+    def is_current(self) -> bool:
+        return self._read_s is not None and _now_s() - self._read_s < STALE_S
+
+    def present(self) -> list[str]:
+        """The coordinators that have been heard lately."""
+        return self.peers.present(_now_s())
+
+    async def serve(self) -> None:
+        """Until cancelled."""
+        bus = self.storage.bus
+        self.catalog.on_claim = lambda owner: self.peers.claimed(owner, _now_s())
+        async with self._tasks:
+            await bus.subscribe(messages.coordinator_subject(self.session), self._on_call)
+            await bus.subscribe(messages.BULLETINS, self._on_bulletin)
+            self._tasks.create_task(self._keep_reading())
+            self._tasks.create_task(self._keep_ticking())
+            while True:
+                await bus.publish(*await self._outgoing.get())
+
+    async def _keep_reading(self) -> None:
+        while True:
+            try:
+                await self.catalog.refresh()
+            except StoreError as error:
+                logger.warning("cannot read the ledger: %s", error)
+                await asyncio.sleep(2 * READ_EVERY_S)
+            else:
+                self._read_s = _now_s()
+                self._take_jobs()
+                await asyncio.sleep(READ_EVERY_S)
+
+    async def _keep_ticking(self) -> None:
+        rolled_s = float("-inf")
+        while True:
+            now_s = _now_s()
+            bulletin = self.dispatcher.tick(now_s)
+            is_roll_due = now_s - rolled_s >= ROLL_EVERY_S
+            if self.is_current and is_roll_due:
+                rolled_s = now_s
+                self._outgoing.put_nowait((messages.ROLL, self.session.encode()))
+            if self.is_current and (is_roll_due or self._keepers or bulletin.workers):
+                self._outgoing.put_nowait((messages.BULLETINS, msgspec.msgpack.encode(bulletin)))
+            self._act()
+            await asyncio.sleep(TICK_S)
+
+    def _take_jobs(self) -> None:
+        for keeper, task in self._keepers.values():
+            if keeper.is_deposed:
+                task.cancel()
+        now_s, held = _now_s(), self.catalog.held
+        if not self.peers.has_settled(now_s):
+            return
+        present = self.peers.present(now_s)
+        owners = {job.owner for job in held.values() if job.owner is not None}
+        gone = {owner for owner in owners if self.peers.is_gone(owner, now_s)}
+        orphans = [job.job for job in held.values() if job.owner in gone]
+        admitted = admit(held.values(), self.catalog.waiting, self.dispatcher.scheduler.workers)
+        ours = [job.job for job in held.values() if job.owner == self.session]
+        ours += [each for each in orphans + admitted if home_of(each, present) == self.session]
+        for job_id in [each for each in ours if each not in self._keepers][:MAX_CLAIMS_AT_ONCE]:
+            self._start_keeper(job_id)
+
+    def _start_keeper(self, job_id: str) -> None:
+        job = self.catalog.get(job_id)
+        assert job is not None
+        keeper = Keeper(job, self.catalog, self.storage.ledger, self.dispatcher, self._act)
+        task = self._spawn(keeper.keep(self._limits))
+        self._keepers[job_id] = (keeper, task)
+        task.add_done_callback(lambda _: self._keepers.pop(job_id))
+
+    def _spawn(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        async def contained() -> None:
+            try:
+                await coroutine
+            except Exception:
+                logger.exception("carrying on after an error")
+                await asyncio.sleep(STALE_S)
+
+        return self._tasks.create_task(contained())
+
+    def _on_bulletin(self, data: bytes) -> None:
+        bulletin = _bulletin_decoder.decode(data)
+        self.peers.heard(bulletin.session, _now_s())
+        if bulletin.session != self.session:
+            self.dispatcher.scheduler.hear(bulletin, _now_s())
+
+    def _on_call(self, data: bytes) -> None:
+        try:
+            message = _call_decoder.decode(data)
+        except msgspec.DecodeError as error:
+            logger.warning("a worker's message makes no sense (another version?): %s", error)
+            return
+        if isinstance(message, Call):
+            self.dispatcher.hear(message, _now_s())
+            self._act()
+        elif message.trace not in self._findings and len(self._findings) < MAX_FINDINGS_AT_ONCE:
+            self._findings.add(message.trace)
+            self._spawn(self._take_finding(message))
+
+    async def _take_finding(self, found: Found) -> None:
+        try:
+            receipt = await self.desk.take_finding(found.campaign, found.trace)
+        except (NoSuchBlobError, BadInputError) as error:
+            self._send(found.worker, Taken(Receipt(found.trace, None), str(error)))
+        except StoreError as error:
+            logger.warning("a trace from %s must wait: %s", found.worker, error)
+        else:
+            self._send(found.worker, Taken(receipt))
+        finally:
+            self._findings.discard(found.trace)
+
+    def _act(self) -> None:
+        dispatcher = self.dispatcher
+        for worker, order in dispatcher.orders:
+            self._send(worker, order)
+        dispatcher.orders.clear()
+        for job_id in sorted(dispatcher.changed):
+            if job_id in self._keepers:
+                self._keepers[job_id][0].wake.set()
+        dispatcher.changed.clear()
+
+    def _send(self, worker: str, message: ToWorker) -> None:
+        subject = messages.worker_subject(worker)
+        self._outgoing.put_nowait((subject, msgspec.msgpack.encode(message)))
+
+
+def _now_s() -> float:
+    return asyncio.get_running_loop().time()

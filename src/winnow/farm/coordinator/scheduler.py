@@ -1,0 +1,236 @@
+"""Decides which job a free worker serves, and which replay gives way to a job that cannot wait.
+
+Shares are max-min: first among groups of look-alike failures, then among a group's jobs. Campaigns
+keep a set part. A job is owed the worker-seconds by which it has fallen behind its share, and a
+free worker goes where it evens that out most. Speculation gets only what no job needs, and
+campaigns get what is left after that.
+
+Each coordinator keeps the claims of its own jobs, and hears the others' in bulletins. All of them
+work out the same shares, so none is in charge. A stale bulletin costs a little fairness, which the
+debts then make up.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from winnow.farm.jobs import CAMPAIGNS
+
+# Debts fade, so that time which nobody got (a worker between two jobs) does not pile up.
+DEBT_FADES_S = 300.0
+# What it costs a worker to fetch and parse another trace, roughly.
+SWITCH_COST_S = 2.0
+# A replay cheaper than this is priced at this, or a small debt would draw every free worker.
+LEAST_COST_S = 2.0
+BULLETIN_LASTS_S = 3.0
+PRE_EMPT_AGAIN_S = 0.5
+
+
+class Claim(Struct, array_like=True, gc=False):
+    """What one job, or all of a coordinator's campaigns, has and could use."""
+
+    key: str
+    session: str
+    group: str
+    running: int = 0
+    waiting: int = 0
+    spare_running: int = 0  # speculative
+    spare_waiting: int = 0
+    cost_s: float = 0.0  # of its next task
+    owed_s: float = 0.0
+    urgent: int = 0  # tasks that may not wait for a worker to come free
+    share: float = 0.0
+
+    @property
+    def demand(self) -> int:
+        return self.running + self.waiting
+
+    def hunger(self) -> float:
+        """What it would be owed half-way through one more task."""
+        return self.owed_s + (self.share - self.running - 0.5) * max(self.cost_s, LEAST_COST_S)
+
+
+class Bulletin(Struct, frozen=True):
+    session: str
+    workers: int
+    idle: int
+    claims: list[Claim]
+
+
+class Pick(Struct, frozen=True):
+    claim: Claim
+    speculative: bool = False
+
+
+def fill(capacity: float, demands: Sequence[float]) -> list[float]:
+    """Max-min shares: equal, except that nobody gets more than it asks for."""
+    shares = [0.0] * len(demands)
+    modest_first = sorted(range(len(demands)), key=demands.__getitem__)
+    for served, index in enumerate(modest_first):
+        shares[index] = min(demands[index], capacity / (len(demands) - served))
+        capacity -= shares[index]
+    return shares
+
+
+class Scheduler:
+    def __init__(self, session: str, campaign_share: float) -> None:
+        self.session = session
+        self.own: dict[str, Claim] = {}
+        self.workers = 0
+        self.idle = 0
+        self._campaign_share = campaign_share
+        self._bulletins: dict[str, tuple[Bulletin, float]] = {}
+        self._claims: list[Claim] = []
+        self._even_split: dict[str, float] = {}
+        self._unclaimed_each = 0.0
+        self._reckoned_s: float | None = None
+        self._pre_empted_s: dict[str, float] = {}
+
+    @property
+    def claims(self) -> list[Claim]:
+        return self._claims
+
+    def open_claim(self, key: str, group: str) -> Claim:
+        if key not in self.own:
+            self.own[key] = Claim(key, self.session, group)
+            self._claims.append(self.own[key])
+        return self.own[key]
+
+    def close_claim(self, key: str) -> None:
+        self._claims.remove(self.own.pop(key))
+
+    def hear(self, bulletin: Bulletin, now_s: float) -> None:
+        self._bulletins[bulletin.session] = (bulletin, now_s)
+        self._gather()
+
+    def reckon(self, own_workers: int, own_idle: int, now_s: float) -> None:
+        """Brings the debts up to date, and divides the farm anew."""
+        elapsed_s = 0.0 if self._reckoned_s is None else min(now_s - self._reckoned_s, 1.0)
+        self._reckoned_s = now_s
+        for claim in self.own.values():
+            behind = claim.share - claim.running
+            claim.owed_s += (behind - claim.owed_s / DEBT_FADES_S) * elapsed_s
+        self._bulletins = {
+            session: (bulletin, heard_s)
+            for session, (bulletin, heard_s) in self._bulletins.items()
+            if now_s - heard_s < BULLETIN_LASTS_S
+        }
+        others = [bulletin for bulletin, _ in self._bulletins.values()]
+        self.workers = own_workers + sum(bulletin.workers for bulletin in others)
+        self.idle = own_idle + sum(bulletin.idle for bulletin in others)
+        self._gather()
+        self._divide()
+
+    def slots_for(self, claim: Claim) -> int:
+        """How many workers a job should plan for: a little more than it can expect."""
+        expected = max(claim.share, self._even_split.get(claim.group, 0.0)) + self._unclaimed_each
+        return max(1, min(math.floor(expected) + 1, self.workers))
+
+    def pick(self, warm_job: str | None, only_own: bool = False) -> Pick | None:
+        claims = self.own.values() if only_own else self._claims
+
+        def need(claim: Claim) -> tuple[bool, float]:
+            return claim.urgent > 0, claim.hunger() + SWITCH_COST_S * (claim.key == warm_job)
+
+        waiting = [claim for claim in claims if claim.waiting]
+        entitled = [
+            claim for claim in waiting if claim.group != CAMPAIGNS or claim.running < claim.share
+        ]
+        if entitled:
+            return Pick(max(entitled, key=need))
+        if speculating := [claim for claim in claims if claim.spare_waiting]:
+            least = min(speculating, key=lambda each: each.spare_running - (each.key == warm_job))
+            return Pick(least, speculative=True)
+        return Pick(waiting[0]) if waiting else None
+
+    def count_on(self, pick: Pick) -> None:
+        """Notes a worker sent to another coordinator's job, until its next bulletin says so."""
+        claim = pick.claim
+        if pick.speculative:
+            claim.spare_waiting -= 1
+            claim.spare_running += 1
+        else:
+            claim.waiting -= 1
+            claim.running += 1
+            claim.urgent = max(claim.urgent - 1, 0)
+
+    def victims(self, now_s: float) -> list[Pick]:
+        """One entry for each task of our own that should stop now, for the sake of another job.
+
+        Every coordinator goes through the same list, and acts on its own part of it.
+        """
+        self._pre_empted_s = {
+            key: at_s for key, at_s in self._pre_empted_s.items() if now_s - at_s < PRE_EMPT_AGAIN_S
+        }
+        short = [
+            claim for claim in self._claims if claim.waiting and claim.key not in self._pre_empted_s
+        ]
+        urgent = sum(min(claim.urgent, claim.waiting) for claim in short)
+        lacking = sum(
+            min(claim.waiting, max(math.floor(claim.share) - claim.running, claim.urgent))
+            for claim in short
+        )
+        if lacking <= self.idle:
+            return []
+        chosen = self._dispensable()[: lacking - self.idle]
+        chosen += self._most_ahead(urgent - self.idle - len(chosen))
+        if chosen:
+            self._pre_empted_s.update((claim.key, now_s) for claim in short)
+        return [pick for pick in chosen if pick.claim.session == self.session]
+
+    def _dispensable(self) -> list[Pick]:
+        """Tasks that hold a worker only because nobody needed it."""
+        ranked = []
+        for claim in self._claims:
+            speculative = claim.group != CAMPAIGNS
+            count = claim.spare_running if speculative else claim.running - math.ceil(claim.share)
+            ranked += [(speculative, rank, claim.key, claim) for rank in range(count)]
+        # A campaign that is stopped has more to lose than a guess.
+        ranked.sort(key=lambda each: each[:3], reverse=True)
+        return [Pick(claim, speculative) for speculative, _, _, claim in ranked]
+
+    def _most_ahead(self, count: int) -> list[Pick]:
+        if count <= 0:
+            return []
+        ranked = [
+            (claim.running - taken - claim.share, claim.key, claim)
+            for claim in self._claims
+            for taken in range(min(count, claim.running))
+            if claim.running - taken > claim.share and not claim.urgent
+        ]
+        ranked.sort(key=lambda each: each[:2], reverse=True)
+        return [Pick(claim) for _, _, claim in ranked[:count]]
+
+    def _gather(self) -> None:
+        self._claims = list(self.own.values())
+        for bulletin, _ in self._bulletins.values():
+            self._claims += bulletin.claims
+
+    def _divide(self) -> None:
+        groups: dict[str, list[Claim]] = defaultdict(list)
+        for claim in self._claims:
+            groups[claim.group].append(claim)
+        campaigns = groups.pop(CAMPAIGNS, [])
+        demands = [sum(claim.demand for claim in claims) for claims in groups.values()]
+        guesses = sum(claim.spare_running + claim.spare_waiting for claim in self._claims)
+        wanted = sum(claim.demand for claim in campaigns)
+        kept = min(wanted, self._campaign_share * self.workers)
+        _share_out(max(kept, self.workers - sum(demands) - guesses), campaigns)
+
+        capacity = self.workers - kept
+        shares = fill(capacity, demands)
+        for claims, share in zip(groups.values(), shares, strict=True):
+            _share_out(share, claims)
+        self._even_split = {
+            group: capacity / len(groups) / len(claims) for group, claims in groups.items()
+        }
+        jobs = len(self._claims) - len(campaigns)
+        self._unclaimed_each = (capacity - sum(shares)) / max(jobs, 1)
+
+
+def _share_out(capacity: float, claims: list[Claim]) -> None:
+    shares = fill(capacity, [claim.demand for claim in claims])
+    for claim, share in zip(claims, shares, strict=True):
+        claim.share = share

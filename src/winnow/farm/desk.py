@@ -1,0 +1,182 @@
+"""What clients may ask of the farm, apart from how they ask it.
+
+A request is either done, refused with nothing changed (UnavailableError, BadInputError), or of
+unknown outcome (UnknownOutcomeError). Repeating it with the same key settles the last kind.
+"""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import msgspec
+from msgspec.structs import replace
+
+from winnow.farm import history
+from winnow.farm.catalog import Catalog
+from winnow.farm.jobs import (
+    CAMPAIGNS,
+    Campaign,
+    CampaignPlan,
+    Job,
+    NotFoundError,
+    Receipt,
+    group_of,
+    job_id_for,
+)
+from winnow.farm.shelf import Saved, Shelf
+from winnow.farm.store import pieces
+from winnow.farm.store.interface import Storage, StoreError, UnavailableError, UnknownOutcomeError
+from winnow.trace.errors import BadInputError
+from winnow.trace.file import Cover, parse_cover
+
+CREATE_AT_ONCE = 32
+EXAMINE_AT_ONCE = 2
+MAX_NAME_LENGTH = 200
+
+
+class KeyInUseError(BadInputError):
+    def __init__(self, job: Job) -> None:
+        super().__init__(f"that key was used for something else, job {job.job} (choose another)")
+
+
+class Desk:
+    def __init__(self, storage: Storage, catalog: Catalog) -> None:
+        self.shelf = Shelf(storage, catalog)
+        self._storage = storage
+        self._catalog = catalog
+        self._examining = asyncio.Semaphore(EXAMINE_AT_ONCE)
+
+    async def submit(self, data: bytes, key: str, minimize: bool, by: str) -> Receipt:
+        """The caller has seen to it that storage is writable."""
+        cover, trace = await self._examine(data)
+        job = _minimization(cover, trace, job_id_for(key), by) if minimize else None
+        if job is not None and (earlier := self._catalog.get(job.job)) is not None:
+            _require_same(earlier, job)
+        await self._put(data)
+        return await self._acknowledge(data, cover, trace, job, by)
+
+    async def take_finding(self, campaign: str, trace: str) -> Receipt:
+        await self._storage.require_writable()
+        data = await self._storage.blobs.get(trace)
+        cover, _ = await self._examine(data)
+        by = f"campaign {campaign}"
+        # No client's key holds a line break.
+        job = _minimization(cover, trace, job_id_for(f"found\n{trace}"), by)
+        return await self._acknowledge(data, cover, trace, job, by)
+
+    async def start_campaign(
+        self, plan: CampaignPlan, seeds: range, events: int, key: str, by: str
+    ) -> list[str]:
+        """The caller has seen to it that storage is writable."""
+        blob = await self._put(msgspec.msgpack.encode(plan))
+        jobs = [
+            Job(
+                job=job_id_for(key, run),
+                kind="campaign",
+                target=plan.target.name[:MAX_NAME_LENGTH],
+                group=CAMPAIGNS,
+                campaign=Campaign(blob, seed, events),
+                submitted_by=by,
+                submitted_unix_s=time.time(),
+            )
+            for run, seed in enumerate(seeds)
+        ]
+        await self._create(jobs[0])
+        with _partly_done():
+            for start in range(1, len(jobs), CREATE_AT_ONCE):
+                await asyncio.gather(*map(self._create, jobs[start : start + CREATE_AT_ONCE]))
+        return [job.job for job in jobs]
+
+    async def status(self, job_id: str) -> Job:
+        await self._catalog.refresh()
+        job = self._catalog.get(job_id)
+        if job is None:
+            raise NotFoundError(f"there is no job {job_id} (`winnow status` lists them)")
+        return job
+
+    async def cancel(self, job_id: str, by: str) -> Job:
+        """Of a job whose status has just been read. One that has ended stays as it is."""
+
+        def change(job: Job) -> Job:
+            if not job.is_open:
+                return job
+            reason = f"cancelled by {by}"
+            return replace(
+                job, state="cancelled", reason=reason, owner=None, ended_unix_s=time.time()
+            )
+
+        return await self._catalog.update(job_id, change)
+
+    async def history(self, job: Job) -> history.History:
+        page = await self._storage.ledger.read(history.log_name(job.job))
+        return await asyncio.to_thread(history.history_of, job.job, page.entries)
+
+    async def _examine(self, data: bytes) -> tuple[Cover, str]:
+        async with self._examining:
+            return await asyncio.to_thread(_examine, data)
+
+    async def _acknowledge(
+        self, data: bytes, cover: Cover, trace: str, job: Job | None, by: str
+    ) -> Receipt:
+        saved = Saved(time.time(), by, is_kept_for_good=cover.header.made_by == "replay")
+        await self.shelf.register(trace, data, saved)
+        if job is None:
+            return Receipt(trace, None)
+        with _partly_done():
+            await self._create(job)
+        return Receipt(trace, job.job)
+
+    async def _put(self, data: bytes) -> str:
+        try:
+            return await self._storage.blobs.put(data)
+        except UnknownOutcomeError as error:
+            # Nothing refers to the blob yet, so it makes no difference whether it landed.
+            raise UnavailableError(str(error)) from error
+
+    async def _create(self, job: Job) -> None:
+        _require_same(await self._catalog.create(job), job)
+
+
+def _examine(data: bytes) -> tuple[Cover, str]:
+    cover = parse_cover(data)
+    # A small file may unpack to large ones, and these are not needed here.
+    header = replace(cover.header, target=replace(cover.header.target, files=()))
+    return Cover(header, cover.summary, {}), pieces.blob_id(data)
+
+
+def _minimization(cover: Cover, trace: str, job_id: str, by: str) -> Job:
+    violation, target = cover.summary.violation, cover.header.target.name
+    if violation is None:
+        raise BadInputError(
+            "the trace has no violation, so there is nothing to minimize "
+            "(--no-minimize only saves it)"
+        )
+    return Job(
+        job=job_id,
+        kind="minimize",
+        target=target[:MAX_NAME_LENGTH],
+        group=group_of(target, violation),
+        invariant=violation.invariant[:MAX_NAME_LENGTH],
+        trace=trace,
+        original_inputs=cover.summary.inputs,
+        submitted_by=by,
+        submitted_unix_s=time.time(),
+    )
+
+
+def _require_same(existing: Job, wanted: Job) -> None:
+    is_same = existing.campaign == wanted.campaign and (
+        wanted.kind == "campaign" or existing.trace == wanted.trace
+    )
+    if not is_same:
+        raise KeyInUseError(existing)
+
+
+@contextmanager
+def _partly_done() -> Iterator[None]:
+    """Once part of a request is saved, no failure may be called a refusal."""
+    try:
+        yield
+    except StoreError as error:
+        raise UnknownOutcomeError(str(error)) from error

@@ -1,0 +1,177 @@
+"""The log of a minimization job: the search's entries, and the farm's own between them."""
+
+from collections.abc import Iterable
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from winnow.minimize import entries as search
+from winnow.minimize.entries import Verdict
+
+
+class _Entry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
+    pass
+
+
+class Claimed(_Entry, frozen=True):
+    """A coordinator took the job over. Nothing that an earlier one sends can land after this."""
+
+    session: str
+    tenure: int
+
+
+class Outlined(_Entry, frozen=True):
+    outline: bytes  # packed
+
+
+class Permitted(_Entry, frozen=True):
+    """Saved before a worker may start the attempt, which proves that the job was still ours."""
+
+    number: int
+    worker: str
+
+
+class Logged(_Entry, frozen=True):
+    number: int
+    blob: str
+
+
+class Published(_Entry, frozen=True):
+    """The file of a reported result is saved. Only now do clients hear of the result."""
+
+    subsequence: str
+    blob: str
+
+
+Entry = search.Entry | Claimed | Outlined | Permitted | Logged | Published
+
+
+class Stamped(Struct, frozen=True, array_like=True):
+    unix_s: float  # by the coordinator's clock; for people, since nothing is decided by it
+    entry: Entry
+
+
+_decoder = msgspec.msgpack.Decoder(Stamped)
+
+
+def log_name(job_id: str) -> str:
+    return f"search.{job_id}"
+
+
+def encode(entry: Entry, unix_s: float) -> bytes:
+    return msgspec.msgpack.encode(Stamped(unix_s, entry))
+
+
+def decode(data: bytes) -> Stamped:
+    return _decoder.decode(data)
+
+
+class AttemptRow(Struct):
+    number: int
+    subsequence: str
+    inputs: int
+    in_batch: bool
+    position: int  # of its start in the job's log; verdicts and reports have theirs too
+    started_unix_s: float
+    outcome: Literal["running", "reproduced", "missed", "inconclusive", "lost"] = "running"
+    worker: str | None = None
+    ended_unix_s: float | None = None
+    reason: str = ""
+    run_id: str = ""
+    seconds: float = 0.0
+    cpu_s: float = 0.0
+    invariant: str | None = None  # that it broke; after a miss, this is another bug
+    log: str | None = None
+
+
+class VerdictRow(Struct):
+    subsequence: str
+    verdict: Verdict
+    misses: int
+    position: int
+    unix_s: float
+
+
+class ReportRow(Struct):
+    subsequence: str
+    inputs: int
+    orderings: int
+    attempts: list[int]  # the numbers of its five
+    reproduced: int
+    extra: bool
+    position: int
+    unix_s: float
+    result: str | None = None  # once its file is saved; a smaller result may overtake it first
+
+
+class TenureRow(Struct):
+    coordinator: str
+    tenure: int
+    position: int
+    unix_s: float
+
+
+class History(Struct):
+    """A job's log, laid out for reading."""
+
+    job: str
+    attempts: list[AttemptRow] = []
+    verdicts: list[VerdictRow] = []
+    reports: list[ReportRow] = []
+    tenures: list[TenureRow] = []
+
+
+def history_of(job_id: str, log: Iterable[bytes]) -> History:
+    history = History(job_id)
+    attempts: dict[int, AttemptRow] = {}
+    for position, stamped in enumerate(map(decode, log)):
+        entry, unix_s = stamped.entry, stamped.unix_s
+        match entry:
+            case search.Started(number, kept, in_batch):
+                attempts[number] = AttemptRow(
+                    number, kept.identity(), len(kept.inputs), in_batch, position, unix_s
+                )
+            case Permitted(number, worker):
+                attempts[number].worker = worker
+            case Logged(number, blob):
+                attempts[number].log = blob
+            case search.Ended() | search.Lost():
+                _close(attempts[entry.number], entry, unix_s)
+            case search.Sealed(subsequence, verdict, misses):
+                history.verdicts.append(VerdictRow(subsequence, verdict, misses, position, unix_s))
+            case search.Reported():
+                history.reports.append(_report_row(entry, position, unix_s))
+            case Published(subsequence, blob):
+                for report in history.reports:
+                    if report.subsequence == subsequence:
+                        report.result = blob
+            case Claimed(session, tenure):
+                history.tenures.append(TenureRow(session, tenure, position, unix_s))
+    history.attempts = list(attempts.values())
+    return history
+
+
+def _close(row: AttemptRow, entry: search.Ended | search.Lost, unix_s: float) -> None:
+    row.ended_unix_s = unix_s
+    if isinstance(entry, search.Lost):
+        row.outcome, row.reason = "lost", entry.reason
+        return
+    attempt = entry.attempt
+    row.outcome, row.reason, row.run_id = attempt.outcome, attempt.reason, attempt.run_id
+    row.seconds, row.cpu_s = attempt.seconds, attempt.cpu_s
+    row.invariant = attempt.violation.invariant if attempt.violation else None
+
+
+def _report_row(reported: search.Reported, position: int, unix_s: float) -> ReportRow:
+    certificate = reported.certificate
+    return ReportRow(
+        subsequence=certificate.subsequence.identity(),
+        inputs=certificate.inputs,
+        orderings=certificate.orderings,
+        attempts=[each.number for each in certificate.attempts],
+        reproduced=certificate.reproduced,
+        extra=reported.extra,
+        position=position,
+        unix_s=unix_s,
+    )

@@ -1,0 +1,101 @@
+"""A job as the ledger holds it and as clients see it."""
+
+import hashlib
+from typing import Literal
+
+from msgspec import Struct
+
+from winnow.trace.errors import BadInputError
+from winnow.trace.target import Target
+from winnow.trace.topology import Topology
+from winnow.trace.violation import Violation
+
+Kind = Literal["minimize", "campaign"]
+State = Literal["queued", "running", "done", "not-certified", "failed", "cancelled"]
+
+OPEN_STATES = ("queued", "running")
+
+# Campaigns take their turns together, whatever their targets.
+CAMPAIGNS = "campaigns"
+
+
+class NotFoundError(BadInputError):
+    pass
+
+
+class CampaignPlan(Struct, frozen=True):
+    """What the runs of a campaign share. It is saved as a blob, which pins them to one build."""
+
+    target: Target
+    topology: Topology
+
+
+class Campaign(Struct, frozen=True):
+    plan: str  # the blob that holds its CampaignPlan
+    seed: int
+    events: int
+
+
+class Job(Struct, frozen=True, kw_only=True):
+    """A minimization, or one run of a campaign. Each change gets the next `version`."""
+
+    job: str
+    kind: Kind
+    state: State = "queued"
+    version: int = 1
+    reason: str = ""  # why it ended as it did
+    target: str
+    group: str  # of look-alike failures, which share one turn
+    invariant: str | None = None
+    trace: str | None = None  # that it minimizes; or, for a campaign, that it found
+    original_inputs: int | None = None
+    inputs: int | None = None  # of the best result yet
+    orderings: int | None = None
+    result: str | None = None
+    small_result: str | None = None  # on a smaller topology; it may arrive after the job is done
+    replays: int = 0
+    worker_s: float = 0.0
+    campaign: Campaign | None = None
+    found_job: str | None = None  # the minimization of what a campaign found
+    submitted_by: str
+    submitted_unix_s: float
+    started_unix_s: float | None = None
+    ended_unix_s: float | None = None
+    owner: str | None = None  # the coordinator that is at work on it
+    tenure: int = 0  # how many times a coordinator has taken it
+
+    @property
+    def is_open(self) -> bool:
+        return self.state in OPEN_STATES
+
+    def file(self) -> str:
+        """The id of its best result yet; or, for a campaign, of the failing trace."""
+        blob = self.trace if self.kind == "campaign" else self.result
+        if blob is None:
+            why = "yet" if self.is_open else f"({self.state}: {self.reason})"
+            raise NotFoundError(f"job {self.job} has no result {why}")
+        return blob
+
+
+class Receipt(Struct, frozen=True):
+    """The acknowledgement of a trace."""
+
+    trace: str
+    job: str | None
+
+
+def job_id_for(key: str, run: int = 0) -> str:
+    """A request's key names its jobs, so a request that is repeated finds them already there."""
+    return _short_hash(key, str(run))
+
+
+def group_of(target_name: str, violation: Violation) -> str:
+    """The same for failures that look alike, whichever switches they happened on."""
+    witness = violation.witnesses[0]
+    # The place of a crash is its error, with the numbers masked.
+    error = witness.place if violation.invariant == "crash" else ""
+    return _short_hash(target_name, violation.invariant, witness.kind, error)
+
+
+def _short_hash(*parts: str) -> str:
+    return hashlib.sha256(ascii(parts).encode()).hexdigest()[:20]

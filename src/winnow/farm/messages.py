@@ -1,0 +1,161 @@
+"""What workers and coordinators say to each other, over a bus that may lose or reorder anything.
+
+A worker repeats where it stands (a Call), and its coordinator answers with where it should stand
+(an Order). Two rules let a coordinator know that a replay will never start:
+
+- A worker takes a new task only from an answer to its latest call.
+- A replay starts only under a permit, which runs out PERMIT_S after the call that earned it, by
+  the worker's own clock. A worker is written off after a longer silence than that.
+"""
+
+import re
+import secrets
+from typing import Annotated, Literal
+
+import msgspec
+import zstandard
+from msgspec import Meta, Struct
+
+from winnow.farm.jobs import Campaign, Receipt
+from winnow.minimize.entries import Certificate
+from winnow.minimize.outline import Outline
+from winnow.replay.attempt import Attempt, Subsequence
+
+CALL_EVERY_S = 1.0
+PERMIT_S = 4.0
+WRITE_OFF_S = 6.0
+
+ROLL = "winnow.roll"  # each coordinator says its session's name here, for workers to find it
+BULLETINS = "winnow.bulletins"
+
+
+# Safe as a word of a subject.
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,100}\Z")]
+BlobId = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+
+
+def new_session(name: str) -> str:
+    """A name for one life of a node."""
+    return f"{re.sub('[^A-Za-z0-9_-]', '-', name)[:80]}-{secrets.token_hex(4)}"
+
+
+def coordinator_subject(session: str) -> str:
+    return f"winnow.coordinator.{session}"
+
+
+def worker_subject(worker: str) -> str:
+    return f"winnow.worker.{worker}"
+
+
+def pack_outline(outline: Outline) -> bytes:
+    return zstandard.compress(msgspec.msgpack.encode(outline))
+
+
+def unpack_outline(packed: bytes) -> Outline:
+    return msgspec.msgpack.decode(zstandard.decompress(packed), type=Outline)
+
+
+class _Tagged(Struct, frozen=True, tag=True, omit_defaults=True):
+    pass
+
+
+class Survey(_Tagged, frozen=True):
+    """Work out the trace's outline, so that no coordinator has to parse its records."""
+
+    trace: str
+
+
+class Replay(_Tagged, frozen=True):
+    trace: str
+    number: int
+    subsequence: Subsequence
+    keep_log: bool
+
+
+class Assemble(_Tagged, frozen=True):
+    """Make the result file out of a certificate and its logs."""
+
+    certificate: Certificate
+    logs: dict[int, str]  # a blob for each attempt's number
+
+
+class Fuzz(_Tagged, frozen=True):
+    campaign: Campaign
+
+
+Work = Survey | Replay | Assemble | Fuzz
+
+
+class Task(Struct, frozen=True):
+    id: str
+    job: str
+    work: Work
+    limit_s: float  # far more than it should take
+
+
+class Surveyed(_Tagged, frozen=True):
+    outline: bytes  # packed
+
+
+class Assembled(_Tagged, frozen=True):
+    blob: str
+
+
+class Replayed(_Tagged, frozen=True):
+    attempt: Attempt
+    log: str | None = None
+
+
+class Fuzzed(_Tagged, frozen=True):
+    events: int
+    invariant: str | None = None
+    receipt: Receipt | None = None
+
+
+class Failed(_Tagged, frozen=True):
+    reason: str
+    # "input": it can never work. "task": it may be the job's doing. "worker": it is not.
+    blame: Literal["input", "task", "worker"]
+
+
+Outcome = Surveyed | Assembled | Replayed | Fuzzed | Failed
+
+
+class Call(_Tagged, frozen=True):
+    worker: Name
+    serial: int
+    clock_s: float  # the worker's own
+    task: str | None = None
+    outcome: Outcome | None = None
+    wants_permit: bool = False
+    warm_job: str | None = None  # whose trace it has parsed
+    referrals: int = 0  # since its last task
+    resting: bool = False  # it takes no task for now
+
+
+class Order(_Tagged, frozen=True):
+    session: str
+    answers: int  # a call's serial
+    task_id: str | None = None  # any other task that the worker holds must stop
+    task: Task | None = None  # left out once the worker has it
+    permit_until_s: float | None = None  # by the worker's clock
+    refer_to: str | None = None  # the session of a coordinator with a hungrier job
+
+
+class Found(_Tagged, frozen=True):
+    """A worker has saved a campaign's failing trace as a blob, and asks for a job for it."""
+
+    worker: Name
+    campaign: Name
+    trace: BlobId
+
+
+class Taken(_Tagged, frozen=True):
+    """The answer to Found. The worker may delete its copy, unless there is a complaint."""
+
+    receipt: Receipt
+    complaint: str = ""
+
+
+ToCoordinator = Call | Found
+ToWorker = Order | Taken

@@ -1,0 +1,48 @@
+"""What the programs of a coordinator and of a worker have in common."""
+
+import argparse
+import asyncio
+import logging
+import signal
+import sys
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import uvloop
+
+from winnow.trace.errors import BadInputError
+
+Serve = Callable[[Path, str, Path], Coroutine[Any, Any, None]]
+
+
+def run_node(serve: Serve, config: Path, name: str, folder: Path) -> None:
+    """Serves until SIGTERM or SIGINT."""
+
+    async def until_signalled() -> None:
+        serving = asyncio.create_task(serve(config, name, folder))
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(
+                number, lambda: serving.cancelling() or serving.cancel()
+            )
+        with suppress(asyncio.CancelledError):
+            await serving
+
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    uvloop.run(until_signalled())
+
+
+def main(serve: Serve) -> None:
+    """For `python -m`, which spares a thousand workers the memory of the whole command line."""
+    parser = argparse.ArgumentParser()
+    parser.add_argument("--config", type=Path, required=True)
+    parser.add_argument("--name", required=True)
+    parser.add_argument("--dir", type=Path, required=True)
+    arguments = parser.parse_args()
+    try:
+        run_node(serve, arguments.config, arguments.name, arguments.dir)
+    except BadInputError as error:
+        print(error, file=sys.stderr)
+        sys.exit(2)

@@ -1,0 +1,46 @@
+"""Runs one worker."""
+
+import asyncio
+import fcntl
+import logging
+import random
+import shutil
+from pathlib import Path
+
+from winnow.farm import service
+from winnow.farm.config import WorkerConfig, load_config
+from winnow.farm.messages import new_session
+from winnow.farm.store.client import connect
+from winnow.farm.worker.disk import Outbox
+from winnow.farm.worker.node import Worker
+from winnow.farm.worker.performer import SandboxedPerformer
+from winnow.farm.worker.sandbox import choose_sandbox
+from winnow.trace.errors import BadInputError
+
+logger = logging.getLogger(__name__)
+
+
+async def serve(config_path: Path, name: str, folder: Path) -> None:
+    config = load_config(config_path, WorkerConfig)
+    with (folder / "worker.lock").open("w") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadInputError(f"{folder}: another worker uses it (give each its own)") from None
+        shutil.rmtree(folder / "scratch", ignore_errors=True)
+        sandbox = choose_sandbox(config.sandbox, [config_path, *map(Path, config.hide)], folder)
+        async with connect(config.access, folder) as storage:
+            worker = Worker(new_session(name), storage.bus, random.Random())
+            logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
+            outbox = Outbox(folder / "outbox", storage.blobs, worker.offer)
+            performer = SandboxedPerformer(sandbox, storage.blobs, outbox, folder, worker.session)
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(outbox.deliver())
+                    tasks.create_task(worker.serve(performer))
+            finally:
+                await performer.close()
+
+
+if __name__ == "__main__":
+    service.main(serve)

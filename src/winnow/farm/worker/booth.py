@@ -1,0 +1,105 @@
+"""The worker's handle on one sandboxed child."""
+
+import asyncio
+import os
+import shutil
+import signal
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from winnow.farm.worker import chores
+from winnow.farm.worker.chores import LENGTH, MAX_ANSWER_BYTES, Answer, Chore
+from winnow.farm.worker.sandbox import Sandbox
+
+ABORT_PATIENCE_S = 1.0
+_TAIL_BYTES = 1500
+
+CHILD = (sys.executable, "-P", "-m", "winnow.farm.worker.child")
+
+
+class ChildFailedError(Exception):
+    """It died, hung or talked nonsense, and has been killed."""
+
+
+class Booth:
+    def __init__(self, process: asyncio.subprocess.Process, scratch: Path) -> None:
+        self.is_alive = True
+        self._process = process
+        self._scratch = scratch
+        self._tail = b""
+        self._listener = asyncio.create_task(self._keep_tail())
+
+    @classmethod
+    async def open(cls, sandbox: Sandbox) -> "Booth":
+        scratch = sandbox.make_scratch()
+        pipe = asyncio.subprocess.PIPE
+        process = await asyncio.create_subprocess_exec(
+            *sandbox.command(scratch, CHILD),
+            env=sandbox.environment(scratch),
+            cwd="/",
+            stdin=pipe,
+            stdout=pipe,
+            stderr=pipe,
+            start_new_session=True,  # or a controller could signal the worker's process group
+            limit=2**20,
+        )
+        # When memory runs out, the kernel should take the replay and leave the worker.
+        with suppress(OSError):
+            Path(f"/proc/{process.pid}/oom_score_adj").write_text("1000")
+        return cls(process, scratch)
+
+    async def ask(self, chore: Chore, limit_s: float) -> Answer:
+        """If cancelled, it returns only when the child is at rest or dead."""
+        exchange = asyncio.create_task(self._exchange(chore))
+        try:
+            await asyncio.wait([exchange], timeout=limit_s)
+        except asyncio.CancelledError:
+            if isinstance(chore, chores.RunAttempt) and not exchange.done():
+                await asyncio.sleep(0)  # lets the exchange send the chore first
+                self._write(chores.Abort())
+                await asyncio.wait([exchange], timeout=ABORT_PATIENCE_S)
+            if not exchange.done() or exchange.exception():
+                exchange.cancel()
+                await self.close()
+            raise
+        if exchange.done() and not exchange.exception():
+            return exchange.result()
+        trouble = "died" if exchange.done() else f"was stopped after {limit_s:.0f} s"
+        exchange.cancel()
+        await self.close()
+        last_words = self._tail.decode(errors="replace").strip()
+        raise ChildFailedError(f"the process that ran it {trouble}. {last_words}".strip())
+
+    async def close(self) -> None:
+        self.is_alive = False
+        if self._process.returncode is None:
+            with suppress(ProcessLookupError):
+                os.killpg(self._process.pid, signal.SIGKILL)
+        assert self._process.stdin is not None
+        self._process.stdin.close()
+        # Without a sandbox, a stray descendant may hold the pipe open for ever.
+        await asyncio.wait([self._listener], timeout=ABORT_PATIENCE_S)
+        self._listener.cancel()
+        await asyncio.to_thread(shutil.rmtree, self._scratch, ignore_errors=True)
+
+    def _write(self, chore: Chore) -> None:
+        assert self._process.stdin is not None
+        if not self._process.stdin.is_closing():
+            self._process.stdin.write(chores.frame(chore))
+
+    async def _exchange(self, chore: Chore) -> Answer:
+        assert self._process.stdout is not None
+        self._write(chore)
+        (size_bytes,) = LENGTH.unpack(await self._process.stdout.readexactly(LENGTH.size))
+        if size_bytes > MAX_ANSWER_BYTES:
+            raise ChildFailedError(f"an answer of {size_bytes} bytes")
+        data = await self._process.stdout.readexactly(size_bytes)
+        return msgspec.msgpack.decode(data, type=Answer)
+
+    async def _keep_tail(self) -> None:
+        assert self._process.stderr is not None
+        while data := await self._process.stderr.read(2**16):
+            self._tail = (self._tail + data)[-_TAIL_BYTES:]

@@ -1,0 +1,127 @@
+"""The process inside the sandbox. It serves one trace, and keeps that parsed between replays."""
+
+import os
+import queue
+import signal
+import sys
+import tempfile
+import threading
+import time
+from importlib import import_module
+from pathlib import Path
+from typing import Any, BinaryIO
+
+import msgspec
+
+from winnow.farm.worker import chores
+from winnow.farm.worker.chores import LENGTH, Answer, Chore
+from winnow.fuzz.campaign import fuzz
+from winnow.minimize.certificate import build_result
+from winnow.minimize.outline import outline_of
+from winnow.testbed.errors import ControllerError
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Trace
+from winnow.trace.file import parse_trace
+
+
+class _Aborted(BaseException):
+    """Not an Exception, so that nothing takes it for the controller's doing."""
+
+
+class Child:
+    def __init__(self, folder: Path) -> None:
+        self._file = folder / "out"
+        self._trace: Trace | None = None
+        self._replayer: Any = None
+        self._is_abortable = False
+        self._abort = threading.Event()
+
+    def serve(self, source: BinaryIO, sink: BinaryIO) -> None:
+        signal.signal(signal.SIGUSR1, lambda *_: self._heed_abort())
+        inbox: queue.SimpleQueue[Chore] = queue.SimpleQueue()
+        threading.Thread(target=self._listen, args=(source, inbox), daemon=True).start()
+        while True:
+            sink.write(chores.frame(self._answer(inbox.get())))
+            sink.flush()
+
+    def _listen(self, source: BinaryIO, inbox: "queue.SimpleQueue[Chore]") -> None:
+        decoder: msgspec.msgpack.Decoder[Chore] = msgspec.msgpack.Decoder(Chore)
+        try:
+            while head := source.read(LENGTH.size):
+                chore = decoder.decode(source.read(LENGTH.unpack(head)[0]))
+                if isinstance(chore, chores.Abort):
+                    self._abort.set()
+                    signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGUSR1)
+                else:
+                    self._abort.clear()
+                    inbox.put(chore)
+                del chore
+        finally:
+            os._exit(0)  # the worker is gone, and the controllers' keepers end with us
+
+    def _heed_abort(self) -> None:
+        if self._is_abortable and self._abort.is_set():
+            self._is_abortable = False
+            raise _Aborted
+
+    def _answer(self, chore: Chore) -> Answer:
+        self._file.unlink(missing_ok=True)
+        try:
+            return self._do(chore)
+        except _Aborted:
+            return Answer(was_cut_short=True)
+        except ControllerError as error:
+            return Answer(cannot_start=str(error))
+        except BadInputError as error:
+            return Answer(bad_input=str(error))
+
+    def _do(self, chore: Chore) -> Answer:
+        match chore:
+            case chores.Load(data):
+                self._trace = parse_trace(data)
+            case chores.GiveOutline():
+                assert self._trace is not None
+                return Answer(outline=outline_of(self._trace))
+            case chores.Prepare():
+                assert self._trace is not None
+                self._replayer = self._replayer or import_module("winnow.replay.driver").Replayer(
+                    self._trace
+                )
+            case chores.RunAttempt():
+                return self._attempt(chore)
+            case chores.BuildResult(certificate, logs):
+                return Answer(file=build_result(certificate, logs))
+            case chores.RunFuzzer(plan, seed, events):
+                summary = fuzz(plan.target, plan.topology, seed, events, self._file)
+                trace = self._file.read_bytes() if summary.violation else None
+                return Answer(file=trace, events=summary.events)
+        return Answer()
+
+    def _attempt(self, chore: chores.RunAttempt) -> Answer:
+        assert self._replayer is not None
+        self._is_abortable = True
+        try:
+            self._heed_abort()
+            if time.monotonic() > chore.start_by_s:
+                return Answer(was_cut_short=True)
+            attempt = self._replayer.attempt(
+                chore.subsequence, self._file if chore.keep_log else None
+            )
+        finally:
+            self._is_abortable = False
+        return Answer(
+            attempt=attempt, file=self._file.read_bytes() if self._file.exists() else None
+        )
+
+
+def main() -> None:
+    # A user's invariant may print, and that must not end up among the answers.
+    sink = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    source = os.fdopen(os.dup(sys.stdin.fileno()), "rb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    os.dup2(os.open(os.devnull, os.O_RDONLY), sys.stdin.fileno())
+    Child(Path(tempfile.gettempdir())).serve(source, sink)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,76 @@
+"""What a worker asks of its sandboxed child, over the child's standard input and output.
+
+The child runs a trace's author's code, so the worker trusts nothing that it answers, and gives it
+bytes, never a path.
+"""
+
+import struct
+
+import msgspec
+from msgspec import Struct
+
+from winnow.farm.jobs import CampaignPlan
+from winnow.minimize.entries import Certificate
+from winnow.minimize.outline import Outline
+from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.blocks import MAX_FILE_BYTES
+
+LENGTH = struct.Struct(">I")
+MAX_ANSWER_BYTES = MAX_FILE_BYTES + 2**20
+
+
+class _Tagged(Struct, frozen=True, tag=True):
+    pass
+
+
+class Load(_Tagged, frozen=True):
+    trace: bytes
+
+
+class GiveOutline(_Tagged, frozen=True):
+    pass
+
+
+class Prepare(_Tagged, frozen=True):
+    """Do all that comes before a replay, so that it can start the moment it is permitted."""
+
+
+class RunAttempt(_Tagged, frozen=True):
+    subsequence: Subsequence
+    keep_log: bool
+    start_by_s: float  # on the monotonic clock
+
+
+class BuildResult(_Tagged, frozen=True):
+    certificate: Certificate
+    logs: dict[int, bytes]
+
+
+class RunFuzzer(_Tagged, frozen=True):
+    plan: CampaignPlan
+    seed: int
+    events: int
+
+
+class Abort(_Tagged, frozen=True):
+    """Cuts short the chore at hand, if there is one. It has no answer of its own."""
+
+
+Chore = Load | GiveOutline | Prepare | RunAttempt | BuildResult | RunFuzzer | Abort
+
+
+class Answer(Struct, frozen=True, omit_defaults=True):
+    outline: Outline | None = None
+    attempt: Attempt | None = None
+    file: bytes | None = None  # a log, a result or a failing trace
+    events: int = 0
+    bad_input: str | None = None
+    cannot_start: str | None = None  # the controller, which may be this machine's fault
+    was_cut_short: bool = False
+
+
+def frame(message: Chore | Answer) -> bytearray:
+    framed = bytearray(LENGTH.size)
+    msgspec.msgpack.Encoder().encode_into(message, framed, LENGTH.size)
+    LENGTH.pack_into(framed, 0, len(framed) - LENGTH.size)
+    return framed

@@ -1,0 +1,239 @@
+"""A worker's side of the conversation with the coordinators. `messages` has its rules."""
+
+import asyncio
+import logging
+import random
+from collections import deque
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Protocol
+
+import msgspec
+
+from winnow.farm import messages
+from winnow.farm.messages import (
+    CALL_EVERY_S,
+    Call,
+    Failed,
+    Found,
+    Order,
+    Outcome,
+    Taken,
+    Task,
+    ToWorker,
+)
+from winnow.farm.store.interface import Bus, StoreError
+
+logger = logging.getLogger(__name__)
+
+# How long a coordinator may be silent before a worker tries another: with a task, and without.
+ABANDON_S = 8.0
+MOVE_ON_S = 2.5
+ROLL_LASTS_S = 1.5
+FINDING_PATIENCE_S = 10.0
+LONGEST_REST_S = 30.0
+
+_decoder: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
+
+# Waits until the replay may start, and gives the time by which it must have, on the loop's clock.
+Permit = Callable[[], Awaitable[float]]
+
+
+class Performer(Protocol):
+    @property
+    def warm_job(self) -> str | None: ...
+
+    async def perform(self, task: Task, permit: Permit) -> Outcome:
+        """If cancelled, it returns only when the task has stopped or can no longer start."""
+
+
+@dataclass
+class _Duty:
+    task: Task
+    taken_at: int  # the serial of the call that it answered
+    runner: asyncio.Task[None] | None = None
+    outcome: Outcome | None = None
+    permit_until_s: float = float("-inf")
+    wants_permit: bool = False
+
+
+class Worker:
+    def __init__(self, session: str, bus: Bus, chance: random.Random) -> None:
+        self.session = session
+        self._bus = bus
+        self._chance = chance
+        self._roll: dict[str, float] = {}
+        self._coordinator: str | None = None
+        self._answered_s = 0.0
+        self._serial = 0
+        self._referrals = 0
+        self._duty: _Duty | None = None
+        self._begun: deque[str] = deque(maxlen=64)
+        self._rest_s = 0.0
+        self._rest_until_s = 0.0
+        self._has_news = asyncio.Event()
+        self._permit_came = asyncio.Event()
+        self._findings: dict[str, asyncio.Future[Taken]] = {}
+
+    async def serve(self, performer: Performer) -> None:
+        """Until cancelled."""
+        self._performer = performer
+        await self._bus.subscribe(messages.ROLL, self._on_roll)
+        await self._bus.subscribe(messages.worker_subject(self.session), self._on_message)
+        try:
+            while True:
+                self._has_news.clear()
+                self._choose_coordinator()
+                await self._call()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(CALL_EVERY_S if self._coordinator else 0.2):
+                        await self._has_news.wait()
+        finally:
+            await self._leave()
+
+    async def offer(self, campaign: str, trace: str) -> Taken | None:
+        """Asks some coordinator to take a trace whose blob is saved. None if none answers."""
+        if not (present := self._present()):
+            return None
+        answer = self._findings[trace] = asyncio.get_running_loop().create_future()
+        subject = messages.coordinator_subject(self._chance.choice(present))
+        await self._bus.publish(
+            subject, msgspec.msgpack.encode(Found(self.session, campaign, trace))
+        )
+        await asyncio.wait([answer], timeout=FINDING_PATIENCE_S)
+        del self._findings[trace]
+        return answer.result() if answer.done() else None
+
+    async def _call(self) -> None:
+        if self._coordinator is None:
+            return
+        self._serial += 1
+        duty, now_s = self._duty, _now_s()
+        call = Call(
+            worker=self.session,
+            serial=self._serial,
+            clock_s=now_s,
+            task=duty.task.id if duty else None,
+            outcome=duty.outcome if duty else None,
+            wants_permit=duty is not None and duty.wants_permit,
+            warm_job=self._performer.warm_job,
+            referrals=self._referrals,
+            resting=now_s < self._rest_until_s,
+        )
+        subject = messages.coordinator_subject(self._coordinator)
+        await self._bus.publish(subject, msgspec.msgpack.encode(call))
+
+    async def _leave(self) -> None:
+        """Says so, which spares its task the wait for a write-off."""
+        self._rest_until_s = float("inf")
+        if self._duty is not None and self._duty.runner is not None:
+            self._duty.runner.cancel()
+            await asyncio.wait([self._duty.runner])
+        await self._call()
+
+    def _choose_coordinator(self) -> None:
+        now_s = _now_s()
+        if self._coordinator is not None:
+            if now_s - self._answered_s < (ABANDON_S if self._duty else MOVE_ON_S):
+                return
+            self._let_go()
+            if self._duty is not None:
+                return
+        present = self._present()
+        self._coordinator = self._chance.choice(present) if present else None
+        self._answered_s = now_s
+
+    def _present(self) -> list[str]:
+        now_s = _now_s()
+        self._roll = {
+            name: at_s for name, at_s in self._roll.items() if now_s - at_s < ROLL_LASTS_S
+        }
+        return sorted(self._roll)
+
+    def _on_roll(self, session: bytes) -> None:
+        self._roll[session.decode()] = _now_s()
+
+    def _on_message(self, data: bytes) -> None:
+        message = _decoder.decode(data)
+        if isinstance(message, Order):
+            if message.session == self._coordinator:
+                self._answered_s = _now_s()
+                self._obey(message)
+        elif (answer := self._findings.get(message.receipt.trace)) and not answer.done():
+            answer.set_result(message)
+
+    def _obey(self, order: Order) -> None:
+        duty = self._duty
+        if duty is not None and order.task_id != duty.task.id and order.answers >= duty.taken_at:
+            self._let_go()
+        if self._duty is None and order.answers == self._serial:
+            if order.task is not None:
+                self._take(order.task)
+            elif order.refer_to is not None:
+                self._coordinator = order.refer_to
+                self._referrals += 1
+                self._has_news.set()
+            else:
+                self._referrals = 0
+        duty = self._duty
+        if duty is not None and order.task_id == duty.task.id and order.permit_until_s is not None:
+            duty.permit_until_s = max(duty.permit_until_s, order.permit_until_s)
+            self._permit_came.set()
+
+    def _take(self, task: Task) -> None:
+        self._referrals = 0
+        duty = self._duty = _Duty(task, self._serial)
+        if task.id in self._begun:
+            duty.outcome = Failed("its worker had already given it up", "worker")
+            self._has_news.set()
+            return
+        self._begun.append(task.id)
+        duty.runner = asyncio.create_task(self._run(duty))
+        duty.runner.add_done_callback(lambda _: self._after(duty))
+
+    def _let_go(self) -> None:
+        duty = self._duty
+        if duty is None:
+            return
+        if duty.outcome is not None:
+            self._duty = None
+        elif duty.runner is not None and not duty.runner.cancelling():
+            duty.runner.cancel()
+
+    async def _run(self, duty: _Duty) -> None:
+        try:
+            outcome = await self._performer.perform(duty.task, lambda: self._permit(duty))
+        except (StoreError, OSError) as error:
+            outcome = Failed(f"worker {self.session}: {error}", "worker")
+        except Exception as error:
+            logger.exception("task %s", duty.task.id)
+            outcome = Failed(f"worker {self.session}: {error!r}", "task")
+        if isinstance(outcome, Failed):
+            logger.warning("task %s failed: %s", duty.task.id, outcome.reason)
+        # A broken worker fails fast, and would otherwise swallow more tasks than any other.
+        is_at_fault = isinstance(outcome, Failed) and outcome.blame == "worker"
+        self._rest_s = min(2 * self._rest_s + 0.5, LONGEST_REST_S) if is_at_fault else 0.0
+        self._rest_until_s = max(self._rest_until_s, _now_s() + self._rest_s)
+        duty.outcome = outcome
+
+    def _after(self, duty: _Duty) -> None:
+        if self._duty is duty:
+            if duty.outcome is None:
+                self._duty = None
+            self._has_news.set()
+
+    async def _permit(self, duty: _Duty) -> float:
+        # A permit that is about to run out would not survive the way to the sandbox.
+        while _now_s() > duty.permit_until_s - 0.25:
+            if not duty.wants_permit:
+                duty.wants_permit = True
+                self._has_news.set()
+            self._permit_came.clear()
+            await self._permit_came.wait()
+        duty.wants_permit = False
+        return duty.permit_until_s
+
+
+def _now_s() -> float:
+    return asyncio.get_running_loop().time()

@@ -1,0 +1,167 @@
+"""Carries out tasks: moves their bytes between storage and a sandboxed child."""
+
+import asyncio
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from winnow.farm.jobs import CampaignPlan
+from winnow.farm.messages import (
+    Assemble,
+    Assembled,
+    Failed,
+    Fuzz,
+    Fuzzed,
+    Outcome,
+    Replay,
+    Replayed,
+    Survey,
+    Surveyed,
+    Task,
+    pack_outline,
+)
+from winnow.farm.store.interface import MAX_APPEND_BYTES, Blobs, NoSuchBlobError, StoreError
+from winnow.farm.worker import chores
+from winnow.farm.worker.booth import Booth, ChildFailedError
+from winnow.farm.worker.chores import Answer, Chore
+from winnow.farm.worker.disk import BlobCache, Outbox, ReplayLog
+from winnow.farm.worker.node import Permit
+from winnow.farm.worker.sandbox import Sandbox
+from winnow.trace.errors import BadInputError
+from winnow.trace.file import parse_cover
+
+# A certificate holds several attempts, and must fit in one entry of the ledger.
+MAX_ATTEMPT_BYTES = MAX_APPEND_BYTES // 32
+MAX_OUTLINE_BYTES = MAX_APPEND_BYTES - 2**12
+MAX_REASON_LENGTH = 2000
+SAVE_PATIENCE_S = 20.0
+
+
+class SandboxedPerformer:
+    """A child serves one job and is then killed, so no job's code can tamper with another's."""
+
+    def __init__(
+        self, sandbox: Sandbox, blobs: Blobs, outbox: Outbox, folder: Path, worker: str
+    ) -> None:
+        self._sandbox = sandbox
+        self._blobs = blobs
+        self._outbox = outbox
+        self._cache = BlobCache(folder / "cache", blobs)
+        self._log = ReplayLog(folder / "replays.jsonl", worker)
+        self._booth: Booth | None = None
+        self._job: str | None = None  # that the booth serves
+        self._is_loaded = False
+
+    @property
+    def warm_job(self) -> str | None:
+        return self._job if self._is_loaded and self._booth and self._booth.is_alive else None
+
+    async def perform(self, task: Task, permit: Permit) -> Outcome:
+        try:
+            match task.work:
+                case Survey(trace):
+                    return await self._survey(task, trace)
+                case Replay():
+                    return await self._replay(task, task.work, permit)
+                case Assemble():
+                    return await self._assemble(task, task.work)
+                case Fuzz():
+                    return await self._fuzz(task, task.work)
+        except BadInputError as error:
+            return Failed(str(error)[-MAX_REASON_LENGTH:], "input")
+        except (ChildFailedError, NoSuchBlobError) as error:
+            return Failed(str(error)[-MAX_REASON_LENGTH:], "task")
+
+    async def close(self) -> None:
+        booth, self._booth = self._booth, None
+        if booth is not None:
+            await booth.close()
+
+    async def _survey(self, task: Task, trace: str) -> Outcome:
+        await self._load(task, trace)
+        outline = (await self._ask(task, chores.GiveOutline())).outline
+        if outline is None:
+            raise ChildFailedError("it gave no outline")
+        packed = pack_outline(outline)
+        if len(packed) > MAX_OUTLINE_BYTES:
+            raise BadInputError(f"{len(outline.inputs)} inputs are more than a farm can minimize")
+        return Surveyed(packed)
+
+    async def _replay(self, task: Task, replay: Replay, permit: Permit) -> Outcome:
+        await self._load(task, replay.trace)
+        await self._ask(task, chores.Prepare())
+        loop = asyncio.get_running_loop()
+        while True:
+            start_by_s = await permit()
+            # In this order, a pause between the lines can neither start nor log a replay late.
+            unix_s, monotonic_s = time.time(), time.monotonic()
+            if (left_s := start_by_s - loop.time()) > 0:
+                break
+        self._log.write("start", task.job, replay, unix_s)
+        ending = "lost"
+        try:
+            chore = chores.RunAttempt(replay.subsequence, replay.keep_log, monotonic_s + left_s)
+            answer = await self._ask(task, chore)
+            attempt = answer.attempt
+            if attempt is None:
+                return Failed("its permit ran out before it could start", "worker")
+            has_no_witness = attempt.violation is not None and not attempt.violation.witnesses
+            if has_no_witness or len(msgspec.msgpack.encode(attempt)) > MAX_ATTEMPT_BYTES:
+                raise ChildFailedError("its report of the replay is malformed or far too long")
+            ending = attempt.outcome
+        finally:
+            self._log.write("end", task.job, replay, time.time(), outcome=ending)
+        return Replayed(attempt, await self._save(answer.file) if answer.file else None)
+
+    async def _assemble(self, task: Task, work: Assemble) -> Outcome:
+        logs = {number: await self._blobs.get(blob) for number, blob in work.logs.items()}
+        await self._enter(task)
+        result = (await self._ask(task, chores.BuildResult(work.certificate, logs))).file
+        if result is None:
+            raise ChildFailedError("it gave no result")
+        return Assembled(await self._save(result))
+
+    async def _fuzz(self, task: Task, work: Fuzz) -> Outcome:
+        campaign = work.campaign
+        await self._enter(task)
+        plan = msgspec.msgpack.decode(await self._cache.get(campaign.plan), type=CampaignPlan)
+        answer = await self._ask(task, chores.RunFuzzer(plan, campaign.seed, campaign.events))
+        if answer.file is None:
+            return Fuzzed(answer.events)
+        violation = (await asyncio.to_thread(parse_cover, answer.file)).summary.violation
+        if violation is None:
+            raise ChildFailedError("its failing trace has no violation")
+        receipt = await self._outbox.send(task.job, answer.file)
+        return Fuzzed(answer.events, violation.invariant[:MAX_REASON_LENGTH], receipt)
+
+    async def _save(self, data: bytes) -> str:
+        """Waits out a failure of storage, since a replay costs more than the wait."""
+        give_up_s = time.monotonic() + SAVE_PATIENCE_S
+        while time.monotonic() < give_up_s:
+            with suppress(StoreError):
+                return await self._blobs.put(data)
+            await asyncio.sleep(0.5)
+        return await self._blobs.put(data)
+
+    async def _enter(self, task: Task) -> None:
+        if self._job != task.job or self._booth is None or not self._booth.is_alive:
+            await self.close()
+            self._job, self._is_loaded = task.job, False
+            self._booth = await Booth.open(self._sandbox)
+
+    async def _load(self, task: Task, trace: str) -> None:
+        await self._enter(task)
+        if not self._is_loaded:
+            await self._ask(task, chores.Load(await self._cache.get(trace)))
+            self._is_loaded = True
+
+    async def _ask(self, task: Task, chore: Chore) -> Answer:
+        assert self._booth is not None
+        answer = await self._booth.ask(chore, task.limit_s)
+        if answer.bad_input is not None:
+            raise BadInputError(answer.bad_input)
+        if answer.cannot_start is not None:
+            raise ChildFailedError(answer.cannot_start)
+        return answer
