@@ -58,15 +58,16 @@ def _flow_mod(datapath: Datapath, message: bytes, now_s: float, effects: Effects
     if instructions.goto is not None and not table < instructions.goto < datapath.tables.count:
         warning = f"goto-table must lead to a later table, below {datapath.tables.count}"
         raise RefusalError(Error.INSTRUCTION_BAD_TABLE_ID, warning)
-    if instructions.out_groups:
-        datapath.groups.require(instructions.out_groups)
     if command == tables.ADD:
+        if instructions.out_groups:
+            datapath.groups.require(instructions.out_groups)
         rule = Rule(table, priority, match, instructions)
         entry = Entry(rule, cookie, idle_timeout_s, hard_timeout_s, flags, now_s, now_s)
         _add(datapath, entry, effects)
     else:
         strict = priority if command == tables.MODIFY_STRICT else None
         for entry in datapath.tables.select(Selection(table, match, strict, cookie, cookie_mask)):
+            datapath.groups.require(instructions.out_groups)
             _modify(entry, instructions, flags, effects)
     if buffer_id != wire.NO_BUFFER:
         raise _no_buffers()  # the entry stands; only the buffered frame is not found

@@ -114,6 +114,7 @@ ETH_SRC = _address("eth_src", 4, 48, "mac")
 ETH_TYPE = _define("eth_type", 5, 16, "hex")
 VLAN_VID = _address("vlan_vid", 6, 13, "hex")
 VLAN_PCP = _define("vlan_pcp", 7, 3, settable=True)
+VLAN_DEI = _define("vlan_dei", None, 1)
 VLAN_TPID = _define("vlan_tpid", None, 16, "hex")
 
 _IPV4 = (ETH_TYPE, (ETHERTYPE_IPV4,))
@@ -156,5 +157,8 @@ MPLS_LABEL = _define("mpls_label", 34, 20, needs=_MPLS, size_bytes=4)
 MPLS_TC = _define("mpls_tc", 35, 3, needs=_MPLS)
 MPLS_BOS = _define("mpls_bos", 36, 1, needs=_MPLS)
 TUNNEL_ID = _define("tunnel_id", 38, 64, "hex", maskable=True)  # always 0: no port is a tunnel
+
+# All that differs between the frames that one host sends to the others.
+DESTINATION_MASK = ETH_DST.mask | IPV4_DST.mask
 
 FIELD_BY_NUMBER = {field.number: field for field in FIELDS if field.number is not None}

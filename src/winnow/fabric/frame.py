@@ -6,12 +6,12 @@ from struct import pack
 from msgspec import Struct
 
 from winnow.fabric import fields
-from winnow.fabric.fields import VLAN_PCP, VLAN_PRESENT, VLAN_TPID, VLAN_VID, Field
+from winnow.fabric.fields import VLAN_DEI, VLAN_PCP, VLAN_PRESENT, VLAN_TPID, VLAN_VID, Field
 
 ETHERNET_HEADER_BYTES = 14
 MAX_VLAN_TAGS = 8
 _MIN_FRAME_BYTES = 60
-_TAG_MASK = VLAN_VID.mask | VLAN_PCP.mask | VLAN_TPID.mask
+_TAG_MASK = VLAN_VID.mask | VLAN_PCP.mask | VLAN_DEI.mask | VLAN_TPID.mask
 _DISCARD_PORT = 9
 _BROADCAST = b"\xff" * 6
 _ARP_REQUEST, _ARP_REPLY = 1, 2
@@ -123,7 +123,8 @@ class Frame(Struct, frozen=True, gc=False, cache_hash=True):
     def _tags(self) -> bytes:
         if not self.is_tagged:
             return b""
-        control = VLAN_PCP.read(self.headers) << 13 | VLAN_VID.read(self.headers) & 0xFFF
+        control = VLAN_PCP.read(self.headers) << 13 | VLAN_DEI.read(self.headers) << 12
+        control |= VLAN_VID.read(self.headers) & 0xFFF
         return pack("!HH", VLAN_TPID.read(self.headers), control) + self.inner_tags
 
 
@@ -179,6 +180,7 @@ def _tagged(headers: int, tags: bytes, original: bytes) -> Frame:
         control = int.from_bytes(tags[2:4])
         headers |= int.from_bytes(tags[:2]) << VLAN_TPID.shift
         headers |= (control & 0xFFF | VLAN_PRESENT) << VLAN_VID.shift
+        headers |= (control >> 12 & 1) << VLAN_DEI.shift
         headers |= control >> 13 << VLAN_PCP.shift
     return Frame(headers, tags[4:], original)
 
@@ -229,7 +231,8 @@ def _mend_checksums(before: bytes, after: bytearray) -> None:
         return int.from_bytes(after[start:end]) - int.from_bytes(before[start:end])
 
     def adjusted(offset: int, by: int) -> int:
-        return (int.from_bytes(before[offset : offset + 2]) - by) % 0xFFFF
+        checksum = int.from_bytes(before[offset : offset + 2])
+        return (checksum - by) % 0xFFFF if by else checksum
 
     is_ipv4 = int.from_bytes(before[12:14]) == fields.ETHERTYPE_IPV4
     if is_ipv4:

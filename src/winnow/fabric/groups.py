@@ -87,6 +87,9 @@ class Groups:
         old = self.by_id.get(group.id)
         if old is None:
             raise RefusalError(Error.GROUP_UNKNOWN)
+        # Adding a group can close no loop, since nothing forwards to it yet.
+        if self._leads_back_to_itself(group):
+            raise RefusalError(Error.GROUP_LOOP, "groups would forward to each other in a loop")
         if (old.type, old.wire) == (group.type, group.wire):
             return False
         old.type, old.buckets, old.wire = group.type, group.buckets, group.wire
@@ -152,8 +155,6 @@ class Groups:
             for bucket in group.buckets
         ):
             raise RefusalError(Error.GROUP_BAD_WATCH, "a fast-failover bucket watches nothing")
-        if self._leads_back_to_itself(group):
-            raise RefusalError(Error.GROUP_LOOP, "groups would forward to each other in a loop")
         self.require(group.forwards_to())
 
     def _leads_back_to_itself(self, group: Group) -> bool:

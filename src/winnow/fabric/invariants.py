@@ -76,17 +76,17 @@ class Checker:
         )
 
     def _loops(self) -> tuple[Witness, ...]:
-        self._network.paths.refresh()
+        self._network.paths.refresh(past_loops=False)
         walks = self._network.paths.looping.items()
         return _witnesses((pair, walk.loop) for pair, walk in walks if walk.loop)
 
     def _leaks(self) -> tuple[Witness, ...]:
-        self._network.paths.refresh()
+        self._network.paths.refresh(past_loops=True)
         walks = self._network.paths.leaking.items()
         return _witnesses((pair, leak) for pair, walk in walks for leak in walk.leaks)
 
     def _blackholes(self) -> tuple[Witness, ...]:
-        self._network.paths.refresh()
+        self._network.paths.refresh(past_loops=True)
         return _witnesses(self._avoidable_losses())
 
     def _avoidable_losses(self) -> Iterator[tuple[Pair, Ending]]:

@@ -3,12 +3,17 @@
 Each step of a walk is remembered at its switch, with the table lookups that it made. An edit
 voids only the steps that it could alter: a rule must match one of those lookups, and a port must
 be one that the step leaves by. A walk with a void step is made again, reusing its other steps.
+
+A flooded frame takes hundreds of steps, and mostly the same ones whomever it is for. So a long
+walk asks each switch which other addressees would hit the same entries there, and *leads* those
+for which all of them say so: they take its result, and have no steps of their own.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec import Struct
 
+from winnow.fabric.fields import DESTINATION_MASK
 from winnow.fabric.frame import Frame
 from winnow.fabric.pipeline import Forwarding
 from winnow.fabric.switch import SwitchLike
@@ -20,6 +25,8 @@ Pair = tuple[str, str]  # a sender and an addressee
 
 # Past this many edits to one switch, sorting them out costs more than it saves.
 _MAX_EDITS = 1024
+# A walk with fewer steps is cheaper to repeat for each addressee than to share.
+_MIN_STEPS_TO_LEAD = 12
 
 
 class _Edits(Struct):
@@ -33,6 +40,7 @@ class _Edits(Struct):
 class _Journey(Struct, eq=False):
     pair: Pair
     frame: Frame
+    destination: int  # the frame's headers under DESTINATION_MASK
     within_tenant: bool
     steps: "dict[Arrival, _Step]" = {}
     links: list[LinkEnds] = []
@@ -42,16 +50,28 @@ class _Step(Struct, eq=False):
     journey: _Journey
     arrival: Arrival
     forwarding: Forwarding
+    # The destinations for which this step would go otherwise, once the switch has been asked.
+    unlike: set[int] | None = None
+
+
+class _Lead(Struct, frozen=True):
+    """A long walk that holds for the sender's frames to other destinations too."""
+
+    walk: Walk
+    destinations: set[int]
+    followers: list[_Journey] = []
 
 
 class Paths:
     def __init__(self, wiring: Wiring, switches: Mapping[int, SwitchLike]) -> None:
         self._wiring = wiring
         self._switches = switches
-        self._journeys: dict[Pair, _Journey] = {}  # made at the first refresh
+        self._journeys: dict[str, list[_Journey]] = {}  # by sender; made at the first refresh
+        self._leads: dict[str, dict[_Journey, _Lead]] = {host: {} for host in wiring.hosts}
         self._steps_at: dict[int, set[_Step]] = {switch: set() for switch in switches}
         self._edits: dict[int, _Edits] = {}
-        self._restarted_hosts: set[str] = set()
+        self._restarted_hosts = set(wiring.hosts)
+        self._cut_short: set[_Journey] = set()  # at a loop
         # Only the walks that go wrong are kept. Losses between tenants are as they should be.
         self.looping: dict[Pair, Walk] = {}
         self.leaking: dict[Pair, Walk] = {}
@@ -76,25 +96,26 @@ class Paths:
         """The host's frames now start elsewhere, or its switch went down or came up."""
         self._restarted_hosts.add(host)
 
-    def refresh(self) -> None:
-        stale = set() if self._journeys else self._make_journeys()
-        for switch, edits in self._edits.items():
-            steps = self._steps_at[switch]
-            for step in _altered(steps, edits):
-                steps.remove(step)
-                del step.journey.steps[step.arrival]
-                stale.add(step.journey)
+    def refresh(self, *, past_loops: bool) -> None:
+        """Without `past_loops`, only `looping` is to be trusted, unless it is empty."""
+        stale = self._void_altered_steps()
         for sender in self._restarted_hosts:
-            others = (host for host in self._wiring.hosts if host != sender)
-            stale.update(self._journeys[sender, addressee] for addressee in others)
-        self._edits.clear()
+            stale.update(self._journeys_from(sender))
         self._restarted_hosts.clear()
-        for journey in stale:
-            self._retrace(journey)
+        if past_loops:
+            stale |= self._cut_short
+        leaders = [journey for journey in stale if journey in self._leads[journey.pair[0]]]
+        for leader in leaders:
+            stale.update(self._leads[leader.pair[0]].pop(leader).followers)
+        # Those that led go first: they have the steps that can be reused.
+        for journey in (*leaders, *stale.difference(leaders)):
+            self._renew(journey, past_loops)
 
     def links_in_use(self) -> list[LinkEnds]:
+        # Followers hold the very list of their leader, which need be read only once.
+        lists = {id(each.links): each.links for sent in self._journeys.values() for each in sent}
         used: set[LinkEnds] = set()
-        return sorted(used.union(*[journey.links for journey in self._journeys.values()]))
+        return sorted(used.union(*lists.values()))
 
     def _edits_of(self, switch: int) -> _Edits:
         edits = self._edits.get(switch)
@@ -102,21 +123,55 @@ class Paths:
             edits = self._edits[switch] = _Edits()
         return edits
 
-    def _make_journeys(self) -> set[_Journey]:
-        hosts = self._wiring.hosts.values()
-        for sender in hosts:
-            for addressee in hosts:
-                if sender is not addressee:
-                    pair = (sender.name, addressee.name)
-                    frame = self._wiring.frame_between(*pair)
-                    self._journeys[pair] = _Journey(pair, frame, sender.tenant == addressee.tenant)
-        return set(self._journeys.values())
+    def _journeys_from(self, sender: str) -> list[_Journey]:
+        if sender not in self._journeys:
+            hosts = self._wiring.hosts
+            journeys = self._journeys[sender] = []
+            for addressee in hosts.keys() - {sender}:
+                frame = self._wiring.frame_between(sender, addressee)
+                within_tenant = hosts[sender].tenant == hosts[addressee].tenant
+                destination = frame.headers & DESTINATION_MASK
+                journeys.append(_Journey((sender, addressee), frame, destination, within_tenant))
+        return self._journeys[sender]
 
-    def _retrace(self, journey: _Journey) -> None:
-        unused, journey.steps = journey.steps, {}
+    def _void_altered_steps(self) -> set[_Journey]:
+        stale = set()
+        for switch, edits in self._edits.items():
+            steps = self._steps_at[switch]
+            for step in _altered(steps, edits):
+                steps.remove(step)
+                del step.journey.steps[step.arrival]
+                stale.add(step.journey)
+        self._edits.clear()
+        return stale
+
+    def _renew(self, journey: _Journey, past_loops: bool) -> None:
+        sender, addressee = pair = journey.pair
+        old_steps, journey.steps = journey.steps, {}
+        self._cut_short.discard(journey)
+        for lead in self._leads[sender].values():
+            if journey.destination in lead.destinations:
+                lead.followers.append(journey)
+                result = lead.walk
+                break
+        else:
+            result = self._retrace(journey, old_steps, past_loops)
+        for (switch, _, _), step in old_steps.items():
+            self._steps_at[switch].remove(step)
+        if journey.within_tenant:
+            journey.links = result.links
+        is_lost = result.loss is not None and addressee not in result.reached
+        _keep_if(result.loop is not None, self.looping, pair, result)
+        _keep_if(bool(result.leaks), self.leaking, pair, result)
+        _keep_if(journey.within_tenant and is_lost, self.lost, pair, result)
+
+    def _retrace(
+        self, journey: _Journey, old_steps: dict[Arrival, _Step], past_loops: bool
+    ) -> Walk:
+        """The steps that it reuses are taken out of `old_steps`."""
 
         def probe(arrival: Arrival) -> Forwarding:
-            step = unused.pop(arrival, None)
+            step = old_steps.pop(arrival, None)
             if step is None:
                 switch, in_port, frame = arrival
                 step = _Step(journey, arrival, self._switches[switch].probe(in_port, frame))
@@ -124,16 +179,29 @@ class Paths:
             journey.steps[arrival] = step
             return step.forwarding
 
-        pair = journey.pair
-        hosts = self._wiring.hosts
-        result = walk(self._wiring, hosts[pair[0]], hosts[pair[1]], journey.frame, probe)
-        for (switch, _, _), step in unused.items():
-            self._steps_at[switch].remove(step)
-        if journey.within_tenant:
-            journey.links = result.links
-        _keep_if(result.loop is not None, self.looping, pair, result)
-        _keep_if(bool(result.leaks), self.leaking, pair, result)
-        _keep_if(journey.within_tenant and result.loss is not None, self.lost, pair, result)
+        sender = self._wiring.hosts[journey.pair[0]]
+        result = walk(self._wiring, sender, journey.frame, probe, past_loops=past_loops)
+        if result.loop is not None and not past_loops:
+            self._cut_short.add(journey)
+        if len(journey.steps) >= _MIN_STEPS_TO_LEAD and (alike := self._alike(journey)):
+            self._leads[sender.name][journey] = _Lead(result, alike)
+        return result
+
+    def _alike(self, journey: _Journey) -> set[int]:
+        """The sender's other destinations whose frames would take every step as this one does."""
+        steps = journey.steps.values()
+        if any(step.forwarding.hashes_or_readdresses for step in steps):
+            return set()
+        destinations = [other.destination for other in self._journeys[journey.pair[0]]]
+        alike = set(destinations) - {journey.destination}
+        for step in steps:
+            if step.unlike is None:
+                switch = self._switches[step.arrival[0]]
+                step.unlike = switch.tell_apart(step.forwarding.lookups, destinations)
+            alike -= step.unlike
+            if not alike:
+                break  # as it soon is on a long path to one host
+        return alike
 
 
 def _keep_if(wanted: bool, walks: dict[Pair, Walk], pair: Pair, result: Walk) -> None:
@@ -147,19 +215,27 @@ def _altered(steps: set[_Step], edits: _Edits) -> set[_Step]:
     """The steps that these edits could have changed."""
     if edits.everything:
         return set(steps)
-    values_by_mask: dict[tuple[int, int], set[int]] = {}
-    for rule in edits.rules:
-        values_by_mask.setdefault((rule.table, rule.match.mask), set()).add(rule.match.value)
-    altered = {
-        step
-        for (edited_table, mask), values in values_by_mask.items()
-        for step in steps
-        for table, headers in step.forwarding.lookups
-        if table == edited_table and headers & mask in values
-    }
+    altered = _matched(steps, edits.rules, ignoring=0)
+    if shared := [step for step in steps if step.unlike is not None]:
+        altered |= _matched(shared, edits.rules, ignoring=DESTINATION_MASK)
     if edits.ports:
         altered.update(step for step in steps if step.forwarding.floods_or_groups)
         altered.update(
             step for step in steps for port, _ in step.forwarding.exits if port in edits.ports
         )
     return altered
+
+
+def _matched(steps: Collection[_Step], rules: Iterable[Rule], ignoring: int) -> set[_Step]:
+    """The steps with a lookup that one of the rules matches."""
+    values_by_mask: dict[tuple[int, int], set[int]] = {}
+    for rule in rules:
+        mask = rule.match.mask & ~ignoring
+        values_by_mask.setdefault((rule.table, mask), set()).add(rule.match.value & mask)
+    return {
+        step
+        for (edited_table, mask), values in values_by_mask.items()
+        for step in steps
+        for table, headers in step.forwarding.lookups
+        if table == edited_table and headers & mask in values
+    }

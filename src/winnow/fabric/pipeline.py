@@ -10,9 +10,9 @@ from msgspec import Struct
 
 from winnow.fabric import actions, wire
 from winnow.fabric.actions import Action, as_action_set
-from winnow.fabric.fields import FIELD_BY_NUMBER, IP_TTL, METADATA
+from winnow.fabric.fields import DESTINATION_MASK, FIELD_BY_NUMBER, IP_TTL, METADATA
 from winnow.fabric.frame import MAX_VLAN_TAGS, Frame
-from winnow.fabric.groups import MAX_CHAIN, Bucket, Group, Groups
+from winnow.fabric.groups import MAX_CHAIN, SELECT, Bucket, Group, Groups
 from winnow.fabric.ports import (
     CONFIG_NO_FWD,
     CONFIG_NO_PACKET_IN,
@@ -47,6 +47,7 @@ class Forwarding(Struct, frozen=True, gc=False):
     rule: Rule | None  # the last that it hit
     lookups: list[tuple[int, int]]  # each table that it visited, with its headers there
     floods_or_groups: bool  # if so, it may depend on any port and any group
+    hashes_or_readdresses: bool  # if so, the destination matters beyond the entries that it hits
 
 
 class Passage:
@@ -63,6 +64,7 @@ class Passage:
         "entries",
         "exits",
         "floods_or_groups",
+        "hashes_or_readdresses",
         "lookups",
         "punts",
     )
@@ -84,12 +86,19 @@ class Passage:
         self.entries: list[Entry] = []
         self.buckets: list[tuple[Group, tuple[Bucket, ...]]] = []
         self.floods_or_groups = False
+        self.hashes_or_readdresses = False
 
     def forwarding(self) -> Forwarding:
         to_controller = any(punt.reason != INVALID_TTL for punt in self.punts)
         rule = self.entries[-1].rule if self.entries else None
         return Forwarding(
-            self.exits, to_controller, self.dropped, rule, self.lookups, self.floods_or_groups
+            self.exits,
+            to_controller,
+            self.dropped,
+            rule,
+            self.lookups,
+            self.floods_or_groups,
+            self.hashes_or_readdresses,
         )
 
     def enter(self, frame: Frame) -> None:
@@ -152,7 +161,9 @@ class Passage:
     def _rewrite(self, action: Action, frame: Frame) -> Frame | None:
         match action.type:
             case actions.SET_FIELD:
-                return frame.with_field(FIELD_BY_NUMBER[action.field_number], action.argument)
+                field = FIELD_BY_NUMBER[action.field_number]
+                self.hashes_or_readdresses |= bool(field.mask & DESTINATION_MASK)
+                return frame.with_field(field, action.argument)
             case actions.POP_VLAN:
                 return frame.with_tag_popped()
             case actions.PUSH_VLAN:
@@ -223,6 +234,7 @@ class Passage:
             return
         group = self._groups.by_id[group_id]
         buckets = self._groups.buckets_for(group, frame.headers)
+        self.hashes_or_readdresses |= group.type == SELECT
         self._actions_left -= len(group.buckets)
         self.buckets.append((group, buckets))
         if not buckets:

@@ -1,7 +1,7 @@
 """An OpenFlow 1.3 switch with no I/O: messages and frames in, `Effects` out."""
 
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from struct import Struct as Layout
 from typing import Protocol
 
@@ -50,6 +50,9 @@ class SwitchLike(Protocol):
 
     def probe(self, in_port: int, frame: Frame) -> Forwarding:
         """What `take_frame` would do, leaving no mark on counters or timeouts."""
+
+    def tell_apart(self, lookups: list[tuple[int, int]], destinations: Sequence[int]) -> set[int]:
+        """Of these destinations, those that would make a probe's lookups hit other entries."""
 
     def rules(self) -> list[Rule]: ...
 
@@ -118,6 +121,9 @@ class Switch:
         passage = self._datapath.passage(in_port)
         passage.enter(frame)
         return passage.forwarding()
+
+    def tell_apart(self, lookups: list[tuple[int, int]], destinations: Sequence[int]) -> set[int]:
+        return self._datapath.tables.tell_apart(lookups, destinations)
 
     def rules(self) -> list[Rule]:
         return [entry.rule for entry in self._datapath.tables]

@@ -1,12 +1,13 @@
 """Flow tables: what flow-mods and timeouts do to them, and which entry a frame hits."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from math import inf
 from struct import Struct as Layout
 
 from msgspec import Struct
 
 from winnow.fabric.actions import Instructions
+from winnow.fabric.fields import DESTINATION_MASK
 from winnow.fabric.match import Match
 from winnow.fabric.wire import ALL_TABLES, GROUP_ANY, PORT_ANY, Error, RefusalError
 
@@ -108,6 +109,10 @@ class Table:
                     return entry
         return None
 
+    def overlaps(self, rule: Rule) -> bool:
+        peers = (entry.rule for entry in self if entry.rule.priority == rule.priority)
+        return any(peer.match.overlaps(rule.match) for peer in peers)
+
     def within(self, match: Match) -> Iterator[Entry]:
         """The entries whose match is this one or a narrower one."""
         for mask, by_value in self.by_mask.items():
@@ -169,16 +174,13 @@ class Tables:
         """Returns the entry that it replaced."""
         rule = entry.rule
         table = self[rule.table]
-        if entry.flags & CHECK_OVERLAP and any(
-            other.rule.priority == rule.priority and other.rule.match.overlaps(rule.match)
-            for other in table
-        ):
-            raise RefusalError(Error.FLOW_OVERLAP)
         replaced = table.find(rule.match, rule.priority)
         if replaced is not None:
             self.remove(replaced)
             if not entry.flags & RESET_COUNTS:
                 entry.packet_count, entry.byte_count = replaced.packet_count, replaced.byte_count
+        elif entry.flags & CHECK_OVERLAP and table.overlaps(rule):
+            raise RefusalError(Error.FLOW_OVERLAP)
         elif table.size >= self.size:
             warning = f"table {rule.table} is full (table_size under [switches] is {self.size})"
             raise RefusalError(Error.FLOW_TABLE_FULL, warning)
@@ -207,6 +209,16 @@ class Tables:
         if selection.cookie_mask or selection.out_port & selection.out_group != PORT_ANY:
             return [entry for entry in found if selection.admits(entry)]
         return found
+
+    def tell_apart(self, lookups: list[tuple[int, int]], destinations: Sequence[int]) -> set[int]:
+        """The destinations that, put into these lookups, would hit some other entry."""
+        apart: set[int] = set()
+        for table_id, headers in lookups:
+            table = self[table_id]
+            if any(mask & DESTINATION_MASK for mask in table.by_mask):
+                hit, rest = table.lookup(headers), headers & ~DESTINATION_MASK
+                apart.update(each for each in destinations if table.lookup(rest | each) is not hit)
+        return apart
 
     def take_expired(self, now_s: float) -> list[tuple[Entry, int]]:
         """Removes the entries that are due, and returns each with the reason."""

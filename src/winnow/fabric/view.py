@@ -91,9 +91,8 @@ class NetworkView:
             hops.append(Hop(switch, in_port))
             return self._network.switches[switch].probe(in_port, frame)
 
-        hosts = self._wiring.hosts
         frame = self._wiring.frame_between(sender, addressee)
-        result = walk(self._wiring, hosts[sender], hosts[addressee], frame, probe)
+        result = walk(self._wiring, self._wiring.hosts[sender], frame, probe, past_loops=True)
         return Route(
             tuple(hops), tuple(result.reached), result.to_controller, result.loop is not None
         )

@@ -13,8 +13,10 @@ from winnow.trace.violation import Hop
 
 Arrival = tuple[int, int, Frame]  # a switch, the port that the frame enters it by, and the frame
 
-# Rewritten headers can make the arrivals of one frame all but endless.
-MAX_ARRIVALS = 50_000
+# Rewritten headers can make the arrivals of one frame all but endless, so a walk has a budget.
+# With its headers unchanged, a frame arrives twice for each link at most.
+_MIN_ARRIVALS = 4096
+_ARRIVALS_PER_LINK = 4
 
 # A flooded frame has many dead ends. The one to blame is the first in this order: the last few
 # are the ordinary ends of a sound flood.
@@ -69,25 +71,26 @@ class Walk(Struct, gc=False):
     to_controller: bool = False
     loop: Ending | None = None
     leaks: list[Ending] = []  # copies that reached another tenant
-    loss: Ending | None = None  # only if no copy reached the addressee or a controller
+    loss: Ending | None = None  # to blame if the addressee is not reached; None if a controller is
     links: list[LinkEnds] = []
 
 
 def walk(
     wiring: Wiring,
     sender: Host,
-    addressee: Host,
     frame: Frame,
     probe: Callable[[Arrival], Forwarding],
+    *,
+    past_loops: bool,
 ) -> Walk:
+    """Without `past_loops`, it ends at its first loop, and only that loop is to be trusted."""
     if sender.switch in wiring.down_switches:
         return Walk()
     walker = _Walker(wiring, sender, probe)
-    walker.run(Trail((sender.switch, sender.port, frame), None))
-    result = walker.result
-    if not result.to_controller and addressee.name not in result.reached:
-        result.loss = walker.worst_loss()
-    return result
+    walker.run(Trail((sender.switch, sender.port, frame), None), past_loops)
+    if not walker.result.to_controller:
+        walker.result.loss = walker.worst_loss()
+    return walker.result
 
 
 class _Walker:
@@ -105,7 +108,8 @@ class _Walker:
         self._losses: dict[str, tuple[str, tuple[int, ...], Trail, Rule | None]] = {}
         self.result = Walk()
 
-    def run(self, start: Trail) -> None:
+    def run(self, start: Trail, past_loops: bool) -> None:
+        budget = _MIN_ARRIVALS + _ARRIVALS_PER_LINK * self._wiring.link_count
         depth_of: dict[Arrival, int] = {}
         path: list[Arrival] = []
         pending: list[tuple[Trail, int, Rule | None]] = [(start, 0, None)]
@@ -117,8 +121,10 @@ class _Walker:
             if earlier is not None:
                 if earlier < depth and path[earlier] == arrival:
                     self._loop(path[earlier:], trail, sent_by)
+                    if not past_loops:
+                        return
                 continue
-            if len(depth_of) >= MAX_ARRIVALS:
+            if len(depth_of) >= budget:
                 self._lose("switch-limit", "switch {}", (arrival[0],), trail, sent_by)
                 return
             depth_of[arrival] = depth

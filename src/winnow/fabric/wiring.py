@@ -19,6 +19,7 @@ class Wiring:
     def __init__(self, topology: Topology) -> None:
         self.hosts = {host.name: host for host in topology.hosts}  # each where it is now
         self.host_at = {(host.switch, host.port): host for host in topology.hosts}
+        self.link_count = len(topology.links)
         self.down_switches: set[int] = set()
         self.down_links: set[LinkEnds] = set()
         # For each switch, where each port leads: None for an edge port.
