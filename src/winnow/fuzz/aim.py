@@ -149,7 +149,7 @@ class Aimer:
             reaction, selector = awaited
             patience_s = 2 * self._repertoire.delay_s(stimulus, reaction) + _LEAST_PATIENCE_S
             # A message that is held for long would cause an election of its own.
-            patience_s = min(patience_s, self._grace_s / (2 if is_slow else 25))
+            patience_s = min(patience_s, self._grace_s / (4 if is_slow else 25))
             anyone = replace(selector, replica=None, sender=None, receiver=None)
             return replace(SETTLE, after=anyone, within_s=round(patience_s, 4))
         if self._chance.random() < _PAUSE_SHARE:

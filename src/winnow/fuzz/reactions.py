@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from winnow.fuzz.faults import REPLICA_INPUTS
 from winnow.trace.events import Input, Message, Record, StateChange
 from winnow.trace.lines import Action, Direction
 from winnow.trace.openflow_types import TYPE_NUMBERS, type_name
@@ -21,7 +22,10 @@ _PEER_MESSAGES_READ = 24  # after each input; reading words is the only costly p
 _MOST_WORDS = 2000
 _FEWEST_SIGHTINGS_OF_WORD = 3
 
-_LEAST_SHARE = 0.25
+_AT_ONCE_US = 2000
+_LEAST_SHARE = 0.3
+# A reaction that takes this long is aimed at half as often as one that comes at once.
+_SLOW_S = 0.1
 _DELAYS_KEPT = 8
 
 
@@ -73,34 +77,24 @@ class Repertoire:
         self._words: Counter[bytes] = Counter()
 
     def learn(self, records: Sequence[Record]) -> None:
-        """From the records of one burst. An input is credited with all that came after it."""
-        on_switches: dict[tuple[int, bool, int], int] = {}
-        anywhere: dict[Reaction, int] = {}
-        for stretch in reversed(self._split(records)):
-            on_switches.update(stretch.on_switches)
-            anywhere.update(stretch.elsewhere)
-            for (_, is_to_switch, number), time_us in reversed(stretch.on_switches.items()):
-                anywhere[_switch_message(is_to_switch, number, is_local=False)] = time_us
-            line = stretch.cause.line
-            sites = (line.a, line.b, line.switch)
-            local = {
-                _switch_message(is_to_switch, number, is_local=True): time_us
-                for (switch, is_to_switch, number), time_us in on_switches.items()
-                if switch in sites
-            }
-            self._credit(stretch.cause, anywhere | local)
-        self.programmed.extend(key[0] for key in on_switches if key[2] == _FLOW_MOD)
+        """From the records of one burst."""
+        stretches = self._split(records)
+        for index, stretch in enumerate(stretches):
+            self._credit(stretch.cause, _reactions_in(_aftermath(stretches[index:])))
+            self.programmed.extend(key[0] for key in stretch.on_switches if key[2] == _FLOW_MOD)
 
     def pick(
         self, chance: random.Random, stimulus: Stimulus, among: Callable[[Reaction], bool]
     ) -> Reaction | None:
-        """Favours what usually follows this input, and seldom follows others."""
+        """Favours what follows this input often and soon, and seldom follows others."""
         inputs = self._stimuli.total()
         weights = {}
         for reaction, sightings in self._sightings.get(stimulus, {}).items():
             share = sightings.count / self._stimuli[stimulus]
             if share >= _LEAST_SHARE and among(reaction):
-                weights[reaction] = share * (1.5 - self._overall[reaction] / inputs)
+                rarity = 1.2 - self._overall[reaction] / inputs
+                slowness = 1 + self.delay_s(stimulus, reaction) / _SLOW_S
+                weights[reaction] = share**2 * rarity / slowness
         return chance.choices(list(weights), list(weights.values()))[0] if weights else None
 
     def delay_s(self, stimulus: Stimulus, reaction: Reaction) -> float:
@@ -153,6 +147,33 @@ class Repertoire:
             known[reaction].count += 1
             known[reaction].delays_s.append((time_us - cause.time_us) / 1e6)
             self._overall[reaction] += 1
+
+
+def _aftermath(stretches: list[_Stretch]) -> list[_Stretch]:
+    """The first stretch, and those after it in which its input may still be the cause."""
+    cause = stretches[0].cause
+    for count, later in enumerate(stretches[1:], start=1):
+        if cause.line.do in REPLICA_INPUTS:
+            is_over = later.cause.line.do in REPLICA_INPUTS
+        else:
+            is_over = later.cause.line.do != cause.line.do
+        if is_over and later.cause.time_us - cause.time_us > _AT_ONCE_US:
+            return stretches[:count]
+    return stretches
+
+
+def _reactions_in(stretches: list[_Stretch]) -> dict[Reaction, int]:
+    """Each with the time at which it first came."""
+    line = stretches[0].cause.line
+    first_us: dict[Reaction, int] = {}
+    for stretch in stretches:
+        for reaction, time_us in stretch.elsewhere.items():
+            first_us.setdefault(reaction, time_us)
+        for (switch, is_to_switch, number), time_us in stretch.on_switches.items():
+            first_us.setdefault(_switch_message(is_to_switch, number, False), time_us)
+            if switch in (line.a, line.b, line.switch):
+                first_us.setdefault(_switch_message(is_to_switch, number, True), time_us)
+    return first_us
 
 
 @functools.cache
