@@ -106,7 +106,9 @@ def main() -> None:
         arguments.keep.mkdir(parents=True, exist_ok=True)
     # No two runs share a seed, so one lucky sequence of faults cannot find several bugs.
     trials = [
-        Trial(bug, arguments.first_seed + index, arguments.topology, arguments.limit, arguments.keep)
+        Trial(
+            bug, arguments.first_seed + index, arguments.topology, arguments.limit, arguments.keep
+        )
         for index, bug in enumerate(arguments.bugs * arguments.seeds)
     ]
     print(f"{arguments.topology}, seeds from {arguments.first_seed}, {arguments.limit:g} s a run")
