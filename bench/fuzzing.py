@@ -17,7 +17,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from bench.corpus import BUGS, fired, kestrel, noting
+from bench.corpus import BUGS, fired, kestrel, noting, read_notes
 from winnow.fuzz.campaign import fuzz
 from winnow.trace.events import Summary
 from winnow.trace.topology_file import load_topology
@@ -39,6 +39,7 @@ class Result:
     trial: Trial
     summary: Summary
     has_fired: bool
+    times_masked: int  # it fired, but a later input undid the harm before it was judged
 
     @property
     def is_found(self) -> bool:
@@ -62,12 +63,13 @@ def run_trial(trial: Trial) -> Result:
             options=noting(notes),
             on_burst=lambda _events: time.monotonic() < deadline_s,
         )
-        return Result(trial, summary, trial.bug in fired(notes))
+        times_masked = sum(note.what == "mended" for note in read_notes(notes))
+        return Result(trial, summary, trial.bug in fired(notes), times_masked)
 
 
 def print_table(results: list[Result]) -> None:
-    print("| Bug | Found | Seconds, each seed | Median seconds | Median inputs |")
-    print("|---|---|---|---|---|")
+    print("| Bug | Found | Seconds, each seed | Median seconds | Median inputs | Masked |")
+    print("|---|---|---|---|---|---|")
     for bug in dict.fromkeys(result.trial.bug for result in results):
         runs = [result for result in results if result.trial.bug == bug]
         seconds = [run.summary.seconds if run.is_found else math.inf for run in runs]
@@ -78,6 +80,7 @@ def print_table(results: list[Result]) -> None:
             ", ".join(map(_rounded, seconds)),
             _rounded(statistics.median(seconds)),
             _rounded(statistics.median(inputs)),
+            str(sum(run.times_masked for run in runs)),
         ]
         print(f"| {' | '.join(cells)} |")
     found = {result.trial.bug for result in results if result.is_found}

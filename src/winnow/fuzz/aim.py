@@ -9,9 +9,9 @@ import random
 
 from msgspec.structs import replace
 
-from winnow.fuzz.faults import REPLICA_INPUTS, Plan
+from winnow.fuzz.faults import LOSSY_SHARE, REPLICA_INPUTS, Plan
 from winnow.fuzz.reactions import PeerMessage, Reaction, Repertoire, State, Stimulus, SwitchMessage
-from winnow.trace.lines import SETTLE, Line, ReplicaName, Selector
+from winnow.trace.lines import SETTLE, Action, Line, ReplicaName, Selector
 from winnow.trace.target import Target
 
 # A controller can notice the loss of these, or make up for it by polling. It could not with a
@@ -29,6 +29,7 @@ _DROPPABLE_TYPES = frozenset(
     ]
 )
 
+_MOST_TRAPS = 3
 _AFTER_SHARE = 0.3
 _AFTER_SHARE_WHEN_CAUGHT = 0.8
 _PAUSE_SHARE = 0.15
@@ -67,7 +68,7 @@ class Aimer:
         lines.append(timing if holds else SETTLE)
         if plan.has_long_wait:
             position = self._chance.randrange(len(lines) // 2, len(lines))
-            wait_s = self._draw_seconds(self._grace_s / 10, self._grace_s * 2)
+            wait_s = self._draw_seconds(self._grace_s / 20, self._grace_s * 2)
             lines[position] = replace(lines[position], wait_s=wait_s)
         return lines
 
@@ -86,19 +87,27 @@ class Aimer:
     def _lay_traps(
         self, plan: Plan, stimulus: Stimulus, sites: tuple[int, ...]
     ) -> tuple[list[Line], tuple[Reaction, Selector] | None]:
-        """Holds or drops for one of the things that this input will cause, and that thing."""
-        draw = self._chance.random()
-        is_hold = draw < plan.phase.hold_share
+        """Holds and drops for things that this input will cause, and one of those things."""
+        holdable = self._repertoire.worth_trapping(stimulus)
+        droppable = {each: holdable[each] for each in holdable if self._is_droppable(each)}
         # Only some bursts are lossy, so they make up for the rest.
-        if not is_hold and not (plan.is_lossy and 1 - draw < 2 * plan.phase.drop_share):
-            return [], None
-        among = _is_message if is_hold else self._is_droppable
-        reaction = self._repertoire.pick(self._chance, stimulus, among)
-        if reaction is None:
-            return [], None
-        selectors = self._selectors_for(reaction, sites, is_trap=True)
-        traps = [Line("hold" if is_hold else "drop", selector=selector) for selector in selectors]
-        return traps, (reaction, selectors[0])
+        mean_drops = plan.phase.mean_drops / LOSSY_SHARE if plan.is_lossy else 0
+        wanted: list[tuple[Action, float, dict[Reaction, float]]] = [
+            ("drop", mean_drops, droppable),
+            ("hold", plan.phase.mean_holds, holdable),
+        ]
+        traps: list[Line] = []
+        caught = None
+        for action, mean_count, choices in wanted:
+            for _ in range(min(_MOST_TRAPS, int(mean_count + self._chance.random()))):
+                if reaction := self._pick(choices):
+                    selectors = self._selectors_for(reaction, sites, is_trap=True)
+                    traps += [Line(action, selector=selector) for selector in selectors]
+                    caught = reaction, selectors[0]
+        return traps, caught
+
+    def _pick(self, weights: dict[Reaction, float]) -> Reaction | None:
+        return self._chance.choices(list(weights), list(weights.values()))[0] if weights else None
 
     def _is_droppable(self, reaction: Reaction) -> bool:
         if isinstance(reaction, SwitchMessage):
@@ -140,9 +149,12 @@ class Aimer:
     ) -> Line:
         """When the next line goes in, as a settle that carries only `wait` or `after`."""
         is_slow = stimulus.do in REPLICA_INPUTS
-        awaited = caught if self._chance.random() < _AFTER_SHARE_WHEN_CAUGHT else None
+        likely = self._repertoire.worth_awaiting(stimulus)
+        awaited = None
+        if caught and caught[0] in likely and self._chance.random() < _AFTER_SHARE_WHEN_CAUGHT:
+            awaited = caught
         if awaited is None and self._chance.random() < _AFTER_SHARE * (2 if is_slow else 1):
-            reaction = self._repertoire.pick(self._chance, stimulus, lambda _: True)
+            reaction = self._pick(likely)
             if reaction is not None:
                 awaited = reaction, self._selectors_for(reaction, sites, is_trap=False)[0]
         if awaited is not None:
@@ -159,10 +171,6 @@ class Aimer:
     def _draw_seconds(self, least_s: float, most_s: float) -> float:
         """Evenly on a log scale, since we do not know the scale of the controller's timers."""
         return round(math.exp(self._chance.uniform(math.log(least_s), math.log(most_s))), 4)
-
-
-def _is_message(reaction: Reaction) -> bool:
-    return not isinstance(reaction, State)
 
 
 def _timed_like(timing: Line, line: Line) -> Line:

@@ -24,15 +24,15 @@ REPLICA_INPUTS = (*REPLICA_FAULTS, *(RECOVERY_OF[kind] for kind in REPLICA_FAULT
 _MOST_FAULTS = 12
 _MOST_FLAPS = 8
 _TRIES = 6
-_LOSSY_SHARE = 0.5
-_LONG_WAIT_SHARE = 0.02
+LOSSY_SHARE = 0.5
+_LONG_WAIT_SHARE = 0.03
 _MAJORITY_LOSS_SHARE = 0.2
-_FOLLOWED_MOVE_SHARE = 0.3
+_FOLLOWED_MOVE_SHARE = 0.5
 
 # In bursts: how long after some trouble an announcement might still go unheard.
-_UNSTEADY_AFTER_ELECTION = 4
+_UNSTEADY_AFTER_ELECTION = 2
 _UNSTEADY_AFTER_RECONNECT = 2
-_UNSTEADY_AFTER_LOSSY_RECONNECT = 40
+_UNSTEADY_AFTER_LOSSY_RECONNECT = 20
 
 
 @dataclass
@@ -64,8 +64,8 @@ class Planner:
         self._terrain = Terrain(chance, topology)
         self._replicas = target.replicas
         self._most_down: dict[Action, int] = {
-            "link-down": min(12, 2 + len(topology.links) // 8),
-            "switch-down": min(4, 1 + len(topology.switches) // 6),
+            "link-down": min(12, 2 + len(topology.links) // 16),
+            "switch-down": min(4, 1 + len(topology.switches) // 12),
         }
         self._outages: list[_Outage] = []
         self._burst = 0
@@ -81,7 +81,7 @@ class Planner:
         if self._burst > self._phase_end:
             self._begin_phase()
         has_long_wait = self._chance.random() < _LONG_WAIT_SHARE
-        self._plan = Plan(self._phase, self._chance.random() < _LOSSY_SHARE, has_long_wait)
+        self._plan = Plan(self._phase, self._chance.random() < LOSSY_SHARE, has_long_wait)
         self._vacated = []
         if has_long_wait:
             # With a message held for that long, a controller may well call an election.
@@ -115,7 +115,7 @@ class Planner:
             self._replicas_steady_from = self._burst + _UNSTEADY_AFTER_ELECTION
         elif line.do in ("switch-up", "channel-up") and line.switch is not None:
             # If its table-miss entry was dropped, the switch is deaf until the next audit.
-            is_lossy = self._plan.is_lossy and self._phase.drop_share > 0
+            is_lossy = self._plan.is_lossy and self._phase.mean_drops > 0
             bursts = _UNSTEADY_AFTER_LOSSY_RECONNECT if is_lossy else _UNSTEADY_AFTER_RECONNECT
             earlier = self._switch_steady_from.get(line.switch, 0)
             self._switch_steady_from[line.switch] = max(earlier, self._burst + bursts)

@@ -23,7 +23,7 @@ class Fuzzer:
         self._planner = Planner(random.Random(f"faults {seed}"), topology, target)
         self._repertoire = Repertoire()
         self._aimer = Aimer(random.Random(f"aims {seed}"), target, self._repertoire)
-        self._calm_s = target.check.grace_s / 2
+        self._calm_s = target.check.grace_s / 3
         self._now_s = 0.0
         self._calm_from_s = 0.0
         self._last_burst_was_rough = False

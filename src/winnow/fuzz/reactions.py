@@ -1,10 +1,10 @@
 """Learns what the controller does after each kind of input, so that faults can be aimed at it."""
 
 import functools
-import random
+import math
 import re
 from collections import Counter, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -18,12 +18,12 @@ _ECHOES = (TYPE_NUMBERS["ECHO_REQUEST"], TYPE_NUMBERS["ECHO_REPLY"])
 
 _WORD = re.compile(rb"(?<!\w)[A-Za-z][A-Za-z_-]{2,23}(?!\w)")
 _READ_BYTES = 200
-_PEER_MESSAGES_READ = 24  # after each input; reading words is the only costly part
+_PEER_MESSAGES_READ = 60  # after each input; reading words is the only costly part
 _MOST_WORDS = 2000
 _FEWEST_SIGHTINGS_OF_WORD = 3
 
 _AT_ONCE_US = 2000
-_LEAST_SHARE = 0.3
+_LEAST_AWAITED_SHARE = 0.3
 # A reaction that takes this long is aimed at half as often as one that comes at once.
 _SLOW_S = 0.1
 _DELAYS_KEPT = 8
@@ -83,19 +83,28 @@ class Repertoire:
             self._credit(stretch.cause, _reactions_in(_aftermath(stretches[index:])))
             self.programmed.extend(key[0] for key in stretch.on_switches if key[2] == _FLOW_MOD)
 
-    def pick(
-        self, chance: random.Random, stimulus: Stimulus, among: Callable[[Reaction], bool]
-    ) -> Reaction | None:
-        """Favours what follows this input often and soon, and seldom follows others."""
+    def worth_awaiting(self, stimulus: Stimulus) -> dict[Reaction, float]:
+        """With weights. Waiting costs time, so they favour what comes often and soon."""
+        return {
+            reaction: share**2 * rarity / (1 + self.delay_s(stimulus, reaction) / _SLOW_S)
+            for reaction, share, rarity in self._odds(stimulus)
+            if share >= _LEAST_AWAITED_SHARE
+        }
+
+    def worth_trapping(self, stimulus: Stimulus) -> dict[Reaction, float]:
+        """With weights. A trap that stays empty costs nothing, so rare messages get their turn."""
+        return {
+            reaction: math.sqrt(share) * rarity
+            for reaction, share, rarity in self._odds(stimulus)
+            if not isinstance(reaction, State)
+        }
+
+    def _odds(self, stimulus: Stimulus) -> Iterator[tuple[Reaction, float, float]]:
+        """How often each reaction follows this input, and how far it is from following all."""
         inputs = self._stimuli.total()
-        weights = {}
         for reaction, sightings in self._sightings.get(stimulus, {}).items():
             share = sightings.count / self._stimuli[stimulus]
-            if share >= _LEAST_SHARE and among(reaction):
-                rarity = 1.2 - self._overall[reaction] / inputs
-                slowness = 1 + self.delay_s(stimulus, reaction) / _SLOW_S
-                weights[reaction] = share**2 * rarity / slowness
-        return chance.choices(list(weights), list(weights.values()))[0] if weights else None
+            yield reaction, share, 1.2 - self._overall[reaction] / inputs
 
     def delay_s(self, stimulus: Stimulus, reaction: Reaction) -> float:
         """The median of late."""
