@@ -116,12 +116,17 @@ def as_action_set(actions: Iterable[Action]) -> tuple[Action, ...]:
     return tuple(latest[slot] for slot in sorted(latest))
 
 
-def parse_actions(data: bytes, *, in_packet_out: bool = False) -> tuple[Action, ...]:
-    elements = split_elements(data, Error.ACTION_BAD_LEN, "an action")
-    actions = tuple(_parse_action(action_type, body) for action_type, body in elements)
-    if not in_packet_out and Action(OUTPUT, wire.PORT_TABLE) in actions:
+def parse_actions(data: bytes) -> tuple[Action, ...]:
+    """Those of an entry or a bucket."""
+    actions = _parse_actions(data)
+    if Action(OUTPUT, wire.PORT_TABLE) in actions:
         raise RefusalError(Error.ACTION_BAD_OUT_PORT, "only a packet-out may output to TABLE")
     return actions
+
+
+def parse_packet_out_actions(data: bytes) -> tuple[Action, ...]:
+    parse = _parse_short_actions if len(data) <= _LONGEST_CACHED_BYTES else _parse_actions
+    return parse(data)
 
 
 def parse_instructions(data: bytes) -> Instructions:
@@ -130,6 +135,14 @@ def parse_instructions(data: bytes) -> Instructions:
     if len(data) > _LONGEST_INSTRUCTIONS_BYTES:
         raise RefusalError(Error.ACTION_TOO_MANY, "it has too many actions")
     return _parse_instructions(data)
+
+
+def _parse_actions(data: bytes) -> tuple[Action, ...]:
+    elements = split_elements(data, Error.ACTION_BAD_LEN, "an action")
+    return tuple(_parse_action(action_type, body) for action_type, body in elements)
+
+
+_parse_short_actions = lru_cache(maxsize=1024)(_parse_actions)
 
 
 def _parse_action(action_type: int, body: bytes) -> Action:

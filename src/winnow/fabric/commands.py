@@ -8,8 +8,8 @@ from winnow.fabric.actions import (
     GROUP,
     Instructions,
     arguments_of,
-    parse_actions,
     parse_instructions,
+    parse_packet_out_actions,
 )
 from winnow.fabric.datapath import Datapath, Effects
 from winnow.fabric.frame import ETHERNET_HEADER_BYTES, parse_frame
@@ -130,7 +130,7 @@ def _packet_out(datapath: Datapath, message: bytes, now_s: float, effects: Effec
         raise RefusalError(Error.BAD_LEN, "its actions run past its end")
     if wire.PORT_MAX < in_port < wire.PORT_CONTROLLER:
         raise RefusalError(Error.BAD_PORT, "its in_port is a reserved port")
-    actions = parse_actions(message[PACKET_OUT.size : end], in_packet_out=True)
+    actions = parse_packet_out_actions(message[PACKET_OUT.size : end])
     datapath.groups.require(arguments_of(actions, GROUP))
     if buffer_id != wire.NO_BUFFER:
         raise _no_buffers()

@@ -4,7 +4,12 @@ import struct
 from collections.abc import Callable, Sequence
 
 from winnow.fabric import fields, tables, wire
-from winnow.fabric.actions import PORT_NAMES, parse_actions, parse_instructions, show_actions
+from winnow.fabric.actions import (
+    PORT_NAMES,
+    parse_instructions,
+    parse_packet_out_actions,
+    show_actions,
+)
 from winnow.fabric.channels import ROLE
 from winnow.fabric.commands import PACKET_OUT, PORT_MOD
 from winnow.fabric.datapath import FLOW_REMOVED, PACKET_IN, PORT_STATUS
@@ -128,7 +133,7 @@ def _packet_in(data: bytes) -> str:
 def _packet_out(data: bytes) -> str:
     _, in_port, actions_bytes = PACKET_OUT.unpack_from(data)
     end = PACKET_OUT.size + actions_bytes
-    actions = parse_actions(data[PACKET_OUT.size : end], in_packet_out=True)
+    actions = parse_packet_out_actions(data[PACKET_OUT.size : end])
     return f"in_port={_port(in_port)} actions={show_actions(actions)} {_frame(data[end:])}"
 
 

@@ -1,6 +1,7 @@
 """Ethernet frames: parsed once on entering the network, and written back only for a packet-in."""
 
 from collections.abc import Iterator
+from functools import lru_cache
 from struct import pack
 
 from msgspec import Struct
@@ -11,6 +12,7 @@ from winnow.fabric.fields import VLAN_DEI, VLAN_PCP, VLAN_PRESENT, VLAN_TPID, VL
 ETHERNET_HEADER_BYTES = 14
 MAX_VLAN_TAGS = 8
 _MIN_FRAME_BYTES = 60
+_LONGEST_CACHED_BYTES = 256
 _TAG_MASK = VLAN_VID.mask | VLAN_PCP.mask | VLAN_DEI.mask | VLAN_TPID.mask
 _DISCARD_PORT = 9
 _BROADCAST = b"\xff" * 6
@@ -109,6 +111,8 @@ class Frame(Struct, frozen=True, gc=False, cache_hash=True):
         return _tagged(self.headers & ~_TAG_MASK, self.inner_tags, self.original)
 
     def to_bytes(self) -> bytes:
+        if parse_frame(self.original).headers == self.headers & ~_TAG_MASK:
+            return self.original[:12] + self._tags() + self.original[12:]
         data = bytearray(self.original)
         for offset, (size_bytes, places) in _layers(self.original):
             header = int.from_bytes(data[offset : offset + size_bytes])
@@ -130,6 +134,10 @@ class Frame(Struct, frozen=True, gc=False, cache_hash=True):
 
 def parse_frame(data: bytes) -> Frame:
     """Any bytes will do: the fields of a header that is cut short are zero."""
+    return _parse_short(data) if len(data) <= _LONGEST_CACHED_BYTES else _parse(data)
+
+
+def _parse(data: bytes) -> Frame:
     end = 12
     while int.from_bytes(data[end : end + 2]) in fields.ETHERTYPES_VLAN and len(data) >= end + 6:
         end += 4
@@ -140,6 +148,10 @@ def parse_frame(data: bytes) -> Frame:
         for field, end_bit in places:
             headers |= (header >> size_bytes * 8 - end_bit & field.ones) << field.shift
     return _tagged(headers, data[12:end], untagged)
+
+
+# Controllers send the same probes round after round.
+_parse_short = lru_cache(maxsize=8192)(_parse)
 
 
 def ipv4_frame(source_mac: bytes, source_ip: bytes, mac: bytes, ip: bytes) -> Frame:

@@ -19,6 +19,7 @@ from winnow.fabric.wire import TYPE_AND_LENGTH, Error, RefusalError, Type, durat
 
 MULTIPART = Layout("!HH4x")
 MORE = 1
+_REPLY = Type.MULTIPART_REPLY
 _BODY_OFFSET = wire.HEADER.size + MULTIPART.size
 
 _FLOW_REQUEST = Layout("!B3xII4xQQ")
@@ -52,7 +53,7 @@ def answer_multipart(
 ) -> list[bytes]:
     part, flags = MULTIPART.unpack_from(message, wire.HEADER.size)
     body = message[_BODY_OFFSET:]
-    if part == Part.TABLE_FEATURES and body:
+    if body and part == Part.TABLE_FEATURES:
         if channel.role == SLAVE:
             raise RefusalError(Error.IS_SLAVE)
         _name_tables(datapath, body)
@@ -62,12 +63,11 @@ def answer_multipart(
     if answer is None:
         error = Error.BAD_EXPERIMENTER if part == Part.EXPERIMENTER else Error.BAD_MULTIPART
         raise RefusalError(error, f"multipart type {part} is not supported")
-    bodies = _fit_into_messages(answer(datapath, body, now_s))
+    *earlier, last = _fit_into_messages(answer(datapath, body, now_s))
     xid = wire.xid_of(message)
-    return [
-        encode(Type.MULTIPART_REPLY, xid, MULTIPART.pack(part, number < len(bodies)) + body)
-        for number, body in enumerate(bodies, 1)
-    ]
+    replies = [encode(_REPLY, xid, MULTIPART.pack(part, MORE) + each) for each in earlier]
+    replies.append(encode(_REPLY, xid, MULTIPART.pack(part, 0) + last))
+    return replies
 
 
 def _fit_into_messages(records: list[bytes]) -> list[bytes]:

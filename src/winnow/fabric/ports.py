@@ -1,5 +1,6 @@
 """A switch's ports."""
 
+from functools import lru_cache
 from struct import Struct as Layout
 
 from msgspec import Struct
@@ -36,14 +37,22 @@ class Port(Struct, gc=False):
 
     @property
     def address(self) -> bytes:
-        """Locally administered, and apart from the 02:... addresses that hosts usually have."""
-        return (0x0A << 40 | (self.switch & 0xFFFFFF) << 16 | self.number & 0xFFFF).to_bytes(6)
+        return _address(self.switch, self.number)
 
     def encode(self) -> bytes:
-        state = STATE_LIVE if self.is_live else 0 if self.link_up else STATE_LINK_DOWN
-        name = b"s%d-eth%d" % (self.switch, self.number)
-        features = (_TEN_GIGABIT_COPPER, _TEN_GIGABIT_COPPER, _TEN_GIGABIT_COPPER, 0)
-        speeds = (_SPEED_KBIT_S, _SPEED_KBIT_S)
-        return PORT.pack(
-            self.number, self.address, name[:15], self.config, state, *features, *speeds
-        )
+        return _encode(self.switch, self.number, self.link_up, self.config)
+
+
+def _address(switch: int, number: int) -> bytes:
+    """Locally administered, and apart from the 02:... addresses that hosts usually have."""
+    return (0x0A << 40 | (switch & 0xFFFFFF) << 16 | number & 0xFFFF).to_bytes(6)
+
+
+# Controllers poll every switch for its ports, which seldom change.
+@lru_cache(maxsize=32768)
+def _encode(switch: int, number: int, link_up: bool, config: int) -> bytes:
+    state = STATE_LINK_DOWN if not link_up else 0 if config & CONFIG_PORT_DOWN else STATE_LIVE
+    name = b"s%d-eth%d" % (switch, number)
+    features = (_TEN_GIGABIT_COPPER, _TEN_GIGABIT_COPPER, _TEN_GIGABIT_COPPER, 0)
+    speeds = (_SPEED_KBIT_S, _SPEED_KBIT_S)
+    return PORT.pack(number, _address(switch, number), name[:15], config, state, *features, *speeds)

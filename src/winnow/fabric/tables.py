@@ -1,6 +1,7 @@
 """Flow tables: what flow-mods and timeouts do to them, and which entry a frame hits."""
 
 from collections.abc import Iterator, Sequence
+from itertools import chain
 from math import inf
 from struct import Struct as Layout
 
@@ -124,17 +125,26 @@ class Table:
                         yield from entries
 
     def __iter__(self) -> Iterator[Entry]:
-        for by_value in self.by_mask.values():
-            for entries in by_value.values():
-                yield from entries
+        return chain.from_iterable(chain.from_iterable(map(dict.values, self.by_mask.values())))
 
-    def insert(self, entry: Entry) -> None:
-        match = entry.rule.match
-        entries = self.by_mask.setdefault(match.mask, {}).setdefault(match.value, [])
-        entries.append(entry)
-        if len(entries) > 1:
-            entries.sort(key=lambda other: -other.rule.priority)
+    def put(self, entry: Entry) -> Entry | None:
+        """Returns the entry of the same match and priority, if there was one to replace."""
+        rule = entry.rule
+        by_value = self.by_mask.get(rule.match.mask)
+        if by_value is None:
+            by_value = self.by_mask[rule.match.mask] = {}
+        entries = by_value.setdefault(rule.match.value, [])
+        position = 0
+        for other in entries:
+            if other.rule.priority == rule.priority:
+                entries[position] = entry
+                return other
+            if other.rule.priority < rule.priority:
+                break
+            position += 1
+        entries.insert(position, entry)
         self.size += 1
+        return None
 
     def remove(self, entry: Entry) -> None:
         match = entry.rule.match
@@ -172,19 +182,15 @@ class Tables:
 
     def add(self, entry: Entry) -> Entry | None:
         """Returns the entry that it replaced."""
-        rule = entry.rule
-        table = self[rule.table]
-        replaced = table.find(rule.match, rule.priority)
+        table = self[entry.rule.table]
+        if entry.flags & CHECK_OVERLAP or table.size >= self.size:
+            self._check_room(table, entry)
+        replaced = table.put(entry)
         if replaced is not None:
-            self.remove(replaced)
+            if self._timed:
+                self._stop_timer(replaced)
             if not entry.flags & RESET_COUNTS:
                 entry.packet_count, entry.byte_count = replaced.packet_count, replaced.byte_count
-        elif entry.flags & CHECK_OVERLAP and table.overlaps(rule):
-            raise RefusalError(Error.FLOW_OVERLAP)
-        elif table.size >= self.size:
-            warning = f"table {rule.table} is full (table_size under [switches] is {self.size})"
-            raise RefusalError(Error.FLOW_TABLE_FULL, warning)
-        table.insert(entry)
         if entry.idle_timeout_s or entry.hard_timeout_s:
             self._timed[entry] = None
             self.next_expiry_s = min(self.next_expiry_s, entry.expiry()[0])
@@ -192,10 +198,7 @@ class Tables:
 
     def remove(self, entry: Entry) -> None:
         self.by_id[entry.rule.table].remove(entry)
-        if entry in self._timed:
-            del self._timed[entry]
-            if not self._timed:
-                self.next_expiry_s = inf
+        self._stop_timer(entry)
 
     def select(self, selection: Selection) -> list[Entry]:
         table_ids = sorted(self.by_id) if selection.table == ALL_TABLES else (selection.table,)
@@ -203,7 +206,7 @@ class Tables:
         for table_id in table_ids:
             table = self[table_id]
             if selection.strict_priority is None:
-                found += table.within(selection.match)
+                found += table.within(selection.match) if selection.match.mask else table
             elif (entry := table.find(selection.match, selection.strict_priority)) is not None:
                 found.append(entry)
         if selection.cookie_mask or selection.out_port & selection.out_group != PORT_ANY:
@@ -233,3 +236,18 @@ class Tables:
                 next_expiry_s = min(next_expiry_s, due_s)
         self.next_expiry_s = next_expiry_s
         return expired
+
+    def _check_room(self, table: Table, entry: Entry) -> None:
+        rule = entry.rule
+        if table.find(rule.match, rule.priority) is not None:
+            return
+        if entry.flags & CHECK_OVERLAP and table.overlaps(rule):
+            raise RefusalError(Error.FLOW_OVERLAP)
+        if table.size >= self.size:
+            warning = f"table {rule.table} is full (table_size under [switches] is {self.size})"
+            raise RefusalError(Error.FLOW_TABLE_FULL, warning)
+
+    def _stop_timer(self, entry: Entry) -> None:
+        self._timed.pop(entry, None)
+        if not self._timed:
+            self.next_expiry_s = inf
