@@ -60,4 +60,7 @@ class Attempt(Struct, frozen=True):
     orderings: int = 0
     # Their ids, for Subsequence.orderings; None if there are more than MAX_LISTED_ORDERINGS.
     ordering_ids: tuple[int, ...] | None = None
+    # Of those, the ones that made something wait in this run.
+    binding_ids: tuple[int, ...] | None = None
+    has_run: bool = True  # False if the controller did not start, or flooded; it then has no log
     tally: Tally = msgspec.field(default_factory=Tally)

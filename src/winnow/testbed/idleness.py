@@ -110,3 +110,7 @@ def cpu_waits_s(pids: list[int]) -> dict[str, float]:
             for thread in Path(f"/proc/{pid}/task").iterdir():
                 waits[thread.name] = int((thread / "schedstat").read_bytes().split()[1]) / 1e9
     return waits
+
+
+def own_cpu_wait_s() -> float:
+    return max(cpu_waits_s([os.getpid()]).values(), default=0.0)

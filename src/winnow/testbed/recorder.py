@@ -33,7 +33,7 @@ def record(
     traps = Traps()
     with open_run(new_header(made_by, target, topology, seed), traps, out, options) as run:
         run.start()
-        if not run.violation:
+        if not run.is_over:
             ScenarioDriver(run, traps).play(lines(run.testbed) if callable(lines) else lines)
         return run.finish()
 
@@ -53,7 +53,7 @@ class ScenarioDriver:
     def play(self, lines: Iterable[Line]) -> None:
         for line in lines:
             self._play(line)
-            if self._run.violation:
+            if self._run.is_over:
                 return
         self._settle(SETTLE, is_last=True)
 

@@ -42,16 +42,27 @@ class Run:
         self._known_quiet_s = quiet_s
         self._burst: list[Line] = []
         self._master_was_cut_off = False
-        self._last_input: int | None = None
+        self._last_burst: list[tuple[int, Line]] = []  # outlasts the settles after it
         self._inputs = 0
-        self._startup_s = 0.0
+        self.startup_s = 0.0
         self._violation: Violation | None = None
         self.was_starved = False
 
     @property
     def violation(self) -> Violation | None:
         violation = self._violation or self.testbed.crash
-        return violation and replace(violation, after_input=self._last_input)
+        if violation is None or not self._last_burst:
+            return violation
+        numbers, lines = zip(*self._last_burst, strict=True)
+        switches = {line.switch or (line.selector and line.selector.switch) for line in lines}
+        suspects = tuple(sorted(f"switch {switch}" for switch in switches if switch))
+        return replace(
+            violation, after_input=numbers[-1], since_input=numbers[0], suspects=suspects
+        )
+
+    @property
+    def is_over(self) -> bool:
+        return self._violation is not None or self.testbed.crash is not None
 
     @property
     def quiet_s(self) -> float:
@@ -59,7 +70,7 @@ class Run:
 
     def start(self) -> None:
         self._end_settle(SETTLE, 0, start_up(self.testbed, self._patient_s()))
-        self._startup_s = self.testbed.now_s
+        self.startup_s = self.testbed.now_s
 
     def apply(self, number: int, line: Line) -> None:
         """Puts in one input, whose replicas are given by number."""
@@ -79,7 +90,7 @@ class Run:
         testbed.tend()
         testbed.is_still = False
         self._inputs += 1
-        self._last_input = number
+        self._last_burst = [*(self._last_burst if self._burst else ()), (number, line)]
         self._burst.append(line)
         self._master_was_cut_off |= changed and line.do in _CUTS_OFF and line.replica == master
         inputs.finish(testbed, line)
@@ -118,7 +129,7 @@ class Run:
             events=testbed.events,
             inputs=self._inputs,
             seconds=testbed.poller.tick(),
-            startup_s=self._startup_s,
+            startup_s=self.startup_s,
             quiet_s=self.quiet_s,
             violation=self.violation,
             warnings=(*testbed.recording.warnings, *testbed.network.warnings),

@@ -109,6 +109,11 @@ def _await_starting_replicas(testbed: Testbed) -> None:
             testbed.turn()
 
 
+def is_violated(testbed: Testbed) -> bool:
+    """Just now, which may be only for a moment."""
+    return _is_judged(testbed) and testbed.checker.check() is not None
+
+
 def _is_judged(testbed: Testbed) -> bool:
     return not testbed.cut_channels and testbed.has_majority()
 

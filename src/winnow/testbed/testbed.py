@@ -96,7 +96,7 @@ class Testbed:
             self.replicas.append(
                 Replica(number, target, options, workspace, addresses, self.poller, on_state)
             )
-        resources.callback(self._stop_replicas)
+        resources.callback(self.stop)
 
     @property
     def now_s(self) -> float:
@@ -225,7 +225,7 @@ class Testbed:
                     "The end of its output:\n" + "\n".join(process.tail)
                 )
 
-    def _stop_replicas(self) -> None:
+    def stop(self) -> None:
         for replica in self.replicas:
             replica.kill()
         for replica in self.replicas:
@@ -238,6 +238,9 @@ class Testbed:
         is_connected = self.control_ports[number].has_any
         is_partitioned = number in self.exchange.partitioned and len(self.replicas) > 1
         return self.replicas[number].is_running and is_connected and not is_partitioned
+
+    def is_whole(self) -> bool:
+        return not self.cut_channels and all(map(self.is_healthy, range(len(self.replicas))))
 
     def has_majority(self) -> bool:
         healthy = sum(self.is_healthy(number) for number in range(len(self.replicas)))

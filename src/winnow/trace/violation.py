@@ -26,3 +26,5 @@ class Violation(Struct, frozen=True, omit_defaults=True):
     witnesses: tuple[Witness, ...]  # at least one; one for each kind and place, up to a bound
     # The number of the last input before it was judged; None if no input had gone in.
     after_input: int | None = None
+    since_input: int | None = None  # the first input of that one's burst
+    suspects: tuple[str, ...] = ()  # the switches that the burst's inputs named, as places

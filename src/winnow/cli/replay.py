@@ -1,0 +1,137 @@
+"""`winnow replay`."""
+
+import shutil
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
+from winnow.replay.attempt import Attempt
+from winnow.trace.errors import BadInputError
+from winnow.trace.words import describe_violation
+
+app = typer.Typer()
+
+
+@app.command(
+    epilog=example(
+        "winnow replay failure.trace --times 5",
+        "winnow replay minimal.trace --target fixed/target.toml --logs replays",
+    )
+)
+def replay(
+    trace_path: Annotated[Path, typer.Argument(metavar="TRACE", help="A recording or a result.")],
+    times: Annotated[int, typer.Option(min=1, metavar="N", help="How often to replay it.")] = 1,
+    target_path: Annotated[
+        Path | None,
+        typer.Option("--target", metavar="TARGET", help="Another build to replay it against."),
+    ] = None,
+    logs: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FOLDER",
+            help="Keep each replay's log here. Without it, only the log of a different violation "
+            "is kept, beside the trace.",
+        ),
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Replay a trace on a fresh controller, and see whether its violation comes back.
+
+    Each replay is reproduced, missed or inconclusive. It exits with 1 if any saw a violation.
+    A trace carries its controller, so replaying one runs its author's code.
+    """
+    from winnow.replay.driver import Replayer
+    from winnow.trace.file import read_trace
+    from winnow.trace.target_file import load_target
+
+    began_s = time.monotonic()
+    trace = read_trace(trace_path)
+    replayer = Replayer(trace, load_target(target_path) if target_path else None)
+    if trace.summary.violation:
+        note(f"Recorded: {describe_violation(trace.summary.violation)}")
+    else:
+        note("The recording has no violation, so there is none to reproduce.")
+
+    attempts: list[Attempt] = []
+    findings: list[dict[str, object]] = []
+    with _Logs(logs, trace_path) as keeper:
+        for number in range(1, times + 1):
+            log = keeper.path_for(number)
+            attempt = replayer.attempt(None, log)
+            attempts.append(attempt)
+            note(f"Replay {number} of {times}: {_describe(attempt)}")
+            if attempt.violation and attempt.outcome != "reproduced":
+                findings.append({"violation": attempt.violation, "log": keeper.keep(log, attempt)})
+    if not any(each.has_run for each in attempts):
+        raise BadInputError(attempts[-1].reason)
+
+    outcomes = Counter(attempt.outcome for attempt in attempts)
+    result = {
+        "replays": times,
+        "reproduced": outcomes["reproduced"],
+        "missed": outcomes["missed"],
+        "inconclusive": outcomes["inconclusive"],
+        "seconds": round(time.monotonic() - began_s, 3),
+        "attempts": [_fields(attempt) for attempt in attempts],
+        "findings": findings,
+    }
+    text = f"Reproduced in {outcomes['reproduced']} of {counted(times, 'replay')}"
+    text += f"; {outcomes['inconclusive']} inconclusive." if outcomes["inconclusive"] else "."
+    saw_violation = any(attempt.violation for attempt in attempts)
+    finish(text, result, as_json, Status.VIOLATION if saw_violation else Status.DONE)
+
+
+def _describe(attempt: Attempt) -> str:
+    tally = attempt.tally
+    text = (
+        f"{attempt.outcome} in {attempt.seconds:.1f} s (matched {tally.exact} exact, "
+        f"{tally.masked} masked, {tally.by_type} by type; {tally.skipped} skipped, "
+        f"{tally.timed_out} timed out)"
+    )
+    return f"{text}\n  {attempt.reason}" if attempt.reason else text
+
+
+def _fields(attempt: Attempt) -> dict[str, object]:
+    names = ("outcome", "reason", "violation", "seconds", "tally")
+    return {name: getattr(attempt, name) for name in names}
+
+
+class _Logs:
+    """Where each replay writes its log: the user's folder, or one that does not outlast us."""
+
+    def __init__(self, folder: Path | None, trace_path: Path) -> None:
+        self._folder = folder
+        self._trace_path = trace_path
+        self._scratch = tempfile.TemporaryDirectory(prefix="winnow-replay-")
+
+    def __enter__(self) -> "_Logs":
+        if self._folder:
+            try:
+                self._folder.mkdir(parents=True, exist_ok=True)
+            except OSError as error:
+                raise BadInputError(f"{self._folder}: cannot be made: {error.strerror}") from error
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._scratch.cleanup()
+
+    def path_for(self, number: int) -> Path:
+        if self._folder:
+            return self._folder / f"replay-{number}.trace"
+        return Path(self._scratch.name) / "replay.trace"
+
+    def keep(self, log: Path, attempt: Attempt) -> str | None:
+        if not self._folder:
+            name = f"{self._trace_path.stem}.finding-{attempt.run_id[:8]}.trace"
+            try:
+                log = Path(shutil.move(log, self._trace_path.with_name(name)))
+            except OSError as error:
+                note(f"  Its log could not be kept ({error.strerror}); name a folder with --logs.")
+                return None
+        note(f"  That is a finding of its own: {log}")
+        return str(log)

@@ -1,0 +1,194 @@
+"""Reads a recording as bursts: the lines up to a settle, and the events among them.
+
+Every settle wipes the slate, so a burst is read by itself, and only if a replay keeps part of it.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import cached_property
+
+from winnow.replay.fingerprints import Lore, Print, Printer, Typer
+from winnow.replay.learning import WAVE_US
+from winnow.replay.plan import Known
+from winnow.trace.events import Caught, Fate, Input, Message, Record, Settle, StateChange
+from winnow.trace.lines import Line, Selector
+from winnow.trace.selecting import selects
+
+_MAX_PRINTS = 256
+
+
+@dataclass(slots=True)
+class Event:
+    position: int
+    record: Message | StateChange
+    type: str
+    is_chatter: bool
+    is_reflex: bool  # a switch's report of an input, which comes at once in every run
+    wave: list["Event"] = field(repr=False)  # those of its type that came without a break
+
+    @property
+    def time_us(self) -> int:
+        return self.record.time_us
+
+    @property
+    def is_work(self) -> bool:
+        return not (self.is_chatter or self.is_reflex)
+
+
+@dataclass(slots=True)
+class Step:
+    """A line of the recording. Its window is the records since the line before."""
+
+    position: int
+    record: Input | Settle
+    window_start: int
+    window_start_us: int
+    master_before: int | None
+    # Where its `after` began to look, and what it found.
+    mark: int
+    trigger: int | None = None
+
+    @property
+    def line(self) -> Line:
+        return self.record.line
+
+    @property
+    def number(self) -> int | None:
+        return self.record.number if isinstance(self.record, Input) else None
+
+    @property
+    def due_us(self) -> int:
+        return self.record.began_us if isinstance(self.record, Settle) else self.record.time_us
+
+
+class Burst:
+    def __init__(self, steps: list[Step], end: int, reader: "Reader") -> None:
+        self.steps = steps
+        self.numbers = [step.number for step in steps if step.number is not None]
+        self._end = end
+        self._reader = reader
+
+    @cached_property
+    def events(self) -> list[Event]:
+        return list(self._reader.events(self.steps[0].window_start, self._end))
+
+    @cached_property
+    def _positions(self) -> list[int]:
+        return [event.position for event in self.events]
+
+    def between(self, start: int, end: int) -> list[Event]:
+        return self.events[bisect_left(self._positions, start) : bisect_left(self._positions, end)]
+
+    def following(self, start: int) -> list[Event]:
+        return self.between(start, self._end)
+
+    def event_at(self, position: int) -> Event:
+        """A trigger may lie before the burst, in the settle that ended the last one."""
+        found = self.between(position, position + 1)
+        return found[0] if found else next(self._reader.events(position, position + 1))
+
+    def known(self, event: Event, *, alone: bool = False, with_others: bool = False) -> Known:
+        prints = self.prints([event] if alone else event.wave)
+        others: list[Event] = []
+        if with_others:
+            same_type = (each for each in self.events if each.type == event.type)
+            others = [each for each in same_type if each.wave is not event.wave]
+        return Known(
+            event.type,
+            event.is_chatter,
+            exact=frozenset(each.exact for each in prints),
+            masked=frozenset(each.masked for each in prints),
+            others=frozenset(each.masked for each in self.prints(others)),
+        )
+
+    def prints(self, events: list[Event]) -> list[Print]:
+        return [self._reader.print_of(event.record) for event in events[:_MAX_PRINTS]]
+
+
+class Reader:
+    def __init__(self, records: list[Record], lore: Lore) -> None:
+        self.records = records
+        self.lore = lore
+        self.printer = Printer(lore)
+        self.caught: dict[int, int] = {}  # from a drop's or hold's number to its message
+        self.bursts: list[Burst] = []
+        self._read_steps()
+
+    def _read_steps(self) -> None:
+        steps: list[Step] = []
+        last: Step | None = None
+        for position, record in enumerate(self.records):
+            if type(record) is Message:
+                continue
+            if type(record) is Caught:
+                self.caught[record.input_number] = record.message
+            elif type(record) is Input or type(record) is Settle:
+                is_start_up = last is None and type(record) is Settle
+                last = self._step(position, record, last)
+                if not is_start_up:
+                    steps.append(last)
+                if steps and type(record) is Settle:
+                    self.bursts.append(Burst(steps, position, self))
+                    steps = []
+        if steps:
+            self.bursts.append(Burst(steps, len(self.records), self))
+
+    def _step(self, position: int, record: Input | Settle, last: Step | None) -> Step:
+        if last is None:
+            return Step(position, record, position, record.time_us, None, position)
+        step = Step(
+            position,
+            record,
+            window_start=last.position + 1,
+            window_start_us=last.record.time_us,
+            master_before=last.record.master,
+            mark=self._mark_after(last),
+        )
+        if record.line.after:
+            step.trigger = self._find(record.line.after, step)
+        return step
+
+    def _mark_after(self, last: Step) -> int:
+        if last.trigger is not None:
+            return last.trigger + 1
+        window = range(last.window_start, last.position)
+        return last.window_start + bisect_left(
+            window, last.due_us, key=lambda position: self.records[position].time_us
+        )
+
+    def _find(self, selector: Selector, step: Step) -> int | None:
+        for position in range(step.mark, step.position):
+            record = self.records[position]
+            if record.time_us > step.due_us:
+                return None
+            if selects(selector, record):
+                return position
+        return None
+
+    def events(self, start: int, end: int) -> Iterator[Event]:
+        typer = Typer(self.lore, self.printer)
+        waves: dict[str, list[Event]] = {}
+        for position in range(start, end):
+            record = self.records[position]
+            if type(record) is Message:
+                name, is_chatter = typer.of_message(record.source, record.dest, record.data)
+                is_reflex = record.source >= 0 and type(self.records[record.cause]) is Input
+            elif type(record) is StateChange:
+                (name, is_chatter), is_reflex = typer.of_state(record), False
+            else:
+                continue
+            wave = waves.get(name)
+            if wave is None or record.time_us - wave[-1].time_us > WAVE_US:
+                wave = waves[name] = []
+            wave.append(Event(position, record, name, is_chatter, is_reflex, wave))
+            yield wave[-1]
+
+    def print_of(self, record: Message | StateChange) -> Print:
+        if isinstance(record, StateChange):
+            return self.printer.of_state(record)
+        return self.printer.of_message(record.source, record.dest, record.data)
+
+
+def went_freely(event: Event) -> bool:
+    return isinstance(event.record, Message) and event.record.fate is Fate.DELIVERED

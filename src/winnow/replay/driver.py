@@ -1,0 +1,210 @@
+"""Replays a trace, or a subsequence of it, on a fresh controller."""
+
+import resource
+import time
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from winnow.replay.attempt import ATTEMPT, MAX_LISTED_ORDERINGS, Attempt, Subsequence
+from winnow.replay.departures import explain_miss
+from winnow.replay.gate import Gate, Go
+from winnow.replay.parts import Parts
+from winnow.replay.plan import PLAN, Plan
+from winnow.replay.planner import UNSETTLING, Planner
+from winnow.replay.sameness import same_violation
+from winnow.testbed.errors import ControllerError
+from winnow.testbed.idleness import own_cpu_wait_s
+from winnow.testbed.options import Options
+from winnow.testbed.run import Run, new_header, open_run
+from winnow.testbed.settling import is_violated
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Trace
+from winnow.trace.lines import SETTLE, Line
+from winnow.trace.target import Target
+from winnow.trace.topology import Topology
+
+# A run in which Winnow waited for a core this much longer than it used one proves no miss.
+_STARVED_RATIO = 4.0
+
+
+def stored_plan(trace: Trace) -> Plan | None:
+    """The plan that a result was certified with."""
+    if PLAN not in trace.attachments:
+        return None
+    try:
+        return msgspec.msgpack.decode(trace.attachments[PLAN], type=Plan)
+    except msgspec.DecodeError as error:
+        raise BadInputError(f"the plan in this trace is damaged: {error}") from error
+
+
+class Replayer:
+    """Keep one for as long as the same trace is replayed: it remembers what it has learned."""
+
+    def __init__(
+        self,
+        trace: Trace,
+        target: Target | None = None,
+        options: Options = Options(),  # noqa: B008 (frozen)
+    ) -> None:
+        recorded = trace.header.target
+        if target and target.replicas != recorded.replicas:
+            raise BadInputError(
+                f"the trace was recorded with {recorded.replicas} replicas, and the target has "
+                f"{target.replicas}; give a target with as many"
+            )
+        self._trace = trace
+        self._target = target or recorded
+        self._options = options
+        self.planner = Planner(trace, self._target.fingerprints)
+
+    def attempt(self, subsequence: Subsequence | None = None, log: Path | None = None) -> Attempt:
+        """With no subsequence, replays all of the trace; a result, just as it was certified."""
+        began_s, cpu_before_s = time.monotonic(), _cpu_s()
+        plan = stored_plan(self._trace) if subsequence is None else None
+        keeps_plan = plan is not None or bool(subsequence and subsequence.orderings is not None)
+        subsequence = subsequence or Subsequence(self.planner.numbers)
+        topology = self._topology(subsequence)
+        plan = plan or self.planner.plan(subsequence, topology)
+        header = new_header("replay", self._target, topology)
+        is_listed = len(plan.ordering_ids) <= MAX_LISTED_ORDERINGS
+        attempt = Attempt(
+            "inconclusive",
+            subsequence.identity(),
+            header.run_id,
+            orderings=len(plan.ordering_ids) + plan.gaps,
+            ordering_ids=plan.ordering_ids if is_listed else None,
+        )
+        replay = self._replay_of(plan)
+        try:
+            with open_run(header, replay.gate, log, self._options, plan.quiet_s) as run:
+                replay.play(run)
+                attempt = replay.judge(attempt)
+                run.testbed.stop()  # only then is the controller's CPU time known
+                cpu_s = _cpu_s() - cpu_before_s
+                attempt = replace(attempt, seconds=time.monotonic() - began_s, cpu_s=cpu_s)
+                attachments = {ATTEMPT: msgspec.msgpack.encode(attempt)}
+                if keeps_plan:
+                    attachments[PLAN] = msgspec.msgpack.encode(plan)
+                run.finish(attachments)
+        except ControllerError as error:
+            seconds = time.monotonic() - began_s
+            return replace(attempt, reason=str(error), seconds=seconds, has_run=False)
+        return attempt
+
+    def _replay_of(self, plan: Plan) -> "Replay":
+        return Replay(plan, self._target.replicas)
+
+    def _topology(self, subsequence: Subsequence) -> Topology:
+        topology = self._trace.header.topology
+        if subsequence.switches is None:
+            return topology
+        return topology.restricted_to(frozenset(subsequence.switches))
+
+
+def _cpu_s() -> float:
+    children = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return time.process_time() + children.ru_utime + children.ru_stime
+
+
+class Replay:
+    """One attempt: puts in what the gate lets go, and judges the outcome."""
+
+    def __init__(self, plan: Plan, replicas: int, make_gate: type[Gate] = Gate) -> None:
+        self._plan = plan
+        self._run: Run
+        self.gate = make_gate(plan, Parts(replicas, self._master))
+        self._input_times_s: dict[int, float] = {}
+        self._disturbed_s: float | None = None
+        self._last_master: int | None = None
+        self._drift = ""
+        self._cpu_wait_before_s = own_cpu_wait_s()
+        self._cpu_before_s = time.process_time()
+
+    def _master(self) -> int | None:
+        return self._run.testbed.network.leading_replica()
+
+    def play(self, run: Run) -> None:
+        self._run = run
+        testbed, gate = run.testbed, self.gate
+        run.start()
+        self._last_master = self._master()
+        while not (run.is_over or gate.is_finished):
+            go = gate.due(testbed.moment)
+            if go is None:
+                testbed.turn(gate.wake_at_s - testbed.now_s)
+            else:
+                self._put_in(go)
+                gate.went()
+                testbed.poller.tick()
+        if not run.is_over:
+            self._linger()
+
+    def _put_in(self, go: Go) -> None:
+        run, testbed = self._run, self._run.testbed
+        testbed.tend()  # what the gate has just freed came before this line
+        self._watch_master(go.line)
+        if go.number is None:
+            run.settle(go.line)
+            testbed.recording.write_before(testbed.recording.next_position)
+            return
+        run.apply(go.number, go.line)
+        self._input_times_s[go.number] = testbed.now_s
+
+    def _watch_master(self, line: Line) -> None:
+        testbed, master = self._run.testbed, self._master()
+        is_calm = self._disturbed_s is None
+        if is_calm and master != self._last_master and self._plan.has_steady_master:
+            self._drift = self._drift or f"the master changed at {testbed.now_s:.1f} s, unprovoked"
+        self._last_master = master
+        if line.do in UNSETTLING:
+            self._disturbed_s = testbed.now_s
+        elif self._disturbed_s and testbed.now_s - self._disturbed_s > testbed.target.check.grace_s:
+            self._disturbed_s = None if testbed.is_whole() else self._disturbed_s
+
+    def _linger(self) -> None:
+        """Gives timers the time that they had in the recording, unless the violation comes."""
+        run, testbed, ending = self._run, self._run.testbed, self._plan.ending
+        last_input_s = max(self._input_times_s.values(), default=run.startup_s)
+        until_s = max(
+            [last_input_s + ending.after_last_input_s]
+            + [
+                self._input_times_s[number] + seconds
+                for number, seconds in ending.after_inputs_s.items()
+                if number in self._input_times_s
+            ]
+        )
+        is_last = False
+        while not (run.is_over or is_last):
+            began_s = testbed.now_s
+            is_last = not testbed.turn_until(lambda: is_violated(testbed), until_s - began_s)
+            is_last |= testbed.now_s >= until_s
+            if not testbed.crash:
+                waited_s = round(testbed.now_s - began_s, 3)
+                run.settle(replace(SETTLE, wait_s=waited_s), is_last=is_last)
+
+    def judge(self, attempt: Attempt) -> Attempt:
+        recorded, seen = self._plan.violation, self._run.violation
+        binding_ids = None if attempt.ordering_ids is None else self.gate.binding_ids
+        attempt = replace(attempt, violation=seen, tally=self.gate.tally, binding_ids=binding_ids)
+        if self._run.was_starved:
+            return replace(attempt, violation=None, reason="the controller was starved of CPU")
+        if recorded and seen and same_violation(recorded, seen):
+            return replace(attempt, outcome="reproduced")
+        doubt = self._doubt()
+        if seen and seen.after_input is None:
+            doubt = "an invariant was violated before any input"
+        if doubt:
+            return replace(attempt, reason=doubt)
+        return replace(attempt, outcome="missed", reason=explain_miss(self.gate, seen))
+
+    def _doubt(self) -> str:
+        """Why this run cannot count as a miss, if there is a reason."""
+        testbed = self._run.testbed
+        waited_s = own_cpu_wait_s() - self._cpu_wait_before_s
+        if waited_s > _STARVED_RATIO * (time.process_time() - self._cpu_before_s):
+            return f"the machine is overloaded: Winnow waited {waited_s:.1f} s for a core"
+        if testbed.stalled_s:
+            return f"Winnow was frozen for {testbed.stalled_s:.1f} s"
+        return self._drift

@@ -1,0 +1,345 @@
+"""Decides when each input and each held message may go. No I/O.
+
+The rules:
+
+1. Stages go one at a time, in their recorded order. A stage goes once its pause is over and each
+   event that it awaits has reappeared or been ruled out. Its waits overlap.
+2. An event is ruled out on the idle clock, which runs only while the controller has nothing to do.
+   A busy or starved controller is waited for; an idle one is given its batching delay.
+3. Events are counted from the stage before, or from the start of the burst, and never from the
+   start of the trace. A settle wipes the slate, so no drift outlasts a burst.
+4. While an input waits, work that the recording had not seen by then is held behind its fence.
+5. Chatter and all else flows freely. Only a kept `hold` keeps a message back for longer than the
+   batching delay, and nothing ever overtakes another message on its channel.
+"""
+
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from winnow.replay.attempt import Tally
+from winnow.replay.fingerprints import Printer, Typer
+from winnow.replay.learning import WAVE_US
+from winnow.replay.live import Live, count_match
+from winnow.replay.parts import Parts
+from winnow.replay.plan import Await, Fence, Layer, Plan, Stage
+from winnow.replay.races import BUSY_IN_DELAYS, Races
+from winnow.replay.snares import Snares
+from winnow.testbed.policy import Channel, Moment
+from winnow.testbed.queues import Queues
+from winnow.trace.events import Fate, StateChange
+from winnow.trace.lines import Line, Selector
+
+_BUSY_SLACK_S = 1.0
+
+
+@dataclass(frozen=True)
+class Go:
+    """A line to put in now, with live numbers, and with the waiting that it really did."""
+
+    line: Line
+    number: int | None
+
+
+@dataclass(frozen=True)
+class Departure:
+    """Something of the recording's that did not happen again."""
+
+    at: int  # the number of the latest input
+    before: Stage  # the kept line that went in without it
+    missing: Await
+
+
+@dataclass(slots=True)
+class _Watch:
+    awaited: Await
+    selector: Selector  # with live numbers
+    next_index: int
+    waves: int = 0
+    last_s: float = float("-inf")
+    stand_in: int | None = None  # the right type, but elsewhere, or known as another event
+    stand_in_idle_s: float = 0.0
+    found: Live | None = None
+
+
+class Gate:
+    def __init__(self, plan: Plan, parts: Parts) -> None:
+        self._plan = plan
+        self._parts = parts
+        self._printer = Printer(plan.lore)
+        self._typer = Typer(plan.lore, self._printer)
+        self.tally = Tally()
+        self._queues = Queues(on_freed=lambda position: self._races.went(position))
+        self._races = Races(self._queues, plan.quiet_s, self.tally)
+        self.snares = Snares(self._queues, parts, self._printer, self.tally)
+        self.orders = self._queues.orders
+        self.departures: list[Departure] = []
+
+        self._binding_ids: set[int] = set()
+
+        self._moment = Moment()
+        self._is_listening = False
+        self._events: list[Live] = []
+        self._burst_start = 0  # an index into the events, as is the mark
+        self._mark = 0
+        self._next_stage = 0
+        self._began: Moment | None = None  # of the stage that is waiting
+        self._waits_began: Moment | None = None
+        self._watches: list[_Watch] = []
+        self._missing: list[Await] = []
+        self._fence: Fence | None = None
+        self._fenced: list[Live] = []
+        self._fenced_since = Moment()
+        self._last_input_s = 0.0
+        self._last_number = 0
+        self._paused_s = 0.0
+        self._after: Selector | None = None
+        self.wake_at_s = float("inf")
+
+    # What the testbed tells it.
+
+    def sent(self, position: int, channel: Channel, data: bytes) -> Fate:
+        if not self._is_listening:
+            return self._queues.admit(position, channel)
+        source, dest = channel.source, channel.dest
+        name, is_chatter = self._typer.of_message(source, dest, data)
+        event = Live(position, source, dest, data, name, is_chatter, self._moment.now_s)
+        self._events.append(event)
+        if self.snares.armed and (fate := self.snares.sent(event, channel)) is not None:
+            return fate
+        if is_chatter:
+            return self._queues.admit(position, channel)
+        if self._fence and source < 0 and name not in self._fence.passing:
+            self._fenced_since = self._fenced_since if self._fenced else self._moment
+            self._fenced.append(event)
+            self._binding_ids.add(self._fence.id)
+            return self._queues.admit(position, channel, self._fence.id)
+        if not self._races.is_on:
+            return self._queues.admit(position, channel)
+        recorded = self._parts.recorded_node
+        race = self._races.sent(position, (recorded(dest), recorded(source), name), self._moment)
+        is_free = race is None and not self._queues.is_blocked(channel)
+        fate = self._queues.admit(position, channel, race)
+        if is_free:
+            self._races.went(position)
+        return fate
+
+    def state_changed(self, position: int, change: StateChange) -> None:
+        name, is_chatter = self._typer.of_state(change)
+        node = ~change.replica
+        self._events.append(
+            Live(position, node, node, change, name, is_chatter, self._moment.now_s)
+        )
+
+    def closed(self, channel: Channel) -> None:
+        self._queues.closed(channel)
+
+    def tick(self, moment: Moment) -> None:
+        self._moment = moment
+        if moment.is_still:
+            self.snares.choose()
+        self._races.tick(moment)
+
+    # What the driver asks of it.
+
+    @property
+    def is_finished(self) -> bool:
+        return self._next_stage == len(self._plan.stages)
+
+    @property
+    def binding_ids(self) -> tuple[int, ...]:
+        return tuple(sorted(self._binding_ids | self._races.binding_ids))
+
+    def due(self, moment: Moment) -> Go | None:
+        """The next line, if it may go now. Call `went` once it is in."""
+        self._moment = moment
+        self.wake_at_s = float("inf")
+        if not self._is_listening:
+            self._is_listening, self._last_input_s = True, moment.now_s
+            self._wipe_slate()
+        while not self.is_finished:
+            stage = self._plan.stages[self._next_stage]
+            if self._began is None:
+                self._begin(stage)
+            if not self._is_ready(stage):
+                self._mind_the_fence()
+                return None
+            self._began = None
+            if stage.line is not None:
+                return self._let_go(stage, stage.line)
+            self._next_stage += 1
+        return None
+
+    def went(self) -> None:
+        stage = self._plan.stages[self._next_stage]
+        self._next_stage += 1
+        if stage.number is None:
+            self.snares.disarm()
+            self._races.begin(())
+            self._wipe_slate()
+            return
+        self._last_input_s = self._moment.now_s
+        # What was fenced off happens only now, as far as later lines are concerned.
+        self._events += self._fenced
+        self._lift_fence()
+
+    def _wipe_slate(self) -> None:
+        """The settle's own events stay, because the next line's `after` may name one."""
+        del self._events[: self._mark]
+        self._mark, self._burst_start = 0, len(self._events)
+        self._typer.forget()
+
+    def _begin(self, stage: Stage) -> None:
+        self._began, self._waits_began = self._moment, None
+        self._parts.follow_master(stage.master_before)
+        is_new_line = self._plan.stages[self._next_stage - 1].line or not self._next_stage
+        if is_new_line:
+            self._fence = stage.fence
+        self._watches = [
+            _Watch(each, self._parts.live_selector(each.selector), self._first_index(each))
+            for each in stage.awaits
+        ]
+
+    def _first_index(self, awaited: Await) -> int:
+        if awaited.is_trigger:
+            return self._mark
+        return self._burst_start if awaited.is_first else max(self._mark, self._burst_start)
+
+    def _is_ready(self, stage: Stage) -> bool:
+        assert self._began is not None
+        if self._waits_began is None:
+            if stage.pause and not self._has_paused(self._began.now_s, stage.pause.seconds):
+                self._binding_ids.add(stage.pause.id)
+                return False
+            self._paused_s += stage.pause.seconds if stage.pause else 0.0
+            # A line's `wait` came before its `after`, but beside all else that it is waiting for.
+            has_trigger = any(each.is_trigger for each in stage.awaits)
+            self._waits_began = self._moment if has_trigger else self._began
+        self._watches = [each for each in self._watches if not self._is_over(each)]
+        self._binding_ids.update(each.awaited.id for each in self._watches)
+        return not self._watches and self._has_passed(self._last_input_s + stage.gap_s)
+
+    def _has_paused(self, since_s: float, seconds: float) -> bool:
+        """A short wait was aimed between two events, so it ends when the second one shows."""
+        is_overtaken = bool(self._fenced) and seconds <= self._plan.quiet_s
+        return is_overtaken or self._has_passed(since_s + seconds)
+
+    def _has_passed(self, time_s: float) -> bool:
+        if self._moment.now_s < time_s:
+            self.wake_at_s = min(self.wake_at_s, time_s)
+        return self._moment.now_s >= time_s
+
+    def _is_over(self, watch: _Watch) -> bool:
+        awaited = watch.awaited
+        if watch.found is None:
+            self._look(watch)
+        if watch.found is None and self._is_overdue(watch):
+            if watch.stand_in is None:
+                self._rule_out(awaited)
+                return True
+            self._find(watch, watch.stand_in, "by_type")
+        return watch.found is not None and self._has_paused(watch.found.time_s, awaited.then_s)
+
+    def _look(self, watch: _Watch) -> None:
+        start, watch.next_index = watch.next_index, len(self._events)
+        for index in range(start, len(self._events)):
+            event = self._events[index]
+            is_same_type = event.type == watch.awaited.event.type
+            if watch.awaited.is_trigger:
+                layer = self._as_trigger(watch, index, is_same_type)
+            else:
+                layer = self._as_predecessor(watch, event) if is_same_type else None
+            if layer:
+                self._find(watch, index, layer)
+                return
+
+    def _as_trigger(self, watch: _Watch, index: int, is_same_type: bool) -> Layer | None:
+        event, known = self._events[index], watch.awaited.event
+        is_named = event.fits(watch.selector)
+        if is_named and (is_same_type or known.is_chatter):
+            layer = known.layer_of(event.print_by(self._printer))
+            if layer:
+                return layer
+        could_stand_in = is_same_type or (is_named and not event.is_chatter)
+        if could_stand_in and watch.stand_in is None and index >= self._burst_start:
+            watch.stand_in, watch.stand_in_idle_s = index, self._moment.idle_s
+        return None
+
+    def _as_predecessor(self, watch: _Watch, event: Live) -> Layer | None:
+        watch.waves += event.time_s - watch.last_s > WAVE_US / 1e6
+        watch.last_s = event.time_s
+        layer = watch.awaited.event.layer_of(event.print_by(self._printer))
+        return layer if layer != "by_type" or watch.waves >= watch.awaited.waves else None
+
+    def _find(self, watch: _Watch, index: int, layer: Layer) -> None:
+        watch.found = self._events[index]
+        count_match(self.tally, layer)
+        if watch.awaited.is_trigger:
+            self._mark = max(self._mark, index + 1)
+        if watch.awaited.then_s:
+            assert self._began is not None
+            self._paused_s += max(watch.found.time_s - self._began.now_s, 0) + watch.awaited.then_s
+        elif watch.found.fits(watch.selector) and (
+            watch.awaited.is_trigger or not self._has_trigger()
+        ):
+            self._after = watch.selector
+        if watch.awaited.speaker is not None and watch.found.source < 0:
+            self._parts.follow_candidate(watch.awaited.speaker, ~watch.found.source)
+
+    def _has_trigger(self) -> bool:
+        return any(each.is_trigger for each in self._plan.stages[self._next_stage].awaits)
+
+    def _is_overdue(self, watch: _Watch) -> bool:
+        assert self._waits_began is not None
+        awaited, moment = watch.awaited, self._moment
+        idle_s = moment.idle_s - self._waits_began.idle_s
+        if idle_s >= awaited.timeout_s:
+            return True
+        if watch.stand_in is not None and idle_s >= awaited.recorded_s:
+            return moment.idle_s - watch.stand_in_idle_s >= self._plan.quiet_s
+        waited_s = moment.now_s - self._waits_began.now_s
+        return waited_s >= 2 * awaited.timeout_s + _BUSY_SLACK_S
+
+    def _rule_out(self, awaited: Await) -> None:
+        if awaited.is_sure:
+            self.tally.timed_out += 1
+        else:
+            self.tally.skipped += 1
+        if awaited.is_sure or awaited.is_trigger:
+            self._missing.append(awaited)
+
+    def _mind_the_fence(self) -> None:
+        """What the input waits for may need what is held, so the fence does not last."""
+        if not self._fenced:
+            return
+        moment, since, quiet_s = self._moment, self._fenced_since, self._plan.quiet_s
+        is_idle = moment.idle_s - since.idle_s >= quiet_s
+        if is_idle or moment.now_s - since.now_s >= BUSY_IN_DELAYS * quiet_s:
+            self._lift_fence()
+
+    def _lift_fence(self) -> None:
+        if self._fence:
+            self._queues.lift(self._fence.id)
+        self._fence, self._fenced = None, []
+
+    def _let_go(self, stage: Stage, recorded: Line) -> Go:
+        self.snares.choose()
+        if stage.number is None:
+            self.snares.release(Selector())
+        else:
+            self._last_number = stage.number
+            self._races.begin(stage.races)
+            self._parts.follow_master(stage.master)
+        if stage.victim and stage.number is not None:
+            self.snares.arm(stage.number, recorded, stage.victim)
+        elif recorded.do == "release":
+            self.snares.release(recorded.selector or Selector())
+        if not self._has_trigger():
+            self._mark = len(self._events)
+        self.departures += [Departure(self._last_number, stage, each) for each in self._missing]
+        wait_s = max(self._paused_s, stage.gap_s)
+        line = replace(
+            self._parts.take(recorded), wait_s=wait_s, after=self._after, within_s=None, alias=None
+        )
+        self._missing, self._paused_s, self._after = [], 0.0, None
+        return Go(line, stage.number)

@@ -1,0 +1,41 @@
+"""Whether a violation is the recorded one.
+
+Pruning changes harmless things: the path, and which pair of hosts shows the fault. It must not
+change how the invariant breaks, nor the fault that breaks it.
+"""
+
+from winnow.trace.violation import Violation, Witness
+
+# The place of such a witness is a failure that an input made, so it cannot differ by chance.
+_NAMES_ITS_FAULT = frozenset(("dead-link", "dead-switch", "empty-port", "wrong-host"))
+
+
+def same_violation(recorded: Violation, seen: Violation) -> bool:
+    if recorded.invariant != seen.invariant:
+        return False
+    pairs = [
+        (one, other)
+        for one in recorded.witnesses
+        for other in seen.witnesses
+        if one.kind == other.kind
+    ]
+    if any(one.place == other.place for one, other in pairs):
+        return True
+    # A path that differs may end at another switch. Only the same last burst says that the same
+    # inputs led there.
+    return _is_same_burst(recorded, seen) and any(
+        _could_lie_elsewhere(one, recorded) and _could_lie_elsewhere(other, seen)
+        for one, other in pairs
+    )
+
+
+def _is_same_burst(recorded: Violation, seen: Violation) -> bool:
+    if recorded.since_input is None or seen.after_input is None:
+        return recorded.after_input == seen.after_input
+    return seen.after_input >= recorded.since_input
+
+
+def _could_lie_elsewhere(witness: Witness, violation: Violation) -> bool:
+    is_on_a_path = violation.invariant in ("loop", "blackhole")
+    is_a_fault = witness.kind in _NAMES_ITS_FAULT or witness.place in violation.suspects
+    return is_on_a_path and not is_a_fault

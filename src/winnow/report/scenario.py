@@ -1,0 +1,133 @@
+"""A trace's inputs as a scenario, which `winnow record` can run with no trace at hand."""
+
+from msgspec.structs import replace
+
+from winnow.replay.driver import stored_plan
+from winnow.trace.events import Input, Settle, Trace
+from winnow.trace.lines import FAILURE_OF, RECOVERY_OF, SETTLE, Action, Line, ReplicaName, Selector
+from winnow.trace.selecting import renamed_line, replica_of
+
+# A replay waits for a timer only until it fires, and the next run's may be slower.
+_TIMER_MARGIN = 1.25
+_SHORTEST_TIMER_S = 0.02
+
+
+def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
+    steps = [record for record in trace.records if isinstance(record, Input | Settle)]
+    namer = _Namer(trace.header.target.replicas)
+    lines: list[Line] = []
+    line_of_input: dict[int, int] = {}
+    master = None
+    for index, step in enumerate(steps):
+        line = replace(step.line, alias=None, wait_s=round(step.line.wait_s, 4))
+        master_before, master = master, step.master
+        if index == 0 and isinstance(step, Settle):
+            continue  # the start-up
+        if isinstance(step, Input):
+            line_of_input[step.number] = len(lines)
+        lines.append(line if numbered else namer.name(line, master_before, master))
+    lines = _with_holds(namer.without_unused_aliases(lines), line_of_input, trace)
+    return _with_one_ending(lines, steps, trace)
+
+
+def _with_holds(lines: list[Line], line_of_input: dict[int, int], trace: Trace) -> list[Line]:
+    """A fence of a result's plan becomes a hold, from the input before until the input is in."""
+    plan = stored_plan(trace)
+    before: dict[int, list[Line]] = {}
+    behind: dict[int, list[Line]] = {}
+    for stage in plan.stages if plan else ():
+        if stage.fence and stage.fence.next_up and stage.number in line_of_input:
+            at = line_of_input[stage.number]
+            hold = Line("hold", selector=stage.fence.next_up)
+            # Straight before the line, a hold would take the place of the line that `after`
+            # counts from; straight before the one before, it does no such harm.
+            is_aimed = lines[at - 1].after or lines[at - 1].do == "settle"
+            before.setdefault(at if is_aimed else at - 1, []).extend([hold] * stage.fence.channels)
+            behind[at] = [replace(hold, do="release")]
+    return [
+        each
+        for at, line in enumerate(lines)
+        for each in (*before.get(at, ()), line, *behind.get(at, ()))
+    ]
+
+
+def _with_one_ending(lines: list[Line], steps: list[Input | Settle], trace: Trace) -> list[Line]:
+    """Drops the settles that say nothing, and leaves time for a timer that ended the run."""
+    violation = trace.summary.violation
+    if violation and violation.invariant == "crash" and steps:
+        lines = [*lines, Line("settle", wait_s=trace.summary.seconds - steps[-1].time_us / 1e6)]
+    if lines and lines[-1].do == "settle" and not lines[-1].after:
+        is_measured = trace.header.made_by == "replay" or (
+            violation is not None and violation.invariant == "crash"
+        )
+        wait_s = lines[-1].wait_s
+        if is_measured:
+            wait_s = round(wait_s * _TIMER_MARGIN, 2) if wait_s >= _SHORTEST_TIMER_S else 0.0
+        lines[-1] = replace(lines[-1], wait_s=wait_s)
+    kept: list[Line] = []
+    for line in lines:
+        if line != SETTLE or (kept and kept[-1].do != "settle"):
+            kept.append(line)
+    return kept if kept and kept[-1].do == "settle" else [*kept, SETTLE]
+
+
+class _Namer:
+    """Names each replica by the part that it played, line by line."""
+
+    def __init__(self, replicas: int) -> None:
+        self._replicas = replicas
+        self._aliases: dict[int, str] = {}
+        self._failures: set[tuple[Action, int, int | None]] = set()
+        self._given = 0
+        self._used: set[str] = set()
+
+    def name(self, line: Line, master_before: int | None, master: int | None) -> Line:
+        if self._replicas == 1:
+            return line
+        subject = replica_of(line)
+        is_recovery = line.do in FAILURE_OF
+        named = renamed_line(
+            replace(line, after=None), lambda each: self._part(each, master, is_recovery)
+        )
+        after = renamed_line(
+            Line("settle", after=line.after), lambda each: self._part(each, master_before, False)
+        ).after
+        if isinstance(subject, int) and replica_of(named) in ("master", "backup"):
+            self._given += 1
+            self._aliases[subject] = f"{replica_of(named)}-{self._given}"
+            named = replace(named, alias=self._aliases[subject])
+        if isinstance(line.replica, int) and line.do in RECOVERY_OF:
+            self._failures.add((line.do, line.replica, line.switch))
+        elif isinstance(line.replica, int) and is_recovery:
+            self._failures.discard((FAILURE_OF[line.do], line.replica, line.switch))
+        return replace(named, after=after and self._loosened(after))
+
+    def _part(self, replica: ReplicaName, master: int | None, is_recovery: bool) -> ReplicaName:
+        assert isinstance(replica, int)
+        is_failed = any(failed == replica for _, failed, _ in self._failures)
+        alias = self._aliases.get(replica)
+        if replica == master and not (alias and (is_recovery or is_failed)):
+            return "master"
+        if alias:
+            self._used.add(alias)
+            return alias
+        if master is None and not self._aliases:
+            return replica  # a controller with no master has no parts
+        # Two backups are alike until an input tells them apart, so either may be "the" backup.
+        is_taken = any(
+            other != master and self._is_running(other) and other < replica
+            for other in self._aliases
+        )
+        return replica if is_taken else "backup"
+
+    def _is_running(self, replica: int) -> bool:
+        stops = {("controller-crash", replica, None), ("controller-pause", replica, None)}
+        return self._failures.isdisjoint(stops)
+
+    def _loosened(self, after: Selector) -> Selector:
+        """A state change is heard from any replica, so one that has no name need not be named."""
+        is_nameless = after.state is not None and after.replica != "master"
+        return replace(after, replica=None) if is_nameless else after
+
+    def without_unused_aliases(self, lines: list[Line]) -> list[Line]:
+        return [line if line.alias in self._used else replace(line, alias=None) for line in lines]
