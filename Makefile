@@ -3,7 +3,7 @@ BIN := .venv/bin
 # A test may run three controller replicas beside Winnow, so each gets four cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: install lint test lock
+.PHONY: install lint test lock demo
 
 install: .venv/installed
 
@@ -21,6 +21,12 @@ lint: install
 
 test: lint
 	$(BIN)/pytest --numprocesses $(TEST_JOBS) $(PYTEST_FLAGS)
+
+# Fuzzes the sample controller with its bugs switched on. Status 1 is the violation that we want.
+demo: install
+	mkdir -p out
+	$(BIN)/winnow fuzz targets/kestrel/buggy.toml --topology fat-tree:16 -o out/demo.trace; test $$? = 1
+	$(BIN)/winnow show out/demo.trace
 
 # After a change to the dependencies in pyproject.toml. Needs uv.
 lock:

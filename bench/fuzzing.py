@@ -17,12 +17,14 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from bench.alternatives.blind_fuzzer import fuzz_blindly
 from bench.corpus import BUGS, fired, kestrel, noting, read_notes
 from winnow.fuzz.campaign import fuzz
 from winnow.trace.events import Summary
 from winnow.trace.topology_file import load_topology
 
 NO_BUG = "none"
+FUZZERS = {"aimed": fuzz, "blind": fuzz_blindly}
 
 
 @dataclass(frozen=True)
@@ -30,6 +32,7 @@ class Trial:
     bug: str
     seed: int
     topology: str
+    fuzzer: str
     limit_s: float
     keep: Path | None
 
@@ -54,7 +57,7 @@ def run_trial(trial: Trial) -> Result:
     deadline_s = time.monotonic() + trial.limit_s
     with tempfile.TemporaryDirectory() as folder:
         notes = Path(folder) / "notes"
-        summary = fuzz(
+        summary = FUZZERS[trial.fuzzer](
             kestrel([] if trial.bug == NO_BUG else [trial.bug]),
             load_topology(trial.topology),
             trial.seed,
@@ -99,6 +102,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bugs", nargs="+", choices=[*BUGS, NO_BUG], default=[*BUGS, NO_BUG])
     parser.add_argument("--topology", default="fat-tree:16")
+    parser.add_argument("--fuzzer", choices=FUZZERS, default="aimed")
     parser.add_argument("--seeds", type=int, default=3, help="runs for each bug")
     parser.add_argument("--first-seed", type=int, default=secrets.randbelow(10**6))
     parser.add_argument("--limit", type=float, default=300, help="seconds for each run")
@@ -108,10 +112,9 @@ def main() -> None:
     if arguments.keep:
         arguments.keep.mkdir(parents=True, exist_ok=True)
     # No two runs share a seed, so one lucky sequence of faults cannot find several bugs.
+    settings = (arguments.topology, arguments.fuzzer, arguments.limit, arguments.keep)
     trials = [
-        Trial(
-            bug, arguments.first_seed + index, arguments.topology, arguments.limit, arguments.keep
-        )
+        Trial(bug, arguments.first_seed + index, *settings)
         for index, bug in enumerate(arguments.bugs * arguments.seeds)
     ]
     print(f"{arguments.topology}, seeds from {arguments.first_seed}, {arguments.limit:g} s a run")

@@ -162,6 +162,14 @@ def test_no_packet_in_and_no_piece_of_an_unframed_stream_is_dropped() -> None:
     assert dropped == {"PORT_STATUS", "FLOW_MOD"}
 
 
+def test_drops_never_pile_up_to_eat_every_retry() -> None:
+    target = replace(TARGET, fuzz_weights={"drop": 1000})
+    drops = [
+        sum(line.do == "drop" for line in burst) for burst in run(1, generate("ring:8"), target)
+    ]
+    assert max(drops) == 4  # two pieces of news, each of which may travel two ways
+
+
 @pytest.mark.parametrize("replicas", [1, 3])
 @pytest.mark.parametrize("spec", ["mesh:2", "ring:8", "fat-tree:100"])
 def test_a_moved_hosts_announcement_is_never_put_at_risk(spec: str, replicas: int) -> None:

@@ -6,6 +6,7 @@ may also be held across the inputs that follow, or dropped.
 
 import math
 import random
+from collections import Counter
 
 from msgspec.structs import replace
 
@@ -29,7 +30,10 @@ _DROPPABLE_TYPES = frozenset(
     ]
 )
 
-_MOST_TRAPS = 3
+# A drop stays armed until the settle ends. Many of them would eat every retry, and no controller
+# could mend the damage in time.
+_MOST_IN_BURST: dict[Action, int] = {"drop": 2, "hold": 8}
+
 _AFTER_SHARE = 0.3
 _AFTER_SHARE_WHEN_CAUGHT = 0.8
 _PAUSE_SHARE = 0.15
@@ -46,12 +50,14 @@ class Aimer:
         self._replicas = target.replicas
         # Without framing, a drop would tear a message apart.
         self._may_drop_peer_messages = target.peers.framing != "opaque"
+        self._laid: Counter[Action] = Counter()
 
     def lines_for(self, plan: Plan) -> list[Line]:
         """The plan's lines in their order, with holds, drops and timing added, and a settle."""
         lines: list[Line] = []
         holds: list[Selector] = []
         timing = SETTLE
+        self._laid.clear()
         for line, sites in zip(plan.lines, plan.sites, strict=True):
             stimulus = self._stimulus_of(line)
             step = [line]
@@ -99,11 +105,14 @@ class Aimer:
         traps: list[Line] = []
         caught = None
         for action, mean_count, choices in wanted:
-            for _ in range(min(_MOST_TRAPS, int(mean_count + self._chance.random()))):
+            most = _MOST_IN_BURST[action]
+            count = int(min(mean_count, most / len(plan.lines)) + self._chance.random())
+            for _ in range(min(count, most - self._laid[action])):
                 if reaction := self._pick(choices):
                     selectors = self._selectors_for(reaction, sites, is_trap=True)
                     traps += [Line(action, selector=selector) for selector in selectors]
                     caught = reaction, selectors[0]
+                    self._laid[action] += 1
         return traps, caught
 
     def _pick(self, weights: dict[Reaction, float]) -> Reaction | None:
@@ -164,6 +173,10 @@ class Aimer:
             patience_s = min(patience_s, self._grace_s / (4 if is_slow else 25))
             anyone = replace(selector, replica=None, sender=None, receiver=None)
             return replace(SETTLE, after=anyone, within_s=round(patience_s, 4))
+        if is_slow and self._chance.random() < 0.4:
+            return replace(
+                SETTLE, wait_s=self._draw_seconds(self._grace_s / 100, self._grace_s / 4)
+            )
         if self._chance.random() < _PAUSE_SHARE:
             return replace(SETTLE, wait_s=self._draw_seconds(*_PAUSE_S))
         return SETTLE

@@ -21,10 +21,10 @@ from winnow.trace.topology import EdgePort, Topology
 
 REPLICA_INPUTS = (*REPLICA_FAULTS, *(RECOVERY_OF[kind] for kind in REPLICA_FAULTS))
 
-_MOST_FAULTS = 12
+_MOST_LINES = 16
 _MOST_FLAPS = 8
 _TRIES = 6
-LOSSY_SHARE = 0.5
+LOSSY_SHARE = 0.7
 _LONG_WAIT_SHARE = 0.03
 _MAJORITY_LOSS_SHARE = 0.2
 _FOLLOWED_MOVE_SHARE = 0.5
@@ -87,9 +87,10 @@ class Planner:
             # With a message held for that long, a controller may well call an election.
             self._replicas_steady_from = self._burst + _UNSTEADY_AFTER_ELECTION
         extra_faults = self._chance.expovariate(1 / (self._phase.mean_faults - 0.5))
-        for _ in range(min(_MOST_FAULTS, 1 + int(extra_faults))):
+        for _ in range(1 + int(extra_faults)):
             self._recover_due(share=0.4)
-            self._add_fault()
+            if len(self._plan.lines) < _MOST_LINES:
+                self._add_fault()
         self._recover_due(share=1)
         return self._plan
 
@@ -132,11 +133,11 @@ class Planner:
             return False
         same_kind = [outage for outage in self._outages if outage.failure.do == kind]
         repeated = [outage for outage in same_kind if outage.failure == failure]
-        if repeated or len(same_kind) >= self._most_down.get(kind, _MOST_FAULTS):
+        if repeated or len(same_kind) >= self._most_down.get(kind, _MOST_LINES):
             return after is None and self._recover((repeated or same_kind)[0])
         lasts_bursts = self._draw_duration(kind)
         if lasts_bursts is None:
-            return False
+            return after is None and self._recover(self._replica_outages()[0])
         recovery = _recovery_of(failure)
         self._add(replace(failure, after=after))
         if kind not in REPLICA_FAULTS and self._chance.random() < self._phase.flap_share:
@@ -162,12 +163,12 @@ class Planner:
         return Line(kind, switch=switch, replica=replica, alias=f"r{self._aliases}")
 
     def _draw_duration(self, kind: Action) -> int | None:
-        """In bursts; 0 is within this one. None if the failure had better not happen now."""
+        """In bursts; 0 is within this one. None if too many replicas are down already."""
         if kind == "channel-down":
             return 0
         if kind not in REPLICA_FAULTS:
             return self._chance.choices((0, 1, 2, 4, 10, 100), weights=(22, 35, 20, 14, 8, 1))[0]
-        down = sum(outage.failure.do in REPLICA_FAULTS for outage in self._outages)
+        down = len(self._replica_outages())
         spare = (self._replicas - 1) // 2
         if down < spare:
             return self._chance.choices((0, 1, 2, 4, 10), weights=(25, 35, 20, 14, 6))[0]
@@ -176,11 +177,14 @@ class Planner:
         if down > spare or self._chance.random() > _MAJORITY_LOSS_SHARE:
             return None
         # Either of the two may be the one to come back first.
-        earlier = next(outage for outage in self._outages if outage.failure.do in REPLICA_FAULTS)
+        earlier = self._replica_outages()[0]
         if earlier.due_burst > self._burst and self._chance.random() < 0.5:
             earlier.due_burst = self._burst
             return 1
         return 0
+
+    def _replica_outages(self) -> list[_Outage]:
+        return [outage for outage in self._outages if outage.failure.do in REPLICA_FAULTS]
 
     def _recover_due(self, share: float) -> None:
         due = [outage for outage in self._outages if outage.due_burst <= self._burst]
