@@ -43,6 +43,7 @@ class Motifs:
 
     def __init__(self, topology: Topology, cast: Cast, rng: random.Random) -> None:
         self.claims = Claims()
+        self.may_meddle = True
         self._rng = rng
         self._topology = topology
         self._neighbours = neighbours_of(topology)
@@ -178,10 +179,12 @@ class Motifs:
 
     def _meddle(self, line: Line, messages: list[Selector]) -> list[Line]:
         """Now and then, loses or delays one of the messages that the line will cause."""
+        if not self.may_meddle:
+            return [line]
         selector, draw = self._rng.choice(messages), self._rng.random()
-        if draw < 0.12:
+        if draw < 0.15:
             return [Line("drop", selector=selector), line]
-        if draw < 0.24:
+        if draw < 0.3:
             release = Line("release", selector=selector, after=selector, within_s=AIM_WITHIN_S)
             return [Line("hold", selector=selector), line, release]
         return [line]

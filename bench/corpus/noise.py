@@ -13,6 +13,7 @@ from winnow.trace.topology import Topology
 Mix = dict[Callable[[], Motif | None], float]
 
 _AIMED_SHARE = 0.25
+_MEDDLING_SHARE = 0.45  # of the bursts; the others leave the control plane alone
 _RECOVERY_CHANCE = 0.6  # in each later burst
 _MOST_DRAWS = 30
 
@@ -27,24 +28,30 @@ class Noise:
         self._done: list[Motif] = []  # their claims end with the burst
         # These change no route, so they cannot disturb a race.
         self._gentle: Mix = {motifs.idle_link: 3, motifs.send: 1, motifs.backup_channel: 1}
-        self._light: Mix = self._gentle | {
+        self._light: Mix = {
+            motifs.idle_link: 3,
             motifs.flapping_link: 0.5,
             motifs.live_link: 2,
             motifs.reboot: 1,
-            motifs.channel: 0.5,
             motifs.move: 0.5,
+            motifs.send: 1,
         }
         self._heavy: Mix = self._light | {
             motifs.idle_link: 1,
             motifs.live_link: 6,
             motifs.reboot: 4,
             motifs.move: 6,
-            motifs.backup_fault: 1,
         }
+        self._control_plane: Mix = {motifs.channel: 1, motifs.backup_channel: 1}
+        self._heavy_control_plane: Mix = {motifs.backup_fault: 4}
 
     def burst(self, *, is_heavy: bool) -> list[Line]:
         self._begin()
-        motifs = self._draw(self._heavy if is_heavy else self._light, self._rng.randint(1, 11))
+        mix = self._heavy if is_heavy else self._light
+        self._motifs.may_meddle = self._rng.random() < _MEDDLING_SHARE
+        if self._motifs.may_meddle:
+            mix = mix | self._control_plane | (self._heavy_control_plane if is_heavy else {})
+        motifs = self._draw(mix, self._rng.randint(1, 11))
         motifs = self._recoveries(_RECOVERY_CHANCE) + motifs
         self._rng.shuffle(motifs)
         return self._play(motifs)

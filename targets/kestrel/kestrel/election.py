@@ -3,6 +3,7 @@
 The canvass changes nobody's term, so a replica that was cut off cannot unseat a good leader.
 """
 
+import random
 import time
 from collections.abc import Callable
 
@@ -36,6 +37,7 @@ class Election:
         self._position = position
         self._on_leader = on_leader
         self._heard_s = 0.0
+        self._lot = 0
         self._pledges: set[int] = set()
         self._votes: set[int] = set()
         self._timer: Timer = reactor.later(_SILENCE_S if self.term else _FIRST_TRY_S, self._canvass)
@@ -67,7 +69,7 @@ class Election:
         sender = message["from"]
         match message["type"]:
             case "canvass" if self._is_fit(message) and not self._has_live_leader():
-                self._peers.send(sender, "pledge", term=self.term)
+                self._answer_canvass(sender, (tuple(message["position"]), message["lot"]))
             case "pledge" if self._pledges:
                 self._count_pledge(sender)
             case "ballot" if self._is_fit(message) and self._choice in (None, sender):
@@ -86,8 +88,16 @@ class Election:
     def _canvass(self) -> None:
         self._restart_timer(_NEXT_TRY_S)
         self._pledges.clear()
-        self._peers.broadcast("canvass", term=self.term, position=self._position())
+        self._lot = random.getrandbits(32)
+        self._peers.broadcast("canvass", term=self.term, position=self._position(), lot=self._lot)
         self._count_pledge(self._peers.own_id)
+
+    def _answer_canvass(self, peer: int, rank: tuple[tuple[int, ...], int]) -> None:
+        """Replicas that canvass at the same time draw lots, or they would split the vote."""
+        if not self._pledges or rank > (self._position(), self._lot):
+            self._pledges.clear()
+            self._restart_timer(_NEXT_TRY_S)
+            self._peers.send(peer, "pledge", term=self.term)
 
     def _count_pledge(self, peer: int) -> None:
         self._pledges.add(peer)

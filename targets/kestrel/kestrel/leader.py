@@ -97,7 +97,8 @@ class Leader:
         if not is_up:
             self._switches.announce_failure(link)
         if Bug.TAKEOVER_GAP in self._bugs and not self._installer:
-            self._suspect_link(Bug.TAKEOVER_GAP, link)
+            if not is_up:
+                self._suspect_link(Bug.TAKEOVER_GAP, link)
             return
         self._links.touch([link])
 
@@ -142,7 +143,7 @@ class Leader:
 
     def _end_round(self, plan: _Plan) -> None:
         _log_changes(plan.changes)
-        self._links.committed()
+        self._links.committed(self._store)
         self._handovers.advance(self._store, plan.handovers)
         tables = Tables(self._inventory, self._store, self._handovers.paths())
         if self._installer:
@@ -175,7 +176,8 @@ class Leader:
         self._bugs.suspect(bug, link_name(link), partial(self._routes_over_dead_link, link))
 
     def _routes_over_dead_link(self, link: Link) -> bool:
-        if not self._installer or link_key(link) in self._store.values:
+        is_known = link_key(link) in self._store.values or self._links.is_pending(link)
+        if is_known or not self._installer:
             return False
         return not self._switches.is_link_up(link) and any(
             self._installer.tables.sends_by(near, self._inventory.port_towards[near][far])

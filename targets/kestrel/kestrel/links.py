@@ -49,11 +49,16 @@ class Links:
         }
         return {link_key(link): conditions[link] for link in self._in_flight}
 
-    def committed(self) -> None:
+    def committed(self, store: Store) -> None:
         if Bug.LOST_UPDATE in self._bugs:
             for link in self._dirty & self._in_flight:
-                self._suspect(Bug.LOST_UPDATE, link)
+                if link_key(link) not in store.values and not self._switches.is_link_up(link):
+                    self._suspect(Bug.LOST_UPDATE, link)
             self._dirty -= self._in_flight
+        self._in_flight = set()
+
+    def is_pending(self, link: Link) -> bool:
+        return link in self._dirty or link in self._in_flight
 
     def _judge(self, link: Link, store: Store) -> str | None:
         if not self._switches.is_link_up(link):
