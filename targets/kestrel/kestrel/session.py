@@ -11,7 +11,9 @@ from kestrel.log import log
 from kestrel.openflow import HEADER, Role, Type
 from kestrel.reactor import Reactor, Stream, Timer
 
-_RETRY_S = (0.25, 0.35)
+# A request is soon taken for lost, unless it is one of a crowd, whose answers take their time.
+_RETRY_S = (0.08, 0.12)
+_RETRY_S_FOR_EACH_OPEN_REQUEST = 0.001
 _MORE_PARTS = 1
 
 
@@ -32,6 +34,8 @@ class _Request(NamedTuple):
 
 
 class SessionListener(Protocol):
+    open_xids: set[int]  # of all sessions
+
     def identified(self, session: "Session") -> None: ...
     def port_reported(self, session: "Session", port: int, is_up: bool) -> None: ...
     def frame_received(self, session: "Session", port: int, frame: bytes) -> None: ...
@@ -85,7 +89,7 @@ class Session:
     def abandon(self, topic: Topic) -> None:
         for xid, request in list(self._requests.items()):
             if request.topic is topic:
-                self._requests.pop(xid).retry.cancel()
+                self._close_request(xid)
 
     def abandon_retries(self, topic: Topic) -> None:
         for request in self._requests.values():
@@ -103,10 +107,19 @@ class Session:
             if topic is Topic.FEATURES:
                 self.stream.write(openflow.message(Type.HELLO))  # it may be this that was lost
             self.stream.write(openflow.message(kind, body, xid))
-            self._requests[xid] = _Request(topic, on_reply, self._reactor.later(_RETRY_S, send), [])
+            queue_s = len(self._listener.open_xids) * _RETRY_S_FOR_EACH_OPEN_REQUEST
+            retry = self._reactor.later((_RETRY_S[0] + queue_s, _RETRY_S[1] + queue_s), send)
+            self._requests[xid] = _Request(topic, on_reply, retry, [])
 
         if self.stream.is_open:
+            self._listener.open_xids.add(xid)
             send()
+
+    def _close_request(self, xid: int) -> _Request:
+        self._listener.open_xids.discard(xid)
+        request = self._requests.pop(xid)
+        request.retry.cancel()
+        return request
 
     def _read(self, data: bytes) -> int:
         start = 0
@@ -143,9 +156,8 @@ class Session:
                     self.abandon(Topic.ROLE)  # there is a newer leader, so asking again is useless
 
     def _answered(self, xid: int, body: bytes) -> None:
-        if request := self._requests.pop(xid, None):
-            request.retry.cancel()
-            request.on_reply(body)
+        if xid in self._requests:
+            self._close_request(xid).on_reply(body)
 
     def _on_features(self, body: bytes) -> None:
         self.switch = int.from_bytes(body[:8])

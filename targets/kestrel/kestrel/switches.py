@@ -28,6 +28,7 @@ class Switches:
         self, reactor: Reactor, inventory: Inventory, observer: Observer, bugs: Bugs
     ) -> None:
         self.ready: dict[int, Session] = {}  # those whose handshake has ended
+        self.open_xids: set[int] = set()
         self._identified: dict[int, Session] = {}
         self._newcomers: list[Session] = []
         self._reactor = reactor

@@ -1,0 +1,51 @@
+import random
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from bench.corpus import BUGS, kestrel, make_case, without_bug
+from bench.corpus.cast import choose_cast
+from bench.corpus.noise import Noise
+from winnow.trace.events import Input
+from winnow.trace.file import read_trace
+from winnow.trace.lines import RECOVERY_OF
+from winnow.trace.topology_file import load_topology
+
+
+def test_a_case_fails_by_its_cause_which_lies_scattered_in_noise(tmp_path: Path) -> None:
+    case = make_case("tenth-move", 1, "small", tmp_path, all_bugs=True)
+    trace = read_trace(case.path)
+    inputs = [record for record in trace.records if isinstance(record, Input)]
+    labelled = {each.line.id: each.number for each in inputs if each.line.id}
+    assert labelled == {f"cause-{index}": number for index, number in enumerate(case.cause, 1)}
+    assert len(case.cause) == 10
+    assert case.cause[-1] - case.cause[0] > len(inputs) / 2
+    assert trace.summary.violation
+    assert trace.summary.violation.invariant == "blackhole"
+
+    recorded = case.path.read_bytes()
+    assert make_case("tenth-move", 1, "small", tmp_path, all_bugs=True) == case
+    assert case.path.read_bytes() == recorded
+
+
+@pytest.mark.parametrize("spec", ["leaf-spine:16", "fat-tree:400"])
+def test_noise_mends_each_failure_and_leaves_the_cause_alone(spec: str) -> None:
+    topology, rng = load_topology(spec), random.Random(1)
+    cast = choose_cast(topology, rng)
+    noise = Noise(topology, cast, rng)
+    lines = [line for _ in range(200) for line in noise.burst(is_heavy=True)]
+    lines += noise.mend_all() + noise.failover() + noise.mend_all()
+
+    counts = Counter(line.do for line in lines)
+    for failure, recovery in RECOVERY_OF.items():
+        assert counts[failure] == counts[recovery] > 0
+    assert not any(cast.home in (line.a, line.b) for line in lines)
+    moves = Counter(line.host for line in lines if line.do == "host-move")
+    assert cast.host.name not in moves
+    assert max(moves.values()) < BUGS["tenth-move"].minimum_inputs
+
+
+def test_one_bug_can_be_switched_off_while_the_others_stay_on() -> None:
+    target = without_bug(kestrel(["all"]), "tenth-move")
+    assert set(target.env["KESTREL_BUGS"].split(",")) == set(BUGS) - {"tenth-move"}
