@@ -102,3 +102,9 @@ class StandinPerformer:
         attempt = replace(attempt, run_id=f"{self._chance.getrandbits(64):x}", seconds=seconds)
         log = await self._blobs.put(msgspec.json.encode(attempt)) if replay.keep_log else None
         return messages.Replayed(attempt, log)
+
+
+def hungry_trace(replay_s: float, look: str, chance: random.Random) -> bytes:
+    """One whose search can use more workers for a long time."""
+    bug = Bug(1000, (frozenset(chance.sample(range(1000), 150)),), rate=0.7)
+    return standin_trace(Planted(bug, replay_s), look, f"{chance.getrandbits(64):x}")

@@ -1,0 +1,106 @@
+"""A farm on this machine for the length of a benchmark, with real or stand-in workers."""
+
+import asyncio
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from bench.farm.fleet import Sighting
+from winnow.farm.client import Client
+from winnow.farm.operate import readiness
+from winnow.farm.operate.local import LocalFarm, Node
+
+WORKERS_IN_A_FLEET = 250
+
+
+@dataclass
+class Rig:
+    farm: LocalFarm
+    client: Client
+
+    def nodes(self, role: str) -> list[Node]:
+        return [node for node in self.farm.nodes() if node.role == role]
+
+    @contextmanager
+    def standins(self, workers: int, fleets: int = 0) -> Iterator[list[subprocess.Popen[bytes]]]:
+        """Each fleet is one process, whose workers share their connections."""
+        fleets = fleets or -(-workers // WORKERS_IN_A_FLEET)
+        before = self.client.farm().workers
+        processes = [
+            subprocess.Popen(
+                [
+                    *(sys.executable, "-m", "bench.farm.fleet"),
+                    str(self.farm.config_folder / "worker.json"),
+                    str(self.farm.folder / f"fleet{number}"),
+                    str(len(range(number, workers, fleets))),
+                ]
+            )
+            for number in range(fleets)
+        ]
+        try:
+            wait_until(lambda: self.client.farm().workers >= before + workers, 60)
+            yield processes
+        finally:
+            for process in processes:
+                process.kill()
+                process.wait()
+
+    def sightings(self) -> list[Sighting]:
+        lines = [
+            line
+            for path in self.farm.folder.glob("fleet*/sightings.jsonl")
+            for line in path.read_bytes().split(b"\n")[:-1]
+        ]
+        return sorted(map(msgspec.json.Decoder(Sighting).decode, lines), key=lambda each: each.at_s)
+
+
+@contextmanager
+def local_farm(workers: int, tls: bool = False) -> Iterator[Rig]:
+    with tempfile.TemporaryDirectory(prefix="winnow-farm-") as folder:
+        farm = LocalFarm(Path(folder))
+        farm.create_if_new(tls)
+        try:
+            asyncio.run(readiness.bring_up(farm, farm.plan(workers)))
+            config = farm.config()
+            authority = str(farm.config_folder / "authority.pem") if tls else None
+            rig = Rig(farm, Client(config.urls, config.token("admin"), authority))
+            wait_until(lambda: rig.client.farm().workers >= workers, 120)
+            yield rig
+        finally:
+            farm.stop()
+
+
+def wait_until(holds: Callable[[], object], within_s: float) -> float:
+    """Gives the time that it took."""
+    began_s = time.monotonic()
+    while not holds():
+        if time.monotonic() - began_s > within_s:
+            raise TimeoutError(f"not within {within_s} s")
+        time.sleep(0.1)
+    return time.monotonic() - began_s
+
+
+def cpu_s(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def memory_mib(pid: int, field: str = "VmRSS") -> int:
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith(field)) // 1024
+
+
+def percentile(values: Sequence[float], part: float) -> float:
+    return sorted(values)[min(int(part * len(values)), len(values) - 1)]
+
+
+def machine() -> str:
+    return f"{os.cpu_count()} cores, load {os.getloadavg()[0]:.0f}"

@@ -1,0 +1,171 @@
+"""The main benchmark: failing traces arrive at once, and each must come back certified and right.
+
+With --workers it starts a farm on this machine. Without, it uses the one at WINNOW_URL.
+"""
+
+import argparse
+import random
+import statistics
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from bench.corpus import BUGS, SIZES, Case, kestrel, make_case
+from bench.farm.rig import local_farm, machine
+from winnow.farm.api.shapes import CampaignRequest
+from winnow.farm.client import Client, FarmError
+from winnow.farm.jobs import Job
+from winnow.minimize.certificate import CertificateError, verify
+from winnow.trace.topology_file import load_topology
+
+POLL_S = 0.5
+
+
+class Row(Struct):
+    bug: str
+    seed: int
+    job: str
+    state: str
+    wait_s: float | None  # None unless it was certified
+    answer: str  # "exact", "N extra", "wrong", "none", or what is amiss with the certificate
+    inputs: int | None
+    orderings: int | None
+    replays: int
+    inconclusive: int
+    lost: int
+    worker_s: float
+    cpu_s: float  # of the replays that ended
+
+
+def choose_mix(count: int, seed: int) -> list[str]:
+    """Every bug once, as far as there is room, and then a few of them again and again."""
+    chance = random.Random(seed)
+    names = chance.sample(sorted(BUGS), len(BUGS))
+    weights = [1 / rank for rank in range(1, len(names) + 1)]
+    return names[:count] + chance.choices(names, weights, k=max(count - len(names), 0))
+
+
+def measure(client: Client, cases: list[Case], campaigns: int, limit_s: float) -> list[Row]:
+    files = [case.path.read_bytes() for case in cases]
+    background = _start_campaigns(client, cases[0], campaigns) if campaigns else []
+    began_s = time.monotonic()
+    with ThreadPoolExecutor(len(files)) as pool:
+        jobs = [str(receipt.job) for receipt in pool.map(client.submit, files)]
+        waits_s: dict[str, float] = {}
+        while len(waits_s) < len(jobs) and time.monotonic() - began_s < limit_s:
+            time.sleep(POLL_S)
+            with suppress(FarmError):
+                for job in pool.map(client.status, [each for each in jobs if each not in waits_s]):
+                    if not job.is_open:
+                        waits_s[job.job] = time.monotonic() - began_s
+                        progress = f"{len(waits_s)} of {len(jobs)} after {waits_s[job.job]:.0f} s"
+                        print(progress, file=sys.stderr)
+        list(pool.map(client.cancel, jobs + background))
+    return [
+        _judge(client, case, client.status(job), waits_s.get(job))
+        for case, job in zip(cases, jobs, strict=True)
+    ]
+
+
+def _start_campaigns(client: Client, like: Case, count: int) -> list[str]:
+    """On a build with no bug, so that they keep their workers and add no jobs."""
+    request = CampaignRequest(kestrel([]), load_topology(like.topology), like.seed, like.events, count)
+    return client.start_campaign(request)
+
+
+def _judge(client: Client, case: Case, job: Job, wait_s: float | None) -> Row:
+    attempts = client.history(job.job).attempts
+    return Row(
+        bug=case.bug,
+        seed=case.seed,
+        job=job.job,
+        state=job.state,
+        wait_s=wait_s if job.state == "done" else None,
+        answer=_compare(client.fetch(job.job), case) if job.result else "none",
+        inputs=job.inputs,
+        orderings=job.orderings,
+        replays=len(attempts),
+        inconclusive=sum(each.outcome == "inconclusive" for each in attempts),
+        lost=sum(each.outcome == "lost" for each in attempts),
+        worker_s=job.worker_s,
+        cpu_s=sum(each.cpu_s for each in attempts),
+    )
+
+
+def _compare(result: bytes, case: Case) -> str:
+    try:
+        kept = set(verify(result).subsequence.inputs)
+    except CertificateError as error:
+        return str(error)
+    if not kept.issuperset(case.cause):
+        return "wrong"
+    return "exact" if len(kept) == len(case.cause) else f"{len(kept) - len(case.cause)} extra"
+
+
+def report(rows: list[Row], workers: int) -> bool:
+    """True if every trace was certified, with its true cause."""
+    for row in sorted(rows, key=lambda each: each.wait_s or float("inf")):
+        wait = "never" if row.wait_s is None else f"{row.wait_s:.0f} s"
+        print(
+            f"{row.bug:<22} seed {row.seed:<8} {row.state:<13} {wait:>7}  {row.answer:<9}"
+            f"{row.replays:>5} replays ({row.inconclusive} inconclusive, {row.lost} lost)"
+        )
+    waits_s = [float("inf") if row.wait_s is None else row.wait_s for row in rows]
+    finished = sum(row.wait_s is not None for row in rows)
+    exact = sum(row.answer == "exact" for row in rows)
+    padded = sum(row.answer.endswith(" extra") for row in rows)
+    print(
+        f"{len(rows)} traces on {workers} workers (this machine: {machine()})\n"
+        f"finished {finished} of {len(rows)}: {exact} exact, {padded} with extra inputs\n"
+        f"core-seconds {sum(row.worker_s for row in rows):.0f} held by workers, "
+        f"{sum(row.cpu_s for row in rows):.0f} of CPU in replays\n"
+        f"median wait {statistics.median(waits_s):.1f} s\n"
+        f"slowest wait {max(waits_s):.1f} s"
+    )
+    return finished == exact + padded == len(rows)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--traces", type=int, default=8)
+    parser.add_argument("--workers", type=int, help="start a farm here, with this many")
+    parser.add_argument("--size", choices=SIZES, default="full")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: fresh")
+    parser.add_argument("--corpus", type=Path, default=Path("corpus"), help="keeps the traces")
+    parser.add_argument("--recorders", type=int, default=4, help="traces to record at once")
+    parser.add_argument("--all-bugs", action="store_true", help="every bug is in every build")
+    parser.add_argument("--campaigns", type=int, default=0, help="runs to fuzz meanwhile")
+    parser.add_argument("--limit-s", type=float, default=1800)
+    parser.add_argument("--json", type=Path, help="write the rows here too")
+    arguments = parser.parse_args()
+
+    bugs = choose_mix(arguments.traces, arguments.seed)
+    seeds = range(arguments.seed, arguments.seed + len(bugs))
+    print(f"recording {len(bugs)} traces from seed {arguments.seed}", file=sys.stderr)
+    record = partial(
+        make_case, size=arguments.size, folder=arguments.corpus, all_bugs=arguments.all_bugs
+    )
+    with ProcessPoolExecutor(arguments.recorders) as pool:
+        cases = list(pool.map(record, bugs, seeds))
+
+    def run(client: Client) -> bool:
+        workers = client.farm().workers
+        rows = measure(client, cases, arguments.campaigns, arguments.limit_s)
+        if arguments.json:
+            arguments.json.write_bytes(msgspec.json.format(msgspec.json.encode(rows)))
+        return report(rows, workers)
+
+    if arguments.workers is None:
+        sys.exit(not run(Client.from_environment()))
+    with local_farm(arguments.workers) as rig:
+        sys.exit(not run(rig.client))
+
+
+if __name__ == "__main__":
+    main()
