@@ -137,7 +137,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, help="start a farm here, with this many")
     parser.add_argument("--size", choices=SIZES, default="full")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: fresh")
-    parser.add_argument("--corpus", type=Path, default=Path("corpus"), help="keeps the traces")
+    parser.add_argument("--corpus", type=Path, default=Path("out/corpus"), help="keeps the traces")
     parser.add_argument("--recorders", type=int, default=4, help="traces to record at once")
     parser.add_argument("--all-bugs", action="store_true", help="every bug is in every build")
     parser.add_argument("--campaigns", type=int, default=0, help="runs to fuzz meanwhile")

@@ -12,11 +12,11 @@ from tests.minimize.planted import Bug
 from winnow.farm.client import Client
 
 
-def _trace(number: int, replay_s: float) -> bytes:
+def _trace(number: int, inputs: int, replay_s: float) -> bytes:
     chance = random.Random()
-    cause = frozenset(chance.sample(range(2000), chance.randint(2, 6)))
+    cause = frozenset(chance.sample(range(inputs), chance.randint(2, 6)))
     look = f"look{int(chance.paretovariate(0.7)) % 30}"
-    return standin_trace(Planted(Bug(2000, (cause,), rate=0.9), replay_s), look, f"run{number}")
+    return standin_trace(Planted(Bug(inputs, (cause,), rate=0.9), replay_s), look, f"run{number}")
 
 
 def _keep_reading(client: Client, jobs: list[str], until_s: float) -> list[float]:
@@ -33,11 +33,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=1000)
     parser.add_argument("--jobs", type=int, default=5400)
+    parser.add_argument("--inputs", type=int, default=2000, help="in each trace")
     parser.add_argument("--replay-s", type=float, default=0.45)
     parser.add_argument("--seconds", type=float, default=60)
     arguments = parser.parse_args()
     with local_farm(0) as rig, ThreadPoolExecutor(50) as pool:
-        traces = [_trace(number, arguments.replay_s) for number in range(arguments.jobs)]
+        traces = [
+            _trace(number, arguments.inputs, arguments.replay_s) for number in range(arguments.jobs)
+        ]
         jobs = [str(receipt.job) for receipt in pool.map(rig.client.submit, traces)]
         pids = [node.pid for node in rig.nodes("coordinator")]
         with rig.standins(arguments.workers):

@@ -96,7 +96,7 @@ class Desk:
         return job
 
     async def cancel(self, job_id: str, by: str) -> Job:
-        """Of a job whose status has just been read. One that has ended stays as it is."""
+        """A job that has ended stays as it is."""
 
         def change(job: Job) -> Job:
             if not job.is_open:
@@ -106,6 +106,7 @@ class Desk:
                 job, state="cancelled", reason=reason, owner=None, ended_unix_s=time.time()
             )
 
+        await self.status(job_id)
         return await self._catalog.update(job_id, change)
 
     async def history(self, job: Job) -> history.History:

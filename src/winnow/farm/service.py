@@ -5,6 +5,7 @@ import asyncio
 import logging
 import signal
 import sys
+import time
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from pathlib import Path
@@ -15,6 +16,12 @@ import uvloop
 from winnow.trace.errors import BadInputError
 
 Serve = Callable[[Path, str, Path], Coroutine[Any, Any, None]]
+
+
+class _Loop(uvloop.Loop):
+    def time(self) -> float:
+        # uvloop reads the clock once a turn, so a node could miss that it had been frozen.
+        return time.monotonic()
 
 
 def run_node(serve: Serve, config: Path, name: str, folder: Path) -> None:
@@ -31,7 +38,8 @@ def run_node(serve: Serve, config: Path, name: str, folder: Path) -> None:
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    uvloop.run(until_signalled())
+    with asyncio.Runner(loop_factory=_Loop) as runner:
+        runner.run(until_signalled())
 
 
 def main(serve: Serve) -> None:

@@ -6,7 +6,7 @@ hold it, or has been silent for longer than any permit lasts. So no replay start
 
 import logging
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
@@ -23,6 +23,10 @@ MAX_REFERRALS = 3
 # An idle worker that has missed a call is given nothing, since it may be gone.
 IDLE_TRUSTED_S = 1.5
 FORGIVE_WITHIN_S = 300.0
+# Searches may take this part of a coordinator's time. Past that they plan less often and further
+# ahead, and it still gets round to its workers, its clients and the stores.
+PLANNING_PART = 0.3
+MOST_PLANNING_CREDIT_S = 0.1
 
 
 @dataclass(eq=False)
@@ -46,7 +50,7 @@ class Worker:
     duty: Duty | None = None
 
 
-@dataclass
+@dataclass(eq=False)
 class Holding:
     """A run, and the workers that it has."""
 
@@ -60,7 +64,8 @@ class Holding:
 class Dispatcher:
     """After each call, the driver sends `orders` and attends to the runs in `changed`."""
 
-    def __init__(self, session: str, campaign_share: float) -> None:
+    def __init__(self, session: str, campaign_share: float, stopwatch: Callable[[], float]) -> None:
+        """`stopwatch` tells the time that planning takes."""
         self.scheduler = Scheduler(session, campaign_share)
         self.orders: list[tuple[str, Order]] = []
         self.changed: set[str] = set()
@@ -71,6 +76,10 @@ class Dispatcher:
         self._idle: dict[str, Worker] = {}
         self._stopping: set[Duty] = set()
         self._written_off: dict[str, tuple[Run, float]] = {}
+        self._stopwatch = stopwatch
+        self._unplanned: dict[Run, None] = {}  # in the order in which they began to wait
+        self._planning_credit_s = MOST_PLANNING_CREDIT_S
+        self._ticked_s = -math.inf
 
     def adopt(self, run: Run, now_s: float, is_first_of_group: bool) -> None:
         job = run.job
@@ -88,6 +97,7 @@ class Dispatcher:
         for duty in list(holding.duties.values()):
             self._stop(duty, "its job has ended")
         del self._holdings[run.job.job]
+        self._unplanned.pop(run, None)
         holding.claim.waiting -= holding.counted[0]
         if holding.claim.key != self._campaigns_key:
             self.scheduler.close_claim(holding.claim.key)
@@ -127,7 +137,11 @@ class Dispatcher:
             for name, (run, at_s) in self._written_off.items()
             if now_s - at_s < FORGIVE_WITHIN_S
         }
-        for holding in self._holdings.values():
+        earned_s = PLANNING_PART * (now_s - self._ticked_s)
+        self._planning_credit_s = min(self._planning_credit_s + earned_s, MOST_PLANNING_CREDIT_S)
+        self._ticked_s = now_s
+        late = [self._holdings[run.job.job] for run in self._unplanned]
+        for holding in dict.fromkeys([*late, *self._holdings.values()]):
             self._review(holding, now_s)
         self._reckon(now_s)
         self._place_idle(now_s)
@@ -235,15 +249,29 @@ class Dispatcher:
     def _review(self, holding: Holding, now_s: float) -> None:
         run = holding.run
         if isinstance(run, MinimizeRun):
-            with self._blaming(run):
-                unwanted = run.plan(self.scheduler.slots_for(holding.claim), now_s)
-                for duty in list(holding.duties.values()) if unwanted else []:
-                    if isinstance(duty.task.work, Replay) and duty.task.work.number in unwanted:
-                        self._stop(duty, "the search no longer wants it")
+            slots = self.scheduler.slots_for(holding.claim)
+            if run.should_plan(slots, now_s):
+                is_in_turn = next(iter(self._unplanned), run) is run or holding.claim.urgent
+                if self._planning_credit_s > 0 and is_in_turn:
+                    self._plan(holding, run, slots, now_s)
+                else:
+                    self._unplanned[run] = None
+            else:
+                self._unplanned.pop(run, None)
             holding.claim.cost_s = run.cost_s
         self._count_wants(holding)
         if run.unsaved or run.failure is not None:
             self.changed.add(run.job.job)
+
+    def _plan(self, holding: Holding, run: MinimizeRun, slots: int, now_s: float) -> None:
+        began_s = self._stopwatch()
+        with self._blaming(run):
+            unwanted = run.plan(slots, now_s, is_late=run in self._unplanned)
+            for duty in list(holding.duties.values()):
+                if isinstance(duty.task.work, Replay) and duty.task.work.number in unwanted:
+                    self._stop(duty, "the search no longer wants it")
+        self._unplanned.pop(run, None)
+        self._planning_credit_s -= self._stopwatch() - began_s
 
     def _count_wants(self, holding: Holding) -> None:
         wants = holding.run.wants()

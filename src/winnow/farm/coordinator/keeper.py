@@ -102,8 +102,8 @@ class Keeper:
             return run
         if orphans := run.orphans:
             # The last permit that the old owner gave out was asked for before we took the lease.
-            waited_s = asyncio.get_running_loop().time() - taken_s
-            await asyncio.sleep(PERMIT_S + PERMIT_MARGIN_S - waited_s)
+            while asyncio.get_running_loop().time() < taken_s + PERMIT_S + PERMIT_MARGIN_S:
+                await asyncio.sleep(0.1)
             run.write_off(orphans)
         return run
 

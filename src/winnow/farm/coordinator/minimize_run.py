@@ -24,6 +24,7 @@ from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt
 
 PLAN_EVERY_S = 0.25
+MOST_AHEAD = 4  # rounds of replays
 # The search for a result on a smaller topology lives on spare workers, and there may be none.
 EXTRA_SEARCH_S = 300.0
 
@@ -34,7 +35,7 @@ class MinimizeRun(Run):
     def __init__(self, job: Job, limits: Limits) -> None:
         super().__init__(job)
         assert job.trace is not None
-        self.cost_s = 0.0
+        self.cost_s = 0.0  # of its recent replays
         self._trace = job.trace
         self._limits = limits
         self._search: Search | None = None
@@ -45,8 +46,8 @@ class MinimizeRun(Run):
         self._chore: Work | None = None  # a survey or an assembly that a worker holds
         self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}
         self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
-        self._has_news = True
-        self._finished_s: float | None = None
+        self._answers = 0  # since then
+        self._close_at_s = float("inf")
 
     @property
     def is_over(self) -> bool:
@@ -71,29 +72,36 @@ class MinimizeRun(Run):
     def permit(self, replay: Replay, worker: str) -> None:
         self._record(Permitted(replay.number, worker))
 
-    def plan(self, slots: int, now_s: float) -> list[int]:
-        """Brings the asks up to date if it is time to. Gives the attempts that should stop."""
-        search = self._search
-        if search is None or self.failure is not None or search.ledger.closed:
-            return []
-        if search.ledger.finished is not None:
-            self._finished_s = self._finished_s or now_s
-            if now_s - self._finished_s > EXTRA_SEARCH_S:
-                self._record(Closed())
+    def should_plan(self, slots: int, now_s: float) -> bool:
+        if self._search is None or self.failure is not None or self._search.ledger.closed:
+            return False
         planned_slots, planned_s = self._planned
         is_due = now_s - planned_s >= PLAN_EVERY_S
-        is_dry = not self._asks[False]
-        if not (self._has_news and (is_due or is_dry)) and not (is_due and slots != planned_slots):
-            return []
-        while (plan := search.plan(slots)).entries:
+        if self._answers:
+            return is_due or not self._asks[False]
+        return is_due and (slots > planned_slots or now_s > self._close_at_s)
+
+    def plan(self, slots: int, now_s: float, is_late: bool) -> list[int]:
+        """Brings the asks up to date, and gives the attempts that should stop.
+
+        If this plan is late then so will the next one be, and the asks must last until then.
+        """
+        search = self._search
+        assert search is not None
+        if now_s > self._close_at_s:
+            self._record(Closed())
+        ahead = min(self._answers + 1, MOST_AHEAD * slots) if is_late else 0
+        while (plan := search.plan(slots + ahead)).entries:
             for entry in plan.entries:
                 self._record(entry)
-        self._planned, self._has_news = (slots, now_s), False
+        if search.ledger.finished is not None:
+            self._close_at_s = min(self._close_at_s, now_s + EXTRA_SEARCH_S)
+        self._planned, self._answers = (slots, now_s), 0
         for speculative in (False, True):
             self._asks[speculative] = deque(
                 ask for ask in plan.start if ask.speculative == speculative
             )
-        if plan.start:
+        if plan.start and not self.cost_s:
             self.cost_s = plan.start[0].cost_s
         return list(plan.stop)
 
@@ -155,14 +163,15 @@ class MinimizeRun(Run):
             self._record(Ended(replay.number, replayed.attempt))
         except LedgerError:
             return False
-        self._has_news = True
+        self._answers += 1
+        self.cost_s += (replayed.attempt.seconds - self.cost_s) / 3
         return True
 
     def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
         if not isinstance(work, Replay):
             self._chore = None
             return
-        self._has_news = True
+        self._answers += 1
         if was_tried:  # the search asks again for what was lost, however often it crashes
             attempt = Attempt("inconclusive", work.subsequence.identity(), reason=reason)
             self._record(Ended(work.number, attempt))

@@ -43,7 +43,7 @@ class Coordinator:
         self.storage = storage
         self.catalog = Catalog(storage.ledger)
         self.desk = Desk(storage, self.catalog)
-        self.dispatcher = Dispatcher(session, campaign_share)
+        self.dispatcher = Dispatcher(session, campaign_share, _now_s)
         self.peers = Peers(session)
         self._limits = limits
         self._keepers: dict[str, tuple[Keeper, asyncio.Task[None]]] = {}

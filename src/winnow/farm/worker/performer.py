@@ -92,17 +92,16 @@ class SandboxedPerformer:
     async def _replay(self, task: Task, replay: Replay, permit: Permit) -> Outcome:
         await self._load(task, replay.trace)
         await self._ask(task, chores.Prepare())
-        loop = asyncio.get_running_loop()
         while True:
             start_by_s = await permit()
             # In this order, a pause between the lines can neither start nor log a replay late.
-            unix_s, monotonic_s = time.time(), time.monotonic()
-            if (left_s := start_by_s - loop.time()) > 0:
+            unix_s = time.time()
+            if time.monotonic() < start_by_s:
                 break
         self._log.write("start", task.job, replay, unix_s)
         ending = "lost"
         try:
-            chore = chores.RunAttempt(replay.subsequence, replay.keep_log, monotonic_s + left_s)
+            chore = chores.RunAttempt(replay.subsequence, replay.keep_log, start_by_s)
             answer = await self._ask(task, chore)
             attempt = answer.attempt
             if attempt is None:
