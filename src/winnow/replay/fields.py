@@ -55,7 +55,9 @@ _SUBTYPE_NAMES = {
     for number, (offset, words) in _SUBTYPES.items()
 }
 
-_TEXT_TOKEN = re.compile(rb"""([A-Za-z_]\w*)["']?\s*[:=]|([\w-]+(?:[.:][\w-]+)*)""")
+_VALUE = rb"[0-9a-f]{2}(?::[0-9a-f]{2}){5}|\d+(?:\.\d+)+|\w+"
+_VALUES = re.compile(_VALUE)
+_KEY_OR_VALUE = re.compile(rb"""([A-Za-z_]{3,}|[A-Za-z](?=["'=]))["']?\s*[:=/]|(%s)""" % _VALUE)
 
 
 def openflow_type(data: bytes) -> str:
@@ -86,7 +88,7 @@ def peer_fields(data: bytes, kind: str) -> list[Field]:
         return [(f"{kind}[{place}]", body[place : place + 1]) for place in places]
     fields: list[Field] = []
     key = b""
-    for new_key, value in _TEXT_TOKEN.findall(body):
+    for new_key, value in _KEY_OR_VALUE.findall(body):
         if new_key:
             key = new_key
         else:
@@ -95,4 +97,8 @@ def peer_fields(data: bytes, kind: str) -> list[Field]:
 
 
 def state_fields(change: StateChange) -> list[Field]:
-    return [(f"{change.name}.{name}", value.encode()) for name, value in change.groups]
+    return [
+        (f"{change.name}.{name}", value)
+        for name, text in change.groups
+        for value in _VALUES.findall(text.encode())
+    ]

@@ -19,18 +19,16 @@ from msgspec.structs import replace
 
 from winnow.replay.attempt import Tally
 from winnow.replay.fingerprints import Printer, Typer
-from winnow.replay.learning import WAVE_US
 from winnow.replay.live import Live, count_match
 from winnow.replay.parts import Parts
 from winnow.replay.plan import Await, Fence, Layer, Plan, Stage
 from winnow.replay.races import BUSY_IN_DELAYS, Races
 from winnow.replay.snares import Snares
+from winnow.replay.watches import Watch
 from winnow.testbed.policy import Channel, Moment
 from winnow.testbed.queues import Queues
 from winnow.trace.events import Fate, StateChange
 from winnow.trace.lines import Line, Selector
-
-_BUSY_SLACK_S = 1.0
 
 
 @dataclass(frozen=True)
@@ -50,19 +48,9 @@ class Departure:
     missing: Await
 
 
-@dataclass(slots=True)
-class _Watch:
-    awaited: Await
-    selector: Selector  # with live numbers
-    next_index: int
-    waves: int = 0
-    last_s: float = float("-inf")
-    stand_in: int | None = None  # the right type, but elsewhere, or known as another event
-    stand_in_idle_s: float = 0.0
-    found: Live | None = None
-
-
 class Gate:
+    watch_type = Watch
+
     def __init__(self, plan: Plan, parts: Parts) -> None:
         self._plan = plan
         self._parts = parts
@@ -85,7 +73,7 @@ class Gate:
         self._next_stage = 0
         self._began: Moment | None = None  # of the stage that is waiting
         self._waits_began: Moment | None = None
-        self._watches: list[_Watch] = []
+        self._watches: list[Watch] = []
         self._missing: list[Await] = []
         self._fence: Fence | None = None
         self._fenced: list[Live] = []
@@ -196,7 +184,12 @@ class Gate:
         if is_new_line:
             self._fence = stage.fence
         self._watches = [
-            _Watch(each, self._parts.live_selector(each.selector), self._first_index(each))
+            self.watch_type(
+                each,
+                self._parts.live_selector(each.selector),
+                self._first_index(each),
+                self._plan.quiet_s,
+            )
             for each in stage.awaits
         ]
 
@@ -229,76 +222,34 @@ class Gate:
             self.wake_at_s = min(self.wake_at_s, time_s)
         return self._moment.now_s >= time_s
 
-    def _is_over(self, watch: _Watch) -> bool:
-        awaited = watch.awaited
+    def _is_over(self, watch: Watch) -> bool:
+        assert self._waits_began is not None
         if watch.found is None:
-            self._look(watch)
-        if watch.found is None and self._is_overdue(watch):
-            if watch.stand_in is None:
-                self._rule_out(awaited)
+            watch.look(self._events, self._burst_start, self._printer, self._moment)
+            if watch.found is None and not watch.is_overdue(self._waits_began, self._moment):
+                return False
+            watch.settle_for_less()
+            if watch.found is None:
+                self._rule_out(watch.awaited)
                 return True
-            self._find(watch, watch.stand_in, "by_type")
-        return watch.found is not None and self._has_paused(watch.found.time_s, awaited.then_s)
+            self._note_match(watch, *watch.found)
+        return self._has_paused(self._events[watch.found[0]].time_s, watch.awaited.then_s)
 
-    def _look(self, watch: _Watch) -> None:
-        start, watch.next_index = watch.next_index, len(self._events)
-        for index in range(start, len(self._events)):
-            event = self._events[index]
-            is_same_type = event.type == watch.awaited.event.type
-            if watch.awaited.is_trigger:
-                layer = self._as_trigger(watch, index, is_same_type)
-            else:
-                layer = self._as_predecessor(watch, event) if is_same_type else None
-            if layer:
-                self._find(watch, index, layer)
-                return
-
-    def _as_trigger(self, watch: _Watch, index: int, is_same_type: bool) -> Layer | None:
-        event, known = self._events[index], watch.awaited.event
-        is_named = event.fits(watch.selector)
-        if is_named and (is_same_type or known.is_chatter):
-            layer = known.layer_of(event.print_by(self._printer))
-            if layer:
-                return layer
-        could_stand_in = is_same_type or (is_named and not event.is_chatter)
-        if could_stand_in and watch.stand_in is None and index >= self._burst_start:
-            watch.stand_in, watch.stand_in_idle_s = index, self._moment.idle_s
-        return None
-
-    def _as_predecessor(self, watch: _Watch, event: Live) -> Layer | None:
-        watch.waves += event.time_s - watch.last_s > WAVE_US / 1e6
-        watch.last_s = event.time_s
-        layer = watch.awaited.event.layer_of(event.print_by(self._printer))
-        return layer if layer != "by_type" or watch.waves >= watch.awaited.waves else None
-
-    def _find(self, watch: _Watch, index: int, layer: Layer) -> None:
-        watch.found = self._events[index]
+    def _note_match(self, watch: Watch, index: int, layer: Layer) -> None:
+        assert self._began is not None
+        awaited, event = watch.awaited, self._events[index]
         count_match(self.tally, layer)
-        if watch.awaited.is_trigger:
+        if awaited.is_trigger:
             self._mark = max(self._mark, index + 1)
-        if watch.awaited.then_s:
-            assert self._began is not None
-            self._paused_s += max(watch.found.time_s - self._began.now_s, 0) + watch.awaited.then_s
-        elif watch.found.fits(watch.selector) and (
-            watch.awaited.is_trigger or not self._has_trigger()
-        ):
+        if awaited.then_s:
+            self._paused_s += max(event.time_s - self._began.now_s, 0) + awaited.then_s
+        elif event.fits(watch.selector) and (awaited.is_trigger or not self._has_trigger()):
             self._after = watch.selector
-        if watch.awaited.speaker is not None and watch.found.source < 0:
-            self._parts.follow_candidate(watch.awaited.speaker, ~watch.found.source)
+        if awaited.speaker is not None and event.source < 0:
+            self._parts.follow_candidate(awaited.speaker, ~event.source)
 
     def _has_trigger(self) -> bool:
         return any(each.is_trigger for each in self._plan.stages[self._next_stage].awaits)
-
-    def _is_overdue(self, watch: _Watch) -> bool:
-        assert self._waits_began is not None
-        awaited, moment = watch.awaited, self._moment
-        idle_s = moment.idle_s - self._waits_began.idle_s
-        if idle_s >= awaited.timeout_s:
-            return True
-        if watch.stand_in is not None and idle_s >= awaited.recorded_s:
-            return moment.idle_s - watch.stand_in_idle_s >= self._plan.quiet_s
-        waited_s = moment.now_s - self._waits_began.now_s
-        return waited_s >= 2 * awaited.timeout_s + _BUSY_SLACK_S
 
     def _rule_out(self, awaited: Await) -> None:
         if awaited.is_sure:

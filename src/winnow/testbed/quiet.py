@@ -16,11 +16,12 @@ from dataclasses import dataclass
 
 from winnow.trace.shapes import shape_of
 
-# Until enough settles have shown the controller's habits, each waits at least this long.
+# The first settle waits this long. The next ones trust more and more in what they have seen.
 PATIENT_S = 0.12
 _SETTLES_TO_LEARN = 12
 _SETTLES_REMEMBERED = 200
 _QUANTILE = 0.95
+_OUTLIER_RATIO = 4
 _MARGIN = 1.3
 _SHORTEST_S = 0.004
 _BEATS = 3
@@ -98,7 +99,18 @@ class Quiet:
         if self._known_s is not None:
             return
         self._pauses.append(self._longest_pause)
-        pauses = sorted(pause_s for pause_s, shape in self._pauses if shape not in self._chatter)
-        usual_s = pauses[int(_QUANTILE * (len(pauses) - 1) + 0.5)] if pauses else 0.0
-        floor_s = PATIENT_S if len(self._pauses) < _SETTLES_TO_LEARN else _SHORTEST_S
+        pauses = sorted(
+            pause_s
+            for pause_s, shape in self._pauses
+            if pause_s > _SHORTEST_BEAT_S and shape not in self._chatter
+        )
+        # A repair by a slow poll, or a stray election, is no habit.
+        limit_s = _OUTLIER_RATIO * _quantile(pauses, 0.7)
+        usual_s = _quantile([pause_s for pause_s in pauses if pause_s <= limit_s], _QUANTILE)
+        trust = min(len(self._pauses) / _SETTLES_TO_LEARN, 1.0)
+        floor_s = max(PATIENT_S * (1 - trust), _SHORTEST_S)
         self.delay_s = min(max(usual_s * _MARGIN + 0.001, floor_s), self._longest_s)
+
+
+def _quantile(ordered: list[float], share: float) -> float:
+    return ordered[round(share * (len(ordered) - 1))] if ordered else 0.0

@@ -26,10 +26,8 @@ from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation
 
 _CUTS_OFF: frozenset[Action] = frozenset(("controller-crash", "controller-pause", "partition"))
-# After any other input, a pause in the controller's work may be a timeout or an election.
-_PLAIN: frozenset[Action] = frozenset(
-    ("link-down", "link-up", "switch-down", "switch-up", "host-move", "host-send")
-)
+# After one of these, a pause in the controller's work may be a timeout or an election.
+_UPSETTING = _CUTS_OFF | {"controller-start", "controller-resume", "heal", "drop", "run"}
 
 
 class Run:
@@ -105,7 +103,7 @@ class Run:
             grace_s=testbed.target.check.grace_s,
             awaits_takeover=self._master_was_cut_off,
         )
-        was_plain = all(each.do in _PLAIN for each in self._burst)
+        was_plain = all(each.do not in _UPSETTING for each in self._burst)
         if self._burst and was_plain and not (line.wait_s or line.after):
             testbed.quiet.learn()
         self._end_settle(line, began_us, settled)

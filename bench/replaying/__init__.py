@@ -1,0 +1,1 @@
+"""How often a recorded bug comes back: `python -m bench.replaying --help`."""
