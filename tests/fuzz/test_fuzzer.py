@@ -21,6 +21,7 @@ from winnow.trace.topology import Topology
 TARGET = Target("example", ("run",), replicas=3, peers=Peers("lines"))
 FAILURE_OF = {recovery: failure for failure, recovery in RECOVERY_OF.items()}
 REPLICA_FAULTS = ("controller-crash", "controller-pause", "partition")
+TIME_TO_HEAR_S = TARGET.check.grace_s / 5
 Burst = list[Line]
 
 
@@ -148,12 +149,13 @@ def test_it_aims_only_at_what_the_controller_has_done() -> None:
     assert {hold.contains for hold in holds} >= {"commit", "vote"}
     assert any(line.after and line.after.state == "leader" for line in lines)
     unaimed = lines_of(run(1, generate("ring:8"), mute=True))
-    assert not any(line.selector or line.within_s for line in unaimed)
+    assert not any(line.selector or line.within_s not in (None, TIME_TO_HEAR_S) for line in unaimed)
 
 
 def test_a_missed_aim_costs_little_more_than_the_reaction_takes() -> None:
-    aimed = [line for line in lines_of(usual_run("ring:8")) if line.within_s and line.after]
-    assert max(line.within_s or 0 for line in aimed if line.after and line.after.type) < 0.01
+    aimed = [line for line in lines_of(usual_run("ring:8")) if line.after and line.after.type]
+    assert all(line.within_s for line in aimed)
+    assert max(line.within_s or 0 for line in aimed if line.within_s != TIME_TO_HEAR_S) < 0.01
 
 
 def test_no_packet_in_and_no_piece_of_an_unframed_stream_is_dropped() -> None:
@@ -176,12 +178,17 @@ def test_a_moved_hosts_announcement_is_never_put_at_risk(spec: str, replicas: in
     places = {host.name: (host.switch, host.port) for host in generate(spec).hosts}
     unheard: dict[str | None, int] = {}
     unusable: set[tuple[int, int]] = set(places.values())
+    trapped: set[str | None] = set()
     replicas_were_disturbed, moves = False, 0
     for line, outages in with_outages(usual_run(spec, replicas)):
         if line.do == "settle":
             unheard, unusable, replicas_were_disturbed = {}, set(places.values()), False
-        elif line.after and line.within_s is None:
+            trapped.clear()
+        elif line.selector:
+            trapped.add(line.selector.type)
+        elif line.after and line.within_s == TIME_TO_HEAR_S and line.after.type == "FLOW_MOD":
             assert list(unheard.values()) == [line.after.switch]
+            assert trapped <= {"FLOW_MOD"}
             unheard = {}
         if FAILURE_OF.get(line.do, line.do) in REPLICA_FAULTS:
             assert not unheard

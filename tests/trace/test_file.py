@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from winnow.trace import blocks
+from winnow.trace import blocks, file
 from winnow.trace.blocks import BlockWriter, Kind, TraceTooLargeError, split_blocks
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import (
@@ -53,6 +53,11 @@ TRACE = Trace(
 )
 DATA = encode_trace(TRACE)
 PARTS = [(block.kind, block.unpack()) for block in split_blocks(DATA)]
+
+
+@pytest.fixture(autouse=True)
+def small_blocks(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(file, "_RECORDS_BLOCK_BYTES", 2**18)
 
 
 def many_records(count: int) -> list[Record]:

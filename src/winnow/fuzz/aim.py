@@ -30,10 +30,17 @@ _DROPPABLE_TYPES = frozenset(
     ]
 )
 
+_ANSWERS_TO_MOVE: tuple[Reaction, ...] = (
+    SwitchMessage("to-switch", "FLOW_MOD", is_local=True),
+    SwitchMessage("to-switch", "BARRIER_REQUEST", is_local=True),
+    SwitchMessage("to-controller", "BARRIER_REPLY", is_local=True),
+)
+
 # A drop stays armed until the settle ends. Many of them would eat every retry, and no controller
 # could mend the damage in time.
 _MOST_IN_BURST: dict[Action, int] = {"drop": 2, "hold": 8}
 
+_TIMED_LAST_LINES = 3
 _AFTER_SHARE = 0.3
 _AFTER_SHARE_WHEN_CAUGHT = 0.8
 _PAUSE_SHARE = 0.15
@@ -58,23 +65,26 @@ class Aimer:
         holds: list[Selector] = []
         timing = SETTLE
         self._laid.clear()
-        for line, sites in zip(plan.lines, plan.sites, strict=True):
+        for index, (line, sites) in enumerate(zip(plan.lines, plan.sites, strict=True)):
             stimulus = self._stimulus_of(line)
             step = [line]
             caught = None
             if not line.after:
                 releases = self._release_some(holds)
-                traps, caught = self._lay_traps(plan, stimulus, sites)
+                is_followed = any(later.after for later in plan.lines[index + 1 :])
+                traps, caught = self._lay_traps(plan, stimulus, sites, is_followed)
                 holds += [trap.selector for trap in traps if trap.do == "hold" and trap.selector]
                 step = [*traps, line, *releases]
                 step[0] = _timed_like(timing, step[0])
             lines += step
-            timing = self._draw_timing(stimulus, sites, caught)
+            # Waiting is what a burst costs, and later inputs tend to undo an early race.
+            is_timed = self._chance.random() * (len(plan.lines) - index) < _TIMED_LAST_LINES
+            timing = self._draw_timing(stimulus, sites, caught) if is_timed else SETTLE
         # A settle would end the holds at once, before the last input had been answered.
         lines.append(timing if holds else SETTLE)
         if plan.has_long_wait:
             position = self._chance.randrange(len(lines) // 2, len(lines))
-            wait_s = self._draw_seconds(self._grace_s / 20, self._grace_s * 2)
+            wait_s = self._draw_seconds(self._grace_s / 20, self._grace_s * 1.5)
             lines[position] = replace(lines[position], wait_s=wait_s)
         return lines
 
@@ -91,10 +101,14 @@ class Aimer:
         return [Line("release", selector=selector, wait_s=self._draw_seconds(*_PAUSE_S))]
 
     def _lay_traps(
-        self, plan: Plan, stimulus: Stimulus, sites: tuple[int, ...]
+        self, plan: Plan, stimulus: Stimulus, sites: tuple[int, ...], is_followed_move: bool
     ) -> tuple[list[Line], tuple[Reaction, Selector] | None]:
         """Holds and drops for things that this input will cause, and one of those things."""
         holdable = self._repertoire.worth_trapping(stimulus)
+        if is_followed_move:
+            # The next line counts on this move being heard, so only the answer may be caught.
+            holdable = {each: holdable[each] for each in _ANSWERS_TO_MOVE if each in holdable}
+            sites = sites[:1]
         droppable = {each: holdable[each] for each in holdable if self._is_droppable(each)}
         # Only some bursts are lossy, so they make up for the rest.
         mean_drops = plan.phase.mean_drops / LOSSY_SHARE if plan.is_lossy else 0

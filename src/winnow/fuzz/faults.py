@@ -25,7 +25,7 @@ _MOST_LINES = 16
 _MOST_FLAPS = 8
 _TRIES = 6
 LOSSY_SHARE = 0.7
-_LONG_WAIT_SHARE = 0.03
+_LONG_WAIT_SHARE = 0.02
 _MAJORITY_LOSS_SHARE = 0.2
 _FOLLOWED_MOVE_SHARE = 0.5
 
@@ -63,6 +63,8 @@ class Planner:
         self._weights = usable_weights(target, topology)
         self._terrain = Terrain(chance, topology)
         self._replicas = target.replicas
+        # A controller that sets up routes only on demand never shows that it heard of a move.
+        self._time_to_hear_s = target.check.grace_s / 5
         self._most_down: dict[Action, int] = {
             "link-down": min(12, 2 + len(topology.links) // 16),
             "switch-down": min(4, 1 + len(topology.switches) // 12),
@@ -109,6 +111,8 @@ class Planner:
         return None
 
     def _add(self, line: Line, *sites: int) -> None:
+        if line.after:
+            line = replace(line, within_s=self._time_to_hear_s)
         self._plan.lines.append(line)
         own_sites = [switch for switch in (line.a, line.b, line.switch) if switch is not None]
         self._plan.sites.append((*own_sites, *sites))

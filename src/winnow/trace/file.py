@@ -32,8 +32,8 @@ from winnow.trace.target import TargetFile
 
 MAX_ATTACHMENTS = 1000
 
-# Large enough to compress well, and small enough that packing one never stalls a run.
-_RECORDS_BLOCK_BYTES = 256 * 2**10
+# Polls repeat themselves a few MB apart, so small blocks pack badly. One takes about 10 ms.
+_RECORDS_BLOCK_BYTES = 4 * 2**20
 _ARRAY_HEAD = struct.Struct(">BI")
 _ARRAY_32 = 0xDD
 
