@@ -6,6 +6,7 @@ blame for each miss among the parts that it left out, and takes it back from the
 them explains it.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -13,27 +14,30 @@ import numpy as np
 from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
+Positions = frozenset[int]  # among the parts
 
 _SWEEPS = 3
 # Keeps exp() finite, and leaves every conclusion open to further evidence.
 _MOST_BLAME = 30.0
+# A part that has this much blame to itself explains every other miss without it.
+_EXPLAINS_AT = 4.0
 
 
 @dataclass(frozen=True)
 class Cut:
-    left_out: tuple[int, ...]  # positions among the parts
+    left_out: Positions
     chance: float  # that none of them is needed
 
 
 class Belief:
-    def __init__(self, priors: Sequence[float], blames: dict[tuple[int, ...], float]) -> None:
-        """`blames` gives, for each set of parts that was left out, the log of how much likelier
-        its replays' outcomes are if one of those parts is needed than if none is."""
+    def __init__(
+        self, priors: Sequence[float], outcomes: Sequence[tuple[Positions, float]]
+    ) -> None:
+        """An outcome is a set of parts that was left out, and its blame: the log of how much
+        likelier what its replays did is if one of those parts is needed than if none is."""
         chances = np.array(priors, dtype=np.float64)
         self._log_odds: Floats = np.log(chances) - np.log1p(-chances)
-        # Hits first, then the narrowest misses: those are the ones that explain others.
-        ordered = sorted(blames, key=lambda left_out: (blames[left_out] > 0, len(left_out)))
-        rows = [(np.array(left_out), blames[left_out]) for left_out in ordered if left_out]
+        rows = [(_indices(left_out), blame) for left_out, blame in _telling(outcomes)]
         shares = [np.zeros(len(positions)) for positions, _ in rows]
         for _ in range(_SWEEPS):
             for row, (positions, blame) in enumerate(rows):
@@ -41,14 +45,10 @@ class Belief:
                 shares[row] = _share_blame(without, blame)
                 self._log_odds[positions] = without + shares[row]
 
-    def chances(self) -> Floats:
-        return np.exp(-np.logaddexp(0.0, -self._log_odds))
-
-    def suppose(self, left_out: tuple[int, ...], blame: float) -> None:
+    def suppose(self, left_out: Positions, blame: float) -> None:
         """Takes in one more outcome, without reconsidering the earlier ones."""
-        if left_out:
-            positions = np.array(left_out)
-            self._log_odds[positions] += _share_blame(self._log_odds[positions], blame)
+        positions = _indices(left_out)
+        self._log_odds[positions] += _share_blame(self._log_odds[positions], blame)
 
     def widest_cut(self, pinned_at: float) -> Cut | None:
         """Every part that is not pinned."""
@@ -75,15 +75,36 @@ class Belief:
         return order, np.exp(-np.cumsum(np.logaddexp(0.0, self._log_odds[order])))
 
 
+def _telling(outcomes: Sequence[tuple[Positions, float]]) -> list[tuple[Positions, float]]:
+    """Hits first, and then the misses from the narrowest up, less those that are explained."""
+    culprits = {
+        position
+        for left_out, blame in outcomes
+        if len(left_out) == 1 and blame >= _EXPLAINS_AT
+        for position in left_out
+    }
+    telling = [
+        (left_out, blame)
+        for left_out, blame in outcomes
+        if blame < 0 or culprits.isdisjoint(left_out) or (len(left_out) == 1)
+    ]
+    return sorted(telling, key=lambda outcome: (outcome[1] > 0, len(outcome[0])))
+
+
+def _indices(positions: Positions) -> NDArray[np.intp]:
+    return np.fromiter(positions, dtype=np.intp, count=len(positions))
+
+
 def _prefix(order: NDArray[np.intp], chances: Floats, count: int) -> Cut:
-    return Cut(tuple(np.sort(order[:count]).tolist()), float(chances[count - 1]))
+    return Cut(frozenset(order[:count].tolist()), float(chances[count - 1]))
 
 
 def _share_blame(log_odds: Floats, blame: float) -> Floats:
     blame = min(_MOST_BLAME, max(-_MOST_BLAME, blame))
+    ratio = math.exp(blame)
     surprise = np.logaddexp(0.0, log_odds)
-    others_needless = np.exp(np.minimum(0.0, surprise - surprise.sum()))
-    shares: Floats = blame - np.log(others_needless + (1 - others_needless) * np.exp(blame))
+    others_needless = np.exp(surprise - np.add.reduce(surprise))
+    shares: Floats = blame - np.log(others_needless + (1 - others_needless) * ratio)
     return shares
 
 

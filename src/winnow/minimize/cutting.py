@@ -5,7 +5,7 @@ leave out different parts, and their hits merge by themselves: what any of them 
 suspect any more, and is left out of all later cuts.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
 from typing import Generic, TypeVar
@@ -13,7 +13,7 @@ from typing import Generic, TypeVar
 from msgspec import Struct
 
 from winnow.minimize.agenda import Agenda
-from winnow.minimize.belief import Belief, Cut
+from winnow.minimize.belief import Belief, Cut, Positions
 from winnow.minimize.evidence import Standard, Trial
 
 Member = TypeVar("Member", bound=Hashable)
@@ -73,23 +73,30 @@ class Cutting(Generic[Member]):
             belief.suppose(cut.left_out, miss)
         return is_open
 
-    def _weigh(self) -> tuple[Belief, list[tuple[tuple[int, ...], int]]]:
-        members = frozenset[Member]().union(*(part.members for part in self.parts))
+    def _weigh(self) -> tuple[Belief, list[tuple[Positions, int]]]:
+        """The belief, and what the running attempts leave out."""
+        position_of = {
+            member: position for position, part in enumerate(self.parts) for member in part.members
+        }
+        members = frozenset(position_of)
         masked = Standard(self.standard.rate * _UNMASKED_SHARE, self.standard.strict)
-        blames: defaultdict[tuple[int, ...], float] = defaultdict(float)
-        pending = []
+        blames: defaultdict[frozenset[Member], float] = defaultdict(float)
+        running: Counter[frozenset[Member]] = Counter()
         for kept, trial in self.trials:
-            left_out = tuple(
-                position for position, part in enumerate(self.parts) if not part.members <= kept
-            )
-            standard = self.standard if kept <= members else masked
-            if trial.tries:
-                blames[left_out] += standard.blame(trial.hits, trial.misses)
-            if trial.running and left_out:
-                pending.append((left_out, trial.running))
-        return Belief([part.prior for part in self.parts], blames), pending
+            lacking = members - kept
+            if lacking:
+                standard = self.standard if kept <= members else masked
+                blames[lacking] += standard.blame(trial.hits, trial.misses)
+                if trial.running:
+                    running[lacking] += trial.running
+
+        def positions(lacking: frozenset[Member]) -> Positions:
+            return frozenset(map(position_of.__getitem__, lacking))
+
+        outcomes = [(positions(lacking), blame) for lacking, blame in blames.items() if blame]
+        pending = [(positions(lacking), count) for lacking, count in running.items()]
+        return Belief([part.prior for part in self.parts], outcomes), pending
 
     def _trial_of(self, cut: Cut) -> Trial:
-        left_out = set(cut.left_out)
-        kept = (part for position, part in enumerate(self.parts) if position not in left_out)
+        kept = (part for position, part in enumerate(self.parts) if position not in cut.left_out)
         return self.trial_of(frozenset[Member]().union(*(part.members for part in kept)))

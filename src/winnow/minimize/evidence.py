@@ -77,15 +77,17 @@ class Standard:
     # proves little.
     strict: bool
 
-    @property
-    def _leak(self) -> float:
+    @cached_property
+    def _blame_of_each(self) -> tuple[float, float]:
+        """Of a hit, and of a miss."""
         # Never 0: with two separate causes, one hit does not clear all that it left out.
-        return 0.6 if self.strict else 0.02
+        leak = 0.6 if self.strict else 0.02
+        return math.log(leak), math.log((1 - self.rate * leak) / (1 - self.rate))
 
     def blame(self, hits: int, misses: int) -> float:
         """The log of how much likelier these outcomes are if something that matters is gone."""
-        miss_blame = math.log((1 - self.rate * self._leak) / (1 - self.rate))
-        return hits * math.log(self._leak) + misses * miss_blame
+        of_hit, of_miss = self._blame_of_each
+        return hits * of_hit + misses * of_miss
 
     def trusts(self, trial: Trial) -> bool:
         if not trial.hits or not self.strict:

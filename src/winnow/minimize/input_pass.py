@@ -11,7 +11,6 @@ from enum import Enum
 from winnow.minimize.agenda import Agenda
 from winnow.minimize.cutting import Cutting, Part
 from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
-from winnow.minimize.outline import Outline
 from winnow.minimize.pacing import Timeline, longest_gap_s, with_gaps_capped
 from winnow.replay.attempt import Subsequence
 
@@ -42,8 +41,8 @@ class Stage(Enum):
 class InputPass:
     """One look at the evidence. Nothing is carried from one look to the next."""
 
-    def __init__(self, outline: Outline, timeline: Timeline, evidence: Evidence) -> None:
-        self._inputs = {each.number: each for each in outline.inputs}
+    def __init__(self, timeline: Timeline, evidence: Evidence) -> None:
+        self._inputs = timeline.inputs
         self._timeline = timeline
         self._evidence = evidence
         self.leads = sorted((trial for trial in evidence.input_trials if trial.hits), key=_size)

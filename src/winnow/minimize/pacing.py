@@ -19,7 +19,7 @@ _SLACK = 1.2
 
 class Timeline:
     def __init__(self, outline: Outline) -> None:
-        self._inputs = {each.number: each for each in outline.inputs}
+        self.inputs = {each.number: each for each in outline.inputs}
         self._end_s = max(0.0, outline.end_s - outline.grace_s)
         began_s: dict[int, float] = {}
         for each in outline.inputs:
@@ -55,14 +55,14 @@ class Timeline:
     def _at_s(self, number: int | None) -> float:
         if number is None:
             return 0.0
-        return self._end_s if number == END else self._inputs[number].at_s
+        return self._end_s if number == END else self.inputs[number].at_s
 
     def _unforced_s(self, previous: int | None, number: int) -> float:
         """About how long it is from one input to the next, if no gap lies between them."""
-        wait_s = 0.0 if number == END else self._inputs[number].wait_s
+        wait_s = 0.0 if number == END else self.inputs[number].wait_s
         if previous is None:
             return wait_s
-        until_s = min(self._at_s(number), self._settled_s[self._inputs[previous].burst] + wait_s)
+        until_s = min(self._at_s(number), self._settled_s[self.inputs[previous].burst] + wait_s)
         return max(0.0, until_s - self._at_s(previous))
 
 

@@ -113,7 +113,7 @@ class Search:
         agenda = Agenda(self._evidence, self._timeline, free_slots)
         if ledger.finished is not None:
             return self._plan_extra(agenda)
-        inputs = InputPass(self.outline, self._timeline, self._evidence)
+        inputs = InputPass(self._timeline, self._evidence)
         entries = self._plan_result(inputs, agenda)
         if entries:
             return Plan(entries=entries)
@@ -191,11 +191,12 @@ class Search:
         """A result never grows, so only leads that are well above the minimum are reported."""
         least = min(2 * len(inputs.lead.inputs) + 2, _FAR_FROM_MINIMAL)
         best = self.ledger.best
+        most = best.inputs if best else len(self.outline.inputs) + 1
         leads = [
             lead
             for lead in inputs.leads
-            if len(lead.inputs) >= least and self._improves(lead) and lead.verdict != "flaky"
-            if lead.subsequence.orderings is not None
+            if least <= len(lead.inputs) < most and lead.subsequence.orderings is not None
+            if lead.verdict != "flaky" and self._improves(lead)
         ]
         for lead in leads:
             if report := self._report(lead):
