@@ -21,12 +21,12 @@ class Agenda:
         self.asks: list[Ask] = []
         self._evidence = evidence
         self._timeline = timeline
-        self._free_slots = free_slots
+        self.free_slots = free_slots
         self._asked: Counter[Subsequence] = Counter()
 
     @property
     def is_full(self) -> bool:
-        return len(self.asks) >= self._free_slots
+        return self.free_slots <= 0
 
     @property
     def width(self) -> int:
@@ -47,8 +47,9 @@ class Agenda:
             self._add(subsequence, places, in_batch=True, speculative=False)
 
     def _add(self, subsequence: Subsequence, count: int, in_batch: bool, speculative: bool) -> None:
-        count = min(count, self._free_slots - len(self.asks))
+        count = min(count, self.free_slots)
         if count > 0:
             cost_s = self._timeline.cost_s(subsequence)
             self.asks += [Ask(subsequence, in_batch, speculative, cost_s)] * count
             self._asked[subsequence] += count
+            self.free_slots -= count

@@ -5,6 +5,9 @@ from dataclasses import dataclass
 from winnow.trace.events import Caught, Input, Settle, Trace
 from winnow.trace.lines import RECOVERY_OF, Action, Line, Selector
 
+# The replicas count as one thing, since they take over from each other.
+REPLICAS = "replicas"
+
 _FAILURE_OF = {recovery: failure for failure, recovery in RECOVERY_OF.items()}
 
 
@@ -17,11 +20,14 @@ class Step:
     had_effect: bool
     failure: int | None  # for a recovery, the number of the input that it undoes
     switches: tuple[int, ...]  # those that it names, and those where its hosts began
+    touched: tuple[str, ...]  # named as a witness names its place: "link 7-9", "port 7:3"
+    nearby: tuple[str, ...]
 
 
 def read_steps(trace: Trace) -> list[Step]:
     caught = {record.input_number for record in trace.records if isinstance(record, Caught)}
     home_of = {host.name: host.switch for host in trace.header.topology.hosts}
+    port_of = {host.name: (host.switch, host.port) for host in trace.header.topology.hosts}
     in_force: dict[tuple[object, ...], int] = {}
     holds: list[Input] = []
     steps: list[Step] = []
@@ -47,8 +53,33 @@ def read_steps(trace: Trace) -> list[Step]:
             failure = in_force.pop(_subject(_FAILURE_OF[line.do], line), None)
         at_s = max(0.0, record.time_us / 1e6 - trace.summary.startup_s)
         switches = _switches_of(line, home_of)
-        steps.append(Step(record.number, line, burst, at_s, had_effect, failure, switches))
+        things = _things_of(line, port_of)
+        steps.append(Step(record.number, line, burst, at_s, had_effect, failure, switches, *things))
+        if line.do == "host-move" and line.host and line.switch and line.port and record.changed:
+            port_of[line.host] = line.switch, line.port
     return steps
+
+
+def link_name(one: int, other: int) -> str:
+    return f"link {min(one, other)}-{max(one, other)}"
+
+
+def _things_of(
+    line: Line, port_of: dict[str, tuple[int, int]]
+) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """What an input touched, and what it came near."""
+    if line.a is not None and line.b is not None:
+        return (link_name(line.a, line.b),), (f"switch {line.a}", f"switch {line.b}")
+    if line.do == "host-send":
+        return (), (f"host {line.host}", f"host {line.to}")
+    if line.do == "host-move" and line.host in port_of:
+        ports = [port_of[line.host], (line.switch, line.port)]
+        touched = (f"host {line.host}", *(f"port {switch}:{port}" for switch, port in ports))
+        return touched, tuple(f"switch {switch}" for switch, _ in ports)
+    switch = line.selector.switch if line.selector else line.switch
+    if switch is not None:
+        return (f"switch {switch}",), ()
+    return ((), (REPLICAS,)) if line.selector else ((REPLICAS,), ())
 
 
 def _subject(failure: Action, line: Line) -> tuple[object, ...]:

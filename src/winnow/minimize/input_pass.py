@@ -5,13 +5,14 @@ inputs one by one. What is left is then checked directly, since beliefs can be w
 input, and every pair, is left out until it has missed often enough for this bug's rate.
 """
 
+import math
 from collections.abc import Iterator
 from enum import Enum
 
 from winnow.minimize.agenda import Agenda
 from winnow.minimize.cutting import Cutting, Part
 from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
-from winnow.minimize.pacing import Timeline, longest_gap_s, with_gaps_capped
+from winnow.minimize.pacing import Timeline, longest_gap_s, with_gaps_capped, with_latest_gaps
 from winnow.replay.attempt import Subsequence
 
 # The whole trace is the dearest replay, so it waits until so many guesses have been tried.
@@ -20,7 +21,9 @@ WHOLE_TRIES = 8
 # So many inputs of any lead are expected to be needed for no reason that a guess can see.
 _UNFORESEEN_INPUTS = 0.7
 # One cut in so many keeps the lead's pace, in case the bug needs time.
-_PACED_EVERY = 10
+_PACED_EVERY, _PACED_EVERY_WHILE_GUESSING = 12, 4
+# Such cuts get this much time at first, and twice as much each time that so many have missed.
+_FIRST_PACE_S, _MISSES_FOR_EACH_PACE = 4.0, 6
 _GAP_CAPS_S = (0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0)
 
 # A lead that has never missed in so many tries is taken to be dependable.
@@ -51,6 +54,7 @@ class InputPass:
         trusted = (lead for lead in self.leads if strict is None or strict.trusts(lead))
         self.lead = next(trusted, None) or evidence.trial(Subsequence(tuple(self._inputs)))
         self._is_paced = bool(self.lead.gaps_s) and self._without_gaps().misses > 0
+        self._pace_s = self._time_to_allow_s()
         self._standard = strict or Standard(self._rate_so_far(), strict=False)
 
     def ask(self, agenda: Agenda) -> Stage:
@@ -75,10 +79,13 @@ class InputPass:
 
     def _ask_for_cuts(self, agenda: Agenda) -> bool:
         trials = self._evidence.input_trials
-        paced = sum(bool(trial.gaps_s) for trial in trials)
         pairs = self._pairs()
-        if not self._is_paced and len(trials) > _PACED_EVERY * (paced + 1) and not agenda.is_full:
-            self._cutting(pairs, is_paced=True).ask(agenda, most=1)
+        if not self._is_paced and not agenda.is_full:
+            every = _PACED_EVERY if self.lead.hits else _PACED_EVERY_WHILE_GUESSING
+            due = (len(trials) + agenda.free_slots) // every
+            lacking = due - sum(bool(trial.gaps_s) for trial in trials)
+            if lacking > 0:
+                self._cutting(pairs, is_paced=True).ask(agenda, most=lacking)
         if self._cutting(pairs, self._is_paced).ask(agenda):
             return True
         singles = self._singles()
@@ -168,9 +175,21 @@ class InputPass:
         )
         return measured_rate(complete, least=0.5, most=0.9)
 
+    def _time_to_allow_s(self) -> float:
+        """The most that the gaps of a paced cut may add up to."""
+        if self.lead.gaps_s:
+            return math.inf
+        paced = (trial for trial in self._evidence.input_trials if trial.gaps_s >= _FIRST_PACE_S)
+        misses = sum(trial.misses for trial in paced)
+        return _FIRST_PACE_S * 2.0 ** min(10, misses // _MISSES_FOR_EACH_PACE)
+
     def _bearing_on(self, is_paced: bool) -> Iterator[Trial]:
         """A miss in a hurry says nothing of what would happen with more time."""
-        least_s = max(0.01, 0.8 * self.lead.gaps_s) if is_paced else 0.0
+        least_s = 0.0
+        if is_paced:
+            least_s = max(0.01, 0.8 * self.lead.gaps_s)
+        if is_paced and not self.lead.hits:
+            least_s = 0.8 * min(self._pace_s, self._timeline.end_s)
         for trial in self._evidence.input_trials:
             if trial.hits or trial.gaps_s >= least_s:
                 yield trial
@@ -182,7 +201,7 @@ class InputPass:
             trials=[(trial.inputs, trial) for trial in self._bearing_on(is_paced)],
             standard=self._standard,
             trial_of=lambda kept: self._trial_of(kept, is_paced),
-            part_cost=0.0 if is_paced else self._part_cost(groups),
+            part_cost=self._part_cost(groups),
         )
 
     def _part_cost(self, groups: list[frozenset[int]]) -> float:
@@ -197,7 +216,8 @@ class InputPass:
 
     def _trial_of(self, kept: frozenset[int], is_paced: bool) -> Trial:
         if is_paced:
-            return self._evidence.trial(self._timeline.at_same_pace(self.lead.subsequence, kept))
+            paced = self._timeline.at_same_pace(self.lead.subsequence, kept)
+            return self._evidence.trial(with_latest_gaps(paced, self._pace_s))
         return self._evidence.trial(Subsequence(tuple(sorted(kept))))
 
     def _without_gaps(self) -> Trial:

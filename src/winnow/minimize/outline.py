@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from winnow.minimize.entries import Original
-from winnow.minimize.guesses import guess_suspicion, nearness_to_witness
+from winnow.minimize.guesses import guess_suspicion, witness_switches
 from winnow.minimize.history import read_steps
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
@@ -26,7 +26,7 @@ class Outline(Struct, frozen=True):
     inputs: tuple[OutlinedInput, ...]
     startup_s: float
     end_s: float  # when the violation was judged, since the end of the start-up
-    grace_s: float
+    grace_s: float  # that went by before then
     topology: Topology
     witness_switches: tuple[int, ...] = ()
 
@@ -57,7 +57,7 @@ def outline_of(trace: Trace) -> Outline:
         inputs=inputs,
         startup_s=summary.startup_s,
         end_s=max(summary.seconds - summary.startup_s, steps[-1].at_s if steps else 0.0),
-        grace_s=header.target.check.grace_s,
+        grace_s=0.0 if violation.invariant == "crash" else header.target.check.grace_s,
         topology=header.topology,
-        witness_switches=tuple(sorted(nearness_to_witness(violation, header.topology).switches)),
+        witness_switches=witness_switches(violation, header.topology),
     )

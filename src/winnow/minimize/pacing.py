@@ -20,14 +20,14 @@ _SLACK = 1.2
 class Timeline:
     def __init__(self, outline: Outline) -> None:
         self.inputs = {each.number: each for each in outline.inputs}
-        self._end_s = max(0.0, outline.end_s - outline.grace_s)
+        self.end_s = max(0.0, outline.end_s - outline.grace_s)
         began_s: dict[int, float] = {}
         for each in outline.inputs:
             began_s.setdefault(each.burst, each.at_s - each.wait_s)
         starts_s = list(began_s.values())
-        self._settled_s = dict(zip(began_s, [*starts_s[1:], self._end_s], strict=False))
+        self._settled_s = dict(zip(began_s, [*starts_s[1:], self.end_s], strict=False))
         self.empty_cost_s = outline.startup_s + outline.grace_s / 2 + 0.25
-        self.input_cost_s = self._end_s / max(1, len(outline.inputs))
+        self.input_cost_s = self.end_s / max(1, len(outline.inputs))
 
     def cost_s(self, subsequence: Subsequence) -> float:
         gaps_s = sum(gap.seconds for gap in subsequence.gaps)
@@ -55,7 +55,7 @@ class Timeline:
     def _at_s(self, number: int | None) -> float:
         if number is None:
             return 0.0
-        return self._end_s if number == END else self.inputs[number].at_s
+        return self.end_s if number == END else self.inputs[number].at_s
 
     def _unforced_s(self, previous: int | None, number: int) -> float:
         """About how long it is from one input to the next, if no gap lies between them."""
@@ -64,6 +64,17 @@ class Timeline:
             return wait_s
         until_s = min(self._at_s(number), self._settled_s[self.inputs[previous].burst] + wait_s)
         return max(0.0, until_s - self._at_s(previous))
+
+
+def with_latest_gaps(subsequence: Subsequence, total_s: float) -> Subsequence:
+    """Most timers that matter are still running shortly before the end."""
+    gaps = []
+    for gap in sorted(subsequence.gaps, key=lambda gap: (gap.before != END, -gap.before)):
+        seconds = round(min(gap.seconds, total_s), 2)
+        total_s -= seconds
+        if seconds >= _GAP_STEP_S:
+            gaps.append(Gap(gap.before, seconds))
+    return replace(subsequence, gaps=tuple(sorted(gaps, key=_position)))
 
 
 def longest_gap_s(subsequence: Subsequence) -> float:

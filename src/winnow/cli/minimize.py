@@ -1,0 +1,217 @@
+"""`winnow minimize` and `winnow verify`."""
+
+import os
+import time
+from contextlib import closing
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, NoReturn
+
+import typer
+
+from winnow.cli.output import CommandError, JsonFlag, Status, counted, example, finish, note, say
+from winnow.trace.errors import BadInputError
+from winnow.trace.words import describe_violation
+
+if TYPE_CHECKING:
+    from winnow.minimize.entries import Certificate
+    from winnow.minimize.ledger import Ledger
+
+app = typer.Typer()
+
+# More replays at once than this seldom shorten the wait by much.
+_MOST_JOBS_BY_DEFAULT = 32
+
+
+@app.command(
+    epilog=example(
+        "winnow minimize failure.trace -o minimal.trace",
+        "winnow minimize failure.trace -o minimal.trace --jobs 15 --max-seconds 60",
+    )
+)
+def minimize(
+    trace_path: Annotated[Path, typer.Argument(metavar="TRACE", help="A trace with a violation.")],
+    out: Annotated[
+        Path, typer.Option("--output", "-o", metavar="RESULT", help="Where to write the result.")
+    ],
+    jobs: Annotated[
+        int | None,
+        typer.Option(
+            "--jobs", "-j", min=1, metavar="N", help="Replays at a time. Default: half the cores."
+        ),
+    ] = None,
+    max_replays: Annotated[
+        int, typer.Option(min=12, metavar="N", help="Start no more replays than this in all.")
+    ] = 5000,
+    max_seconds: Annotated[
+        float | None,
+        typer.Option(min=0, metavar="S", help="After this long, certify the best lead and stop."),
+    ] = None,
+    topology: Annotated[
+        bool, typer.Option(help="After the result, look for one on fewer switches too.")
+    ] = True,
+    work: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="DIR",
+            help="Keep the log of the search here. By default it is in RESULT.work until the end.",
+        ),
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Shrink a failing trace to the few inputs and orderings that matter, and certify the result.
+
+    RESULT is written again each time that a smaller one is certified. If the search is stopped in
+    any way, the same command carries on with it. It exits with 4 if nothing could be certified.
+    """
+    began_s = time.monotonic()
+    from winnow.cli.search_display import SearchDisplay
+    from winnow.minimize.driver import Driver
+    from winnow.minimize.outline import outline_of
+    from winnow.minimize.search import Limits, Search
+    from winnow.minimize.work_folder import WorkFolder
+    from winnow.replay.driver import Replayer
+    from winnow.trace.file import read_trace
+
+    trace = read_trace(trace_path)
+    if trace.summary.violation is None:
+        raise BadInputError(f"{trace_path}: it has no violation, so there is nothing to minimize")
+    if out.is_dir() or (out.exists() and out.samefile(trace_path)):
+        raise BadInputError(f"-o {out}: name a file, and another one than the trace itself")
+    search = Search(outline_of(trace), Limits(max_replays, topology))
+    ledger = search.ledger
+    folder = WorkFolder(work or out.with_name(f"{out.name}.work"), trace.header.run_id)
+    driver = Driver(search, folder, Replayer(trace).attempt, out)
+    if folder.entries:
+        note(f"Carrying on from {folder.path}.")
+    cost: dict[str, float] = {}
+    with closing(folder), SearchDisplay(search, out, began_s) as display:
+
+        def watch() -> None:
+            display.update()
+            if ledger.finished is not None and not cost:
+                cost.update(replays=ledger.replays, seconds=round(time.monotonic() - began_s, 3))
+                with display.paused():
+                    _tell_result(ledger, out, cost, as_json)
+
+        try:
+            driver.run(jobs or _default_jobs(), max_seconds, watch)
+        except KeyboardInterrupt:
+            raise CommandError(_when_interrupted(ledger, out), Status.INTERRUPTED) from None
+        if driver.ran_to_its_end and work is None:
+            folder.remove()
+    _finish_search(ledger, out, cost, driver.ran_to_its_end, as_json)
+
+
+@app.command(epilog=example("winnow verify minimal.trace"))
+def verify(
+    path: Annotated[Path, typer.Argument(metavar="RESULT", help="A result of `winnow minimize`.")],
+    logs: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Also unpack its logs into this folder.")
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Check a result's certificate against the five logs that it holds. Nothing is run.
+
+    It exits with 2 if they do not bear it out.
+    """
+    from winnow.minimize.certificate import CertificateError, log_name, verify_trace
+    from winnow.trace.file import read_trace
+
+    result = read_trace(path)
+    try:
+        certificate = verify_trace(result)
+    except CertificateError as error:
+        raise BadInputError(f"{path}: not certified: {error}") from error
+    lines = [f"{path} is certified: {_size_of(certificate)}."]
+    attempts = (*certificate.attempts, *certificate.replaced)
+    for each in sorted(attempts, key=lambda each: each.number):
+        attempt = each.attempt
+        reason = f" ({attempt.reason})" if attempt.reason else ""
+        lines.append(f"  attempt {each.number}: {attempt.outcome}, {attempt.seconds:.1f} s{reason}")
+        log = result.attachments.get(log_name(each.number))
+        if logs is not None and log is not None:
+            _unpack(log, logs / f"attempt-{each.number}.trace")
+    finish("\n".join(lines), {"ok": True, **_fields_of(certificate)}, as_json)
+
+
+def _unpack(log: bytes, path: Path) -> None:
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(log)
+    except OSError as error:
+        raise BadInputError(f"--logs: cannot write {path}: {error.strerror}") from error
+
+
+def _default_jobs() -> int:
+    return max(1, min(_MOST_JOBS_BY_DEFAULT, len(os.sched_getaffinity(0)) // 2))
+
+
+def _tell_result(ledger: "Ledger", out: Path, cost: dict[str, float], as_json: bool) -> None:
+    from winnow.report.story import story_of
+    from winnow.trace.file import read_trace
+
+    reason = ledger.finished.reason if ledger.finished else ""
+    spent = f"{counted(int(cost['replays']), 'replay')} in {cost['seconds']:.0f} s"
+    if ledger.best is None:
+        say(f"Not certified, after {spent}: {reason}.", as_json)
+        return
+    story = story_of(read_trace(out), ledger.best, str(out))
+    say("\n".join([f"Certified, after {spent}: {reason}.", "", *story]), as_json)
+
+
+def _finish_search(
+    ledger: "Ledger", out: Path, cost: dict[str, float], is_complete: bool, as_json: bool
+) -> NoReturn:
+    from winnow.minimize.driver import finding_path, small_topology_path
+
+    lines = []
+    small_topology = None
+    if ledger.extra is not None:
+        path, switches = small_topology_path(out), len(ledger.extra.subsequence.switches or ())
+        lines.append(f"The same on {counted(switches, 'switch', 'switches')}: {path}")
+        small_topology = {"result": str(path), "switches": switches, **_fields_of(ledger.extra)}
+    findings = []
+    for finding in ledger.findings.values():
+        path = finding_path(out, finding.attempt_number)
+        lines.append(f"Another violation, in {path}: {describe_violation(finding.violation)}")
+        findings.append({"trace": str(path), "invariant": finding.violation.invariant})
+    if not is_complete:
+        lines.append("The same command, with a larger budget, carries on from here.")
+    result = {
+        "certified": ledger.best is not None,
+        "reason": ledger.finished and ledger.finished.reason,
+        "result": ledger.best and str(out),
+        **_fields_of(ledger.best),
+        **cost,
+        "small_topology": small_topology,
+        "findings": findings,
+    }
+    status = Status.DONE if ledger.best is not None else Status.NOT_CERTIFIED
+    finish("\n".join(["", *lines]), result, as_json, status)
+
+
+def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
+    if certificate is None:
+        return {"inputs": None, "orderings": None, "certificate": None}
+    return {
+        "inputs": certificate.inputs,
+        "orderings": certificate.orderings,
+        "certificate": {
+            "replays": len(certificate.attempts),
+            "reproduced": certificate.reproduced,
+            "inconclusive": len(certificate.replaced),
+            "subsequence": certificate.subsequence,
+        },
+    }
+
+
+def _size_of(certificate: "Certificate") -> str:
+    return (
+        f"{counted(certificate.inputs, 'input')} and {counted(certificate.orderings, 'ordering')}, "
+        f"reproduced in {certificate.reproduced} of {len(certificate.attempts)} fresh replays"
+    )
+
+
+def _when_interrupted(ledger: "Ledger", out: Path) -> str:
+    so_far = f"{out} has {_size_of(ledger.best)}" if ledger.best else "nothing is certified yet"
+    return f"interrupted: {so_far}. The same command carries on from here."

@@ -1,0 +1,57 @@
+"""A minimized trace, told as a story: what was done, in which order, and what broke."""
+
+import shlex
+
+from msgspec.structs import replace
+
+from winnow.minimize.entries import Certificate
+from winnow.report.orderings import orderings_in_words
+from winnow.trace.events import Input, Settle, Trace
+from winnow.trace.words import describe_evidence, describe_line, describe_violation
+
+
+def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[str]:
+    """The lines of the story. Inputs keep the numbers that they have in the original trace."""
+    original = certificate.original
+    switches = len(result.header.topology.switches)
+    orderings = orderings_in_words(result)
+    violation = result.summary.violation or original.violation
+    path = shlex.quote(file_name)
+    return [
+        f"Inputs ({certificate.inputs} of {original.inputs:,}, on {switches:,} switches):",
+        *(_input_lines(result) or ["  none: it happens at start-up"]),
+        "",
+        f"Orderings ({certificate.orderings}):" if orderings else "Orderings: none is needed.",
+        *(f"  - {ordering}" for ordering in orderings),
+        "",
+        "Violation:",
+        f"  {describe_violation(violation)}",
+        *(f"  {part}" for part in describe_evidence(violation.witnesses[0])),
+        "",
+        f"It reproduced in {certificate.reproduced} of {len(certificate.attempts)} fresh replays.",
+        f"  Replay it:        winnow replay {path}",
+        f"  Check the proof:  winnow verify {path}",
+        f"  Make it a test:   winnow export {path} --format scenario",
+    ]
+
+
+def _input_lines(result: Trace) -> list[str]:
+    lines: list[str] = []
+    has_settled = False
+    for record in result.records:
+        if isinstance(record, Settle):
+            has_settled = bool(lines)
+        elif isinstance(record, Input):
+            if has_settled:
+                lines.append(f"{'':>8}  (the network settles)")
+            lines.append(f"{record.number:>8}  {_describe(record)}")
+            has_settled = False
+    return lines
+
+
+def _describe(record: Input) -> str:
+    # What it waits for, if anything still, is among the orderings.
+    line = replace(record.line, wait_s=0.0, after=None, alias=None)
+    remarks = ["the master"] if line.replica is not None and line.replica == record.master else []
+    remarks += [line.id] if line.id else []
+    return describe_line(line) + "".join(f" [{remark}]" for remark in remarks)

@@ -1,0 +1,102 @@
+from collections.abc import Callable
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from tests.minimize.logs import log_of
+from tests.minimize.planted import ANOTHER, RECORDED, Bug
+from winnow.minimize.certificate import (
+    CERTIFICATE,
+    CertificateError,
+    build_result,
+    log_name,
+    verify,
+)
+from winnow.minimize.entries import Certificate, NumberedAttempt
+from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.events import Trace
+from winnow.trace.file import encode_trace, parse_trace
+
+BUG = Bug(10, (frozenset([2, 5]),))
+KEPT = Subsequence((2, 5), orderings=())
+
+
+def batch(outcomes: str) -> tuple[Certificate, dict[int, bytes]]:
+    hit = Attempt("reproduced", KEPT.identity(), violation=RECORDED)
+    miss = Attempt("missed", KEPT.identity())
+    attempts = tuple(
+        NumberedAttempt(number, replace(hit if outcome == "h" else miss, run_id=f"run-{number}"))
+        for number, outcome in enumerate(outcomes)
+    )
+    logs = {each.number: encode_trace(log_of(BUG, KEPT, each.attempt)) for each in attempts}
+    return Certificate(KEPT, 0, attempts, (), BUG.outline().original), logs
+
+
+CLAIM, LOGS = batch("mhhmh")
+
+
+def test_a_result_shows_a_hit_and_holds_all_five_logs() -> None:
+    data = build_result(CLAIM, LOGS)
+    result = parse_trace(data)
+    assert verify(data) == CLAIM
+    assert result.summary.violation == RECORDED
+    assert [result.attachments[log_name(number)] for number in LOGS] == list(LOGS.values())
+
+
+def test_no_result_is_built_from_two_hits() -> None:
+    with pytest.raises(CertificateError, match="only 2 of its five"):
+        build_result(*batch("mhhmm"))
+
+
+def attached(name: str, content: bytes | None) -> Callable[[Trace], Trace]:
+    def forge(result: Trace) -> Trace:
+        others = {key: value for key, value in result.attachments.items() if key != name}
+        return replace(result, attachments=others if content is None else others | {name: content})
+
+    return forge
+
+
+def claiming(**changes: object) -> Callable[[Trace], Trace]:
+    return attached(CERTIFICATE, msgpack.encode(replace(CLAIM, **changes)))
+
+
+def with_last_log(forge: Callable[[Trace], Trace]) -> Callable[[Trace], Trace]:
+    return attached(log_name(4), encode_trace(forge(parse_trace(LOGS[4]))))
+
+
+def ending_otherwise(log: Trace) -> Trace:
+    return replace(log, summary=replace(log.summary, violation=ANOTHER))
+
+
+def of_another_build(log: Trace) -> Trace:
+    target = replace(log.header.target, env={"BUILD": "other"})
+    return replace(log, header=replace(log.header, target=target))
+
+
+def with_more_inputs(_: Trace) -> Trace:
+    return log_of(BUG, Subsequence((2, 5, 7)), CLAIM.attempts[4].attempt)
+
+
+@pytest.mark.parametrize(
+    ("forge", "complaint"),
+    [
+        (attached(CERTIFICATE, None), "no certificate"),
+        (attached(CERTIFICATE, b"nonsense"), "cannot be read"),
+        (attached(log_name(0), None), "attempt 0 is missing"),
+        (attached(log_name(3), LOGS[3][:-9]), "not a replay's log"),
+        (attached(log_name(0), LOGS[1]), "another run or outcome"),
+        (claiming(attempts=batch("hhhhh")[0].attempts), "another run or outcome"),
+        (claiming(attempts=CLAIM.attempts[1:]), "4 attempts"),
+        (claiming(attempts=CLAIM.attempts[1:2] * 5), "five fresh runs"),
+        (claiming(subsequence=Subsequence((2,), orderings=())), "another subsequence"),
+        (with_last_log(with_more_inputs), "another subsequence"),
+        (with_last_log(ending_otherwise), "recorded violation"),
+        (with_last_log(of_another_build), "another controller"),
+        (lambda result: replace(result, records=result.records[::-1]), "run that it shows"),
+    ],
+)
+def test_a_forged_result_is_found_out(forge: Callable[[Trace], Trace], complaint: str) -> None:
+    forged = encode_trace(forge(parse_trace(build_result(CLAIM, LOGS))))
+    with pytest.raises(CertificateError, match=complaint):
+        verify(forged)

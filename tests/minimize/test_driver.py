@@ -1,0 +1,169 @@
+"""The local executor, with real processes and files, and a planted bug in place of a controller."""
+
+import multiprocessing
+import os
+import random
+import signal
+import time
+from collections.abc import Callable
+from contextlib import closing
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+
+import pytest
+from msgspec import json
+
+from tests.minimize.logs import replay_with_log
+from tests.minimize.planted import ANOTHER, Bug
+from winnow.minimize.certificate import verify
+from winnow.minimize.driver import Driver, finding_path, small_topology_path
+from winnow.minimize.entries import Entry, Sealed, Started
+from winnow.minimize.ledger import Ledger
+from winnow.minimize.pool import Pool, Replay
+from winnow.minimize.search import Limits, Search
+from winnow.minimize.work_folder import WorkFolder
+from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.errors import BadInputError
+from winnow.trace.file import read_trace
+
+CAUSE = (7, 30, 58)
+BUG = Bug(60, (frozenset(CAUSE),))
+NO_TOPOLOGY = Limits(topology=False)
+
+
+def minimize(
+    folder: Path,
+    replay: Replay = partial(replay_with_log, BUG),  # noqa: B008
+    limits: Limits = NO_TOPOLOGY,
+    watch: Callable[[Ledger], None] = lambda _: None,
+) -> Ledger:
+    search = Search(BUG.outline(), limits)
+    with closing(WorkFolder(folder / "work", "planted")) as work:
+        driver = Driver(search, work, replay, folder / "out.trace")
+        driver.run(4, None, lambda: watch(search.ledger))
+    return search.ledger
+
+
+def result_inputs(folder: Path) -> tuple[int, ...]:
+    return verify((folder / "out.trace").read_bytes()).subsequence.inputs
+
+
+def entries_in(folder: Path) -> list[Entry]:
+    _, *lines, _ = (folder / "work" / "entries.jsonl").read_bytes().split(b"\n")
+    return json.Decoder(Entry).decode_lines(b"\n".join(lines))
+
+
+def test_the_result_and_the_small_topology_are_written_and_verify(tmp_path: Path) -> None:
+    minimize(tmp_path, limits=Limits())
+    assert result_inputs(tmp_path) == CAUSE
+    small = verify(small_topology_path(tmp_path / "out.trace").read_bytes())
+    assert small.subsequence.switches == (1, 2)
+
+
+def test_sigkill_again_and_again_loses_no_verdict_and_repeats_no_attempt(tmp_path: Path) -> None:
+    def die_at(replays: int, ledger: Ledger) -> None:
+        if ledger.replays >= replays:
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    before: list[Entry] = []
+    for replays in range(3, 1000, 7):
+        process = multiprocessing.get_context("fork").Process(
+            target=minimize, args=(tmp_path,), kwargs={"watch": partial(die_at, replays)}
+        )
+        process.start()
+        process.join()
+        entries = entries_in(tmp_path)
+        assert entries[: len(before)] == before
+        before = entries
+        if process.exitcode == 0:
+            break
+        assert process.exitcode == -signal.SIGKILL
+    assert replays > 50
+    assert result_inputs(tmp_path) == CAUSE
+    numbers = [entry.number for entry in before if isinstance(entry, Started)]
+    assert len(numbers) == len(set(numbers))
+    sealed = set()
+    for entry in before:
+        if isinstance(entry, Sealed):
+            sealed.add(entry.subsequence)
+        elif isinstance(entry, Started):
+            assert entry.subsequence.identity() not in sealed
+
+
+def test_a_line_that_a_crash_cut_short_is_dropped(tmp_path: Path) -> None:
+    minimize(tmp_path, limits=Limits(replays=20))
+    with (tmp_path / "work" / "entries.jsonl").open("ab") as entries:
+        entries.write(b'{"entry":"started","num')
+    minimize(tmp_path)
+    assert result_inputs(tmp_path) == CAUSE
+    assert entries_in(tmp_path)
+
+
+def test_a_larger_budget_carries_on_where_a_smaller_one_stopped(tmp_path: Path) -> None:
+    assert minimize(tmp_path, limits=Limits(replays=30)).replays <= 30
+    before = entries_in(tmp_path)
+    minimize(tmp_path)
+    assert entries_in(tmp_path)[: len(before)] == before
+    assert result_inputs(tmp_path) == CAUSE
+
+
+def test_a_result_that_was_deleted_is_written_again_with_no_replay(tmp_path: Path) -> None:
+    replays = minimize(tmp_path).replays
+    (tmp_path / "out.trace").unlink()
+    assert minimize(tmp_path).replays == replays
+    assert result_inputs(tmp_path) == CAUSE
+
+
+def test_a_damaged_log_of_entries_is_refused_and_not_taken_for_an_empty_one(tmp_path: Path) -> None:
+    minimize(tmp_path, limits=Limits(replays=20))
+    path = tmp_path / "work" / "entries.jsonl"
+    path.write_bytes(path.read_bytes().replace(b'"ended"', b'"endxd"', 1))
+    with pytest.raises(BadInputError, match="delete the folder"):
+        minimize(tmp_path)
+
+
+def test_what_another_trace_left_in_the_folder_is_not_used(tmp_path: Path) -> None:
+    minimize(tmp_path, limits=Limits(replays=20))
+    with closing(WorkFolder(tmp_path / "work", "another trace")) as folder:
+        assert folder.entries == []
+
+
+def test_a_second_search_in_the_same_folder_is_refused(tmp_path: Path) -> None:
+    def is_refused() -> None:
+        with pytest.raises(BadInputError, match="another `winnow minimize`"):
+            WorkFolder(tmp_path, "planted")
+
+    with closing(WorkFolder(tmp_path, "planted")):
+        process = multiprocessing.get_context("fork").Process(target=is_refused)
+        process.start()
+        process.join()
+    assert process.exitcode == 0
+
+
+def test_replays_whose_process_dies_cost_only_time(tmp_path: Path) -> None:
+    def replay(subsequence: Subsequence, log: Path) -> Attempt:
+        if random.Random().random() < 0.2:
+            os.kill(os.getpid(), signal.SIGKILL)
+        return replay_with_log(BUG, subsequence, log)
+
+    minimize(tmp_path, replay)
+    assert result_inputs(tmp_path) == CAUSE
+
+
+def test_a_replay_that_hangs_is_inconclusive(tmp_path: Path) -> None:
+    def hang(subsequence: Subsequence, log: Path) -> Attempt:
+        while True:
+            time.sleep(1)
+
+    with closing(Pool(hang)) as pool:
+        pool.start(0, Subsequence(CAUSE), tmp_path / "log", patience_s=0.0)
+        assert pool.collect(0.01)[0].outcome == "inconclusive"
+
+
+def test_another_violation_is_saved_as_a_trace_of_its_own(tmp_path: Path) -> None:
+    bug = replace(BUG, another_bug=frozenset([58]))
+    [finding] = minimize(tmp_path, partial(replay_with_log, bug)).findings.values()
+    path = finding_path(tmp_path / "out.trace", finding.attempt_number)
+    assert read_trace(path).summary.violation == ANOTHER
+    assert result_inputs(tmp_path) == CAUSE

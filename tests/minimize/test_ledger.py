@@ -1,0 +1,131 @@
+import pytest
+
+from tests.minimize.planted import RECORDED
+from winnow.minimize.entries import (
+    Certificate,
+    Ended,
+    Finished,
+    Lost,
+    Original,
+    Reported,
+    Sealed,
+    Started,
+)
+from winnow.minimize.ledger import Ledger, LedgerError
+from winnow.replay.attempt import Attempt, Subsequence
+
+SMALL = Subsequence((1, 2), orderings=())
+LARGE = Subsequence((1, 2, 3), orderings=())
+ORIGINAL = Original("original", 10, 1000, 4, RECORDED)
+
+
+def run(ledger: Ledger, subsequence: Subsequence, outcomes: str, in_batch: bool = False) -> None:
+    """Each letter is an attempt: h for a hit, m for a miss, i for an inconclusive one."""
+    identity = subsequence.identity()
+    attempts = {
+        "h": Attempt("reproduced", identity),
+        "m": Attempt("missed", identity),
+        "i": Attempt("inconclusive", identity),
+    }
+    for outcome in outcomes:
+        number = ledger.next_number
+        ledger.record(Started(number, subsequence, in_batch))
+        ledger.record(Ended(number, attempts[outcome]))
+
+
+def certify(ledger: Ledger, subsequence: Subsequence, orderings: int = 0) -> Reported:
+    run(ledger, subsequence, "h")
+    run(ledger, subsequence, "hhhhh", in_batch=True)
+    ledger.record(Sealed(subsequence.identity(), "certified", 0))
+    batch = tuple(ledger.standings[subsequence].batch)
+    return Reported(Certificate(subsequence, orderings, batch, (), ORIGINAL))
+
+
+def test_a_number_is_never_used_again_even_if_its_attempt_was_lost() -> None:
+    ledger = Ledger()
+    ledger.record(Started(7, SMALL))
+    ledger.record(Lost(7, "its worker died"))
+    with pytest.raises(LedgerError):
+        ledger.record(Started(7, LARGE))
+
+
+def test_the_late_answer_of_a_lost_attempt_counts_for_nothing() -> None:
+    ledger = Ledger()
+    ledger.record(Started(0, SMALL))
+    ledger.record(Lost(0, "its worker froze"))
+    with pytest.raises(LedgerError):
+        ledger.record(Ended(0, Attempt("reproduced", SMALL.identity())))
+    assert ledger.standings[SMALL].hits == 0
+
+
+def test_an_answer_for_another_subsequence_is_refused_and_changes_nothing() -> None:
+    ledger = Ledger()
+    ledger.record(Started(0, SMALL))
+    with pytest.raises(LedgerError):
+        ledger.record(Ended(0, Attempt("reproduced", LARGE.identity())))
+    assert list(ledger.running) == [0]
+
+
+def test_a_verdict_waits_for_running_attempts_and_is_then_final() -> None:
+    ledger = Ledger()
+    run(ledger, SMALL, "mm")
+    ledger.record(Started(9, SMALL))
+    verdict = Sealed(SMALL.identity(), "does-not-reproduce", 2)
+    with pytest.raises(LedgerError):
+        ledger.record(verdict)
+    ledger.record(Lost(9, "fenced off"))
+    ledger.record(verdict)
+    for entry in (verdict, Started(10, SMALL)):
+        with pytest.raises(LedgerError):
+            ledger.record(entry)
+
+
+def test_inconclusive_attempts_allow_no_verdict() -> None:
+    ledger = Ledger()
+    run(ledger, SMALL, "iiiiiiii")
+    assert ledger.standings[SMALL].seal() is None
+
+
+def test_only_a_lead_gets_a_batch() -> None:
+    ledger = Ledger()
+    run(ledger, SMALL, "m")
+    assert not ledger.may_start(SMALL, in_batch=True)
+
+
+@pytest.mark.parametrize(
+    ("batch", "verdict"), [("hmhmh", "certified"), ("hhmmm", "flaky"), ("hihimmih", "certified")]
+)
+def test_a_batch_is_five_conclusive_attempts_and_earlier_hits_are_not_among_them(
+    batch: str, verdict: str
+) -> None:
+    ledger = Ledger()
+    run(ledger, SMALL, "hhh")
+    run(ledger, SMALL, batch[:-1], in_batch=True)
+    assert ledger.standings[SMALL].seal() is None
+    run(ledger, SMALL, batch[-1], in_batch=True)
+    sealed = ledger.standings[SMALL].seal()
+    assert sealed is not None
+    assert sealed.verdict == verdict
+    assert not ledger.may_start(SMALL, in_batch=True)
+
+
+def test_a_flaky_subsequence_is_neither_certified_nor_reported() -> None:
+    ledger = Ledger()
+    run(ledger, SMALL, "h")
+    run(ledger, SMALL, "hhmmm", in_batch=True)
+    with pytest.raises(LedgerError):
+        ledger.record(Sealed(SMALL.identity(), "certified", 3))
+    ledger.record(Sealed(SMALL.identity(), "flaky", 3))
+    batch = tuple(ledger.standings[SMALL].batch)
+    with pytest.raises(LedgerError):
+        ledger.record(Reported(Certificate(SMALL, 0, batch, (), ORIGINAL)))
+    with pytest.raises(LedgerError):
+        ledger.record(Finished(certified=True, reason=""))
+
+
+def test_neither_inputs_nor_orderings_rise_between_reports() -> None:
+    ledger = Ledger()
+    ledger.record(certify(ledger, SMALL, orderings=2))
+    for larger in (certify(ledger, LARGE), certify(ledger, Subsequence((1,), (1, 2, 3)), 3)):
+        with pytest.raises(LedgerError, match="never grows"):
+            ledger.record(larger)
