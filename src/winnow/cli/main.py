@@ -13,7 +13,7 @@ from typing import Annotated, Any, NoReturn
 import typer
 from typer.core import TyperGroup
 
-from winnow.cli import export, jobs, nodes, operate, replay, runs, show, topology
+from winnow.cli import export, jobs, minimize, nodes, operate, replay, runs, show, topology
 from winnow.cli.output import (
     JSON_WANTED,
     CommandError,
@@ -102,6 +102,7 @@ def _winnow(
 
 app.add_typer(runs.app)
 app.add_typer(replay.app)
+app.add_typer(minimize.app)
 app.add_typer(export.app)
 app.add_typer(show.app)
 app.add_typer(topology.app)

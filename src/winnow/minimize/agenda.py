@@ -42,6 +42,9 @@ class Agenda:
         self._add(trial.subsequence, lacking - self.pending(trial), False, speculative)
         return lacking > 0
 
+    def want_one_more(self, trial: Trial) -> None:
+        self._add(trial.subsequence, 1 - self.pending(trial), in_batch=False, speculative=False)
+
     def want_batch(self, subsequence: Subsequence, places: int) -> None:
         if not any(ask.in_batch and ask.subsequence == subsequence for ask in self.asks):
             self._add(subsequence, places, in_batch=True, speculative=False)

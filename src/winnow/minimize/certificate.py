@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
 from winnow.replay.attempt import ATTEMPT, Attempt
+from winnow.replay.sameness import same_violation
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import encode_trace, parse_trace
@@ -112,7 +113,7 @@ def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt
     if attempt.outcome == "reproduced":
         seen = log.summary.violation
         _require(
-            seen is not None and seen.invariant == certificate.original.violation.invariant,
+            seen is not None and same_violation(certificate.original.violation, seen),
             f"{name} does not end in the recorded violation",
         )
         _require(attempt.orderings <= certificate.orderings, f"{name} needed more orderings")

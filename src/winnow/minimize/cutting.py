@@ -26,6 +26,7 @@ _NEEDED_WIDTH = 12
 _UNMASKED_SHARE = 0.8
 # A cut that is this likely to pass is given all the tries that it needs at once.
 _SAFE_AT = 0.7
+_MOST_AT_ONCE = 4  # of the same cut
 _MOST_REFUSALS = 30
 
 
@@ -65,11 +66,11 @@ class Cutting(Generic[Member]):
             if cut is None:
                 break
             trial = self._trial_of(cut)
-            tries = trial.tries + agenda.pending(trial) + 1
-            if agenda.want(trial, tries, speculative=agenda.width >= _NEEDED_WIDTH):
-                is_open = True
-            asked += not trial.is_spent
-            refused += trial.is_spent
+            before = agenda.pending(trial)
+            tries = trial.tries + min(before + 1, _MOST_AT_ONCE)
+            is_open |= agenda.want(trial, tries, speculative=agenda.width >= _NEEDED_WIDTH)
+            asked += agenda.pending(trial) - before
+            refused += agenda.pending(trial) == before
             belief.suppose(cut.left_out, miss)
         return is_open
 

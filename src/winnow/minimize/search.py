@@ -224,7 +224,10 @@ class Search:
             return False
         if standing is None or not standing.hits:
             misses = standing.misses if standing else 0
-            return misses < _TRIES_FOR_A_LEAD and agenda.want(trial, trial.tries + 1)
+            if misses >= _TRIES_FOR_A_LEAD or trial.inconclusive >= _MOST_REPLACED:
+                return False
+            agenda.want_one_more(trial)
+            return True
         if len(standing.replaced) >= _MOST_REPLACED:
             return False
         agenda.want_batch(trial.subsequence, standing.batch_places)
