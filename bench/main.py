@@ -75,7 +75,9 @@ def measure(client: Client, cases: list[Case], campaigns: int, limit_s: float) -
 
 def _start_campaigns(client: Client, like: Case, count: int) -> list[str]:
     """On a build with no bug, so that they keep their workers and add no jobs."""
-    request = CampaignRequest(kestrel([]), load_topology(like.topology), like.seed, like.events, count)
+    request = CampaignRequest(
+        kestrel([]), load_topology(like.topology), like.seed, like.events, count
+    )
     return client.start_campaign(request)
 
 

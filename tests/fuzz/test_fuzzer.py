@@ -164,12 +164,14 @@ def test_no_packet_in_and_no_piece_of_an_unframed_stream_is_dropped() -> None:
     assert dropped == {"PORT_STATUS", "FLOW_MOD"}
 
 
-def test_drops_never_pile_up_to_eat_every_retry() -> None:
+def test_drops_pile_up_only_as_far_as_the_target_allows() -> None:
     target = replace(TARGET, fuzz_weights={"drop": 1000})
     drops = [
         sum(line.do == "drop" for line in burst) for burst in run(1, generate("ring:8"), target)
     ]
     assert max(drops) == 4  # two pieces of news, each of which may travel two ways
+    harsh = run(1, generate("ring:8"), replace(target, fuzz_drops_per_burst=50), count=200)
+    assert max(sum(line.do == "drop" for line in burst) for burst in harsh) > 20
 
 
 @pytest.mark.parametrize("replicas", [1, 3])

@@ -36,15 +36,13 @@ _ANSWERS_TO_MOVE: tuple[Reaction, ...] = (
     SwitchMessage("to-controller", "BARRIER_REPLY", is_local=True),
 )
 
-# A drop stays armed until the settle ends. Many of them would eat every retry, and no controller
-# could mend the damage in time.
-_MOST_IN_BURST: dict[Action, int] = {"drop": 2, "hold": 8}
-
+_HOLDS_PER_BURST = 8
 _TIMED_LAST_LINES = 3
 _AFTER_SHARE = 0.3
 _AFTER_SHARE_WHEN_CAUGHT = 0.8
 _PAUSE_SHARE = 0.15
 _PAUSE_S = (0.0005, 0.03)
+_ELECTION_PAUSE_SHARE = 0.4
 _RELEASE_SHARE = 0.3
 _LEAST_PATIENCE_S = 0.005
 
@@ -57,6 +55,7 @@ class Aimer:
         self._replicas = target.replicas
         # Without framing, a drop would tear a message apart.
         self._may_drop_peer_messages = target.peers.framing != "opaque"
+        self._most_traps = {"drop": target.fuzz_drops_per_burst, "hold": _HOLDS_PER_BURST}
         self._laid: Counter[Action] = Counter()
 
     def lines_for(self, plan: Plan) -> list[Line]:
@@ -119,7 +118,7 @@ class Aimer:
         traps: list[Line] = []
         caught = None
         for action, mean_count, choices in wanted:
-            most = _MOST_IN_BURST[action]
+            most = self._most_traps[action]
             count = int(min(mean_count, most / len(plan.lines)) + self._chance.random())
             for _ in range(min(count, most - self._laid[action])):
                 if reaction := self._pick(choices):
@@ -147,18 +146,15 @@ class Aimer:
                 return [Selector(state=name)]
             case PeerMessage(word, is_from_master):
                 sender = "master" if is_from_master and is_trap else None
-                receiver = None
-                if is_trap and not takes_both:
-                    receiver = self._pick_backup() if is_from_master else None
+                receiver = self._pick_backup() if sender and not takes_both else None
                 selector = Selector(sender=sender, receiver=receiver, contains=word or "")
                 return [selector] * (1 + takes_both)
         switches: list[int | None] = [None]
         if reaction.is_local and sites:
             switches = [*sites] if takes_both else [self._chance.choice(sites)]
         elif is_trap and self._chance.random() < 0.3:
-            switches = [
-                self._chance.choice([*sites, *list(self._repertoire.programmed)[-4:], None])
-            ]
+            lately_programmed = list(self._repertoire.programmed)
+            switches = [self._chance.choice([*sites, *lately_programmed, None])]
         replica = None
         if is_trap and reaction.type == "PORT_STATUS" and self._replicas > 1:
             replica = "master" if self._chance.random() < 0.7 else self._pick_backup()
@@ -187,10 +183,9 @@ class Aimer:
             patience_s = min(patience_s, self._grace_s / (4 if is_slow else 25))
             anyone = replace(selector, replica=None, sender=None, receiver=None)
             return replace(SETTLE, after=anyone, within_s=round(patience_s, 4))
-        if is_slow and self._chance.random() < 0.4:
-            return replace(
-                SETTLE, wait_s=self._draw_seconds(self._grace_s / 100, self._grace_s / 4)
-            )
+        if is_slow and self._chance.random() < _ELECTION_PAUSE_SHARE:
+            wait_s = self._draw_seconds(self._grace_s / 100, self._grace_s / 4)
+            return replace(SETTLE, wait_s=wait_s)
         if self._chance.random() < _PAUSE_SHARE:
             return replace(SETTLE, wait_s=self._draw_seconds(*_PAUSE_S))
         return SETTLE

@@ -70,7 +70,7 @@ class _Stretch:
 
 class Repertoire:
     def __init__(self) -> None:
-        self.programmed: deque[int] = deque(maxlen=64)  # the switches that last got flow-mods
+        self.programmed: deque[int] = deque(maxlen=4)  # the switches that last got flow-mods
         self._stimuli: Counter[Stimulus] = Counter()
         self._sightings: dict[Stimulus, dict[Reaction, _Sightings]] = {}
         self._overall: Counter[Reaction] = Counter()

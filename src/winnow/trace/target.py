@@ -9,6 +9,10 @@ Framing = Literal["lines", "u32", "opaque"]
 # In the order in which they are reported, when several are violated at once.
 INVARIANTS = ("crash", "one-master", "loop", "isolation", "blackhole")
 
+# A drop stays armed until the settle ends. Many of them would eat every retry, and few controllers
+# could mend the damage within their grace.
+DROPS_PER_BURST = 2
+
 
 class Peers(Struct, frozen=True, forbid_unknown_fields=True):
     framing: Framing = "opaque"
@@ -61,3 +65,4 @@ class Target(Struct, frozen=True):
     fingerprints: Fingerprints = Fingerprints()
     fuzz_weights: dict[str, float] = {}
     files: tuple[TargetFile, ...] = ()
+    fuzz_drops_per_burst: int = DROPS_PER_BURST

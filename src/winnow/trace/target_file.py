@@ -15,6 +15,7 @@ from winnow.trace.lines import FAULT_KINDS
 from winnow.trace.placeholders import check_placeholders
 from winnow.trace.positions import toml_line
 from winnow.trace.target import (
+    DROPS_PER_BURST,
     INVARIANTS,
     Check,
     Fingerprints,
@@ -32,6 +33,7 @@ MAX_FILES_BYTES = 60 * 2**20
 
 class _Fuzz(Struct, forbid_unknown_fields=True):
     weights: dict[str, float] = {}
+    drops_per_burst: int = DROPS_PER_BURST
 
 
 class _Document(Struct, forbid_unknown_fields=True):
@@ -125,6 +127,7 @@ def _target_of(document: _Document, path: Path) -> Target:
         switches=document.switches,
         fingerprints=document.fingerprints,
         fuzz_weights=document.fuzz.weights,
+        fuzz_drops_per_burst=document.fuzz.drops_per_burst,
     )
     check_target(target)
     folder = path.parent
@@ -168,6 +171,8 @@ def _check_limits(target: Target) -> None:
             raise FlawError(("check", key), f'"{key}" is {seconds} (give seconds, above 0)')
     if not 0 <= (target.check.quiet_s or 0) < math.inf:
         raise FlawError(("check", "quiet"), '"quiet" is out of range (give seconds, 0 or more)')
+    if target.fuzz_drops_per_burst < 0:
+        raise FlawError(("fuzz", "drops_per_burst"), "choose 0 or more drops")
     if not 1 <= target.switches.tables <= 254:
         raise FlawError(("switches", "tables"), "choose between 1 and 254 tables")
     if not 1 <= target.switches.table_size < 2**32:
