@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from bench.alternatives.replay_by_timing import finish
 from winnow.replay.attempt import Subsequence
-from winnow.replay.bursts import Event, Reader
+from winnow.replay.bursts import Event, Reader, Step
 from winnow.replay.fingerprints import Printer, Typer
 from winnow.replay.parts import Parts
 from winnow.testbed.options import Options
@@ -91,7 +91,8 @@ def replay_in_total_order(
         last_us = int(1e6 * trace.summary.startup_s)
         for burst in reader.bursts:
             events = [each for each in burst.events if not each.is_chatter]
-            for item in sorted([*burst.steps, *events], key=lambda each: each.position):
+            items: list[Step | Event] = [*burst.steps, *events]
+            for item in sorted(items, key=lambda each: each.position):
                 if run.is_over:
                     return finish(run, trace)
                 if run.testbed.now_s > longest_s:

@@ -10,7 +10,7 @@ its own --shard, and report on all their files.
 import argparse
 import os
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from multiprocessing import get_context
@@ -83,7 +83,7 @@ def _run(arguments: argparse.Namespace) -> None:
             output.write(msgspec.json.encode(result) + b"\n")
 
 
-def _in_processes(tasks: list[Callable[[], Answer]], jobs: int, pins: bool) -> Iterator[Answer]:
+def _in_processes(tasks: Sequence[Callable[[], Answer]], jobs: int, pins: bool) -> Iterator[Answer]:
     """Each in a fresh process."""
     cores = sorted(os.sched_getaffinity(0))
     seats: SimpleQueue[set[int]] = SimpleQueue()
