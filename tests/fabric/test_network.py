@@ -8,9 +8,10 @@ from tests.fabric import messages as of
 from tests.fabric.messages import apply, flow_mod, match, output
 from tests.fabric.rig import EDGE, LIMITS, MACS, SPARE, TOPOLOGY, Rig
 from winnow.fabric.invariants import Checker
-from winnow.fabric.network import MAX_WARNINGS, Network
+from winnow.fabric.network import MAX_STORM_COPIES, MAX_WARNINGS, Network
 from winnow.fabric.switch import Switch, SwitchLike
 from winnow.trace.target import Switches
+from winnow.trace.topology_file import load_topology
 
 TO_CONTROLLER = flow_mod(instructions=apply(output(of.CONTROLLER)), priority=0)
 
@@ -88,6 +89,16 @@ def test_a_broadcast_storm_ends_after_every_port_has_seen_it(rig: Rig) -> None:
         rig.send(flow_mod(instructions=apply(output(of.FLOOD))), switch=switch)
     rig.network.host_send("red1", "red2", 0.0)
     assert rig.network.frames_received == {"red1": 2, "red2": 2, "blue3": 2}
+
+
+def test_a_storm_whose_headers_keep_changing_ends_too() -> None:
+    topology = load_topology("mesh:40")
+    rig = Rig(topology)
+    storm = apply(of.DEC_TTL, output(of.FLOOD), output(of.CONTROLLER))
+    for switch in topology.switches:
+        rig.send(flow_mod(instructions=storm), switch=switch)
+    rig.network.host_send(topology.hosts[0].name, topology.hosts[1].name, 0.0)
+    assert 0 < len(rig.network.outbox) < MAX_STORM_COPIES / 10
 
 
 def test_only_real_changes_are_counted(rig: Rig) -> None:

@@ -220,7 +220,8 @@ class Traffic:
         choose = self._random.choice
         ports = pack("!HH", choose(_SERVICES), choose(_SERVICES))
         start, checksum_offset = {
-            1: (bytes((choose((0, 8)), 0)), 2),
+            # Open vSwitch gets the checksum of an all-zero message wrong, hence the identifier.
+            1: (pack("!B3xH", choose((0, 8)), 1), 2),
             6: (ports + pack("!IIBB", 1, 0, 0x50, 2), 16),
             17: (ports + pack("!H", 32), 6),
             58: (pack("!B7x", 135) + choose(_IPV6).to_bytes(16) + b"\x01\x01\x02", 2),

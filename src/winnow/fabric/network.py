@@ -13,8 +13,8 @@ from winnow.trace.target import Switches
 from winnow.trace.topology import Topology
 
 MAX_WARNINGS = 100
-# How many ports the copies of one real frame may enter. A broadcast storm ends here at the latest.
-MAX_STORM_ARRIVALS = 20_000
+# How many copies and packet-ins one real frame may give rise to. A storm ends here at the latest.
+MAX_STORM_COPIES = 50_000
 
 
 class Network:
@@ -191,11 +191,13 @@ class Network:
     def _carry(self, pending: deque[Arrival], now_s: float) -> None:
         """Forward real frames until none is left. A port takes the same frame only once."""
         seen: set[Arrival] = set()
-        while pending and len(seen) < MAX_STORM_ARRIVALS:
+        copies = 0
+        while pending and copies < MAX_STORM_COPIES:
             arrival = pending.popleft()
             if arrival not in seen:
                 seen.add(arrival)
                 switch, in_port, frame = arrival
                 effects = self.switches[switch].take_frame(in_port, frame, now_s)
                 self._absorb(switch, effects)
+                copies += len(effects.frames) + len(effects.messages)
                 pending += self._cross_links(switch, effects.frames)
