@@ -53,4 +53,5 @@ compares which invariants are violated with a plain reading of their definitions
 fail, eight lines of the voiding, sharing and loop logic were broken one at a time. It caught all eight.
 
 **Still slow:** a flood on a network with cycles that also decrements the TTL never repeats its headers, so each sender's
-walk runs to its budget. That was not measured at full size.
+walk runs to its budget. On `fat-tree:400` with such a rule on every switch, the first check took 18 s and 843 MB. It
+ends, and reports the violation, but it is far over budget.
