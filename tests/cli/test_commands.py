@@ -125,14 +125,15 @@ def test_a_controller_that_fails_to_start_is_shown_with_its_log(tmp_path: Path) 
     assert "\x1b" not in done.stderr
 
 
-def test_ctrl_c_leaves_no_traceback_and_no_partial_trace(tmp_path: Path) -> None:
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM])
+def test_an_interrupt_leaves_no_traceback_and_no_partial_trace(tmp_path: Path, ending: int) -> None:
     command = [WINNOW, "fuzz", str(KESTREL), "-t", "ring:4", "-o", str(tmp_path / "run.trace")]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         while not any(tmp_path.iterdir()):
             assert process.poll() is None
             time.sleep(0.05)
         time.sleep(1)
-        process.send_signal(signal.SIGINT)
+        process.send_signal(ending)
         _, errors = process.communicate()
     assert process.returncode == 130
     assert "Traceback" not in errors

@@ -1,6 +1,7 @@
 """`winnow record` and `winnow fuzz`."""
 
 import secrets
+import signal
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -67,7 +68,8 @@ def record(
     topology = load_topology(topology_spec)
     states = [state.name for state in target.states]
     lines = load_scenario(scenario, topology, target.replicas, states)
-    summary = recorder.record(target, topology, lines, out, Options(switch_processes))
+    with _ending_cleanly():
+        summary = recorder.record(target, topology, lines, out, Options(switch_processes))
     _finish_run(summary, out, as_json)
 
 
@@ -116,7 +118,7 @@ def fuzz(
     if seed is None:
         seed = secrets.randbelow(10**9)
     note(f"Fuzzing {target.name} on {topology_spec} with seed {seed}.")
-    with _progress(events) as on_burst:
+    with _ending_cleanly(), _progress(events) as on_burst:
         options = Options(switch_processes)
         summary = campaign.fuzz(target, topology, seed, events, out, options, on_burst)
     _finish_run(summary, out, as_json, seed=seed)
@@ -154,6 +156,16 @@ def load_target_with(path: Path, settings: list[str] | None) -> Target:
         except FlawError as flaw:
             raise BadInputError(f"--env {setting}: {flaw}") from flaw
     return target
+
+
+@contextmanager
+def _ending_cleanly() -> Iterator[None]:
+    """Takes SIGTERM, as from `timeout`, like Ctrl-C, so that no half-written trace is left."""
+    earlier = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGTERM, earlier)
 
 
 @contextmanager

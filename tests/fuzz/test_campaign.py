@@ -1,0 +1,37 @@
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from winnow.fuzz.campaign import fuzz
+from winnow.trace.events import Caught, Input
+from winnow.trace.file import read_trace
+from winnow.trace.generators import generate
+from winnow.trace.target_file import load_target
+
+TRUSTING = load_target(Path(__file__).with_name("trusting.toml"))
+
+
+@pytest.mark.parametrize(("seed", "spec"), [(1, "ring:6"), (2, "fat-tree:16")])
+def test_a_sound_controller_that_never_probes_is_not_blamed(
+    tmp_path: Path, seed: int, spec: str
+) -> None:
+    summary = fuzz(TRUSTING, generate(spec), seed, 15_000, tmp_path / "run.trace")
+    assert summary.violation is None
+    assert summary.events >= 15_000
+    records = read_trace(tmp_path / "run.trace").records
+    done = [record.line.do for record in records if isinstance(record, Input)]
+    assert {"host-move", "switch-down", "link-down", "hold"} <= set(done)
+    assert sum(isinstance(record, Caught) for record in records) > done.count("hold") / 3
+
+
+def test_a_controller_that_trusts_tcp_is_caught_once_messages_are_dropped() -> None:
+    target = replace(TRUSTING, fuzz_weights={})
+    summary = fuzz(target, generate("ring:6"), seed=1, events=100_000, out=None)
+    assert summary.violation and summary.violation.after_input == summary.inputs - 1
+
+
+def test_a_run_can_be_ended_between_bursts(tmp_path: Path) -> None:
+    out = tmp_path / "run.trace"
+    fuzz(TRUSTING, generate("ring:6"), 1, 10**6, out, on_burst=lambda events: events < 500)
+    assert 500 <= read_trace(out).summary.events < 5000
