@@ -1,0 +1,96 @@
+"""A controller just big enough to test the testbed with, run as a program.
+
+Replica 0 claims every switch, and answers each port status with one FLOW_MOD for that switch,
+after DELAY seconds. The replicas tell each other of it. MODE picks a way to misbehave.
+"""
+
+import asyncio
+import os
+import struct
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+HELLO, ECHO_REQUEST, PORT_STATUS, FLOW_MOD, ROLE_REQUEST = 0, 2, 12, 14, 24
+MASTER = 2
+
+replica, port, peer_port = map(int, sys.argv[1:4])
+peers = sys.argv[4].split(",")
+mode = os.environ.get("MODE", "")
+peer_writers: list[asyncio.StreamWriter] = []
+
+
+def message(kind: int, body: bytes = b"") -> bytes:
+    return struct.pack("!BBHI", 4, kind, 8 + len(body), 1) + body
+
+
+def flow_mod(priority: int) -> bytes:
+    head = struct.pack("!QQBBHHHIIIH2x", 0, 0, 0, 0, 0, 0, priority, *[2**32 - 1] * 3, 0)
+    return message(FLOW_MOD, head + struct.pack("!HH4x", 1, 4))
+
+
+async def serve_switch(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    writer.write(message(HELLO))
+    if mode == "garbage":
+        writer.write(os.urandom(64) + bytes(1 << 17))
+    while mode == "flood":
+        writer.write(message(ECHO_REQUEST, bytes(60_000)))
+        await writer.drain()
+        await reader.read(1 << 20)
+    if replica == 0 and mode != "masterless":
+        writer.write(message(ROLE_REQUEST, struct.pack("!I4xQ", MASTER, 1)))
+    changes = 0
+    while True:
+        try:
+            _, kind, length, _ = struct.unpack("!BBHI", await reader.readexactly(8))
+            await reader.readexactly(length - 8)
+        except (asyncio.IncompleteReadError, ConnectionError):
+            return
+        if kind == PORT_STATUS and replica == 0:
+            changes += 1
+            await react(writer, changes)
+
+
+async def react(writer: asyncio.StreamWriter, changes: int) -> None:
+    if mode == "crash":
+        print(f"ValueError: no port {changes}", file=sys.stderr)
+        os._exit(3)
+    if mode == "hang":
+        time.sleep(3600)
+    until = time.process_time() + float(os.environ.get("WORK", 0))
+    while time.process_time() < until:
+        pass
+    await asyncio.sleep(float(os.environ.get("DELAY", 0)))
+    writer.write(flow_mod(changes))
+    print(f"rerouted {changes}")
+    for peer in peer_writers:
+        peer.write(b"news %d\n" % changes)
+
+
+async def serve_peer(reader: asyncio.StreamReader, _: asyncio.StreamWriter) -> None:
+    while line := await reader.readline():
+        print("heard", line.decode().strip())
+
+
+async def main() -> None:
+    if pid_file := os.environ.get("PIDS"):
+        child = subprocess.Popen(["sleep", "3600"], start_new_session=True)
+        with Path(pid_file).open("a") as pids:
+            pids.write(f"{os.getpid()} {child.pid}\n")
+    if mode == "broken":
+        sys.exit("no such option: --frobnicate")
+    if mode == "deaf":
+        time.sleep(3600)
+    await asyncio.start_server(serve_peer, "127.0.0.1", peer_port)
+    for address in peers[1:] if replica == 0 else ():
+        host, number = address.split(":")
+        peer_writers.append((await asyncio.open_connection(host, int(number)))[1])
+    await asyncio.start_server(serve_switch, "127.0.0.1", port, backlog=2)
+    while mode == "spin":
+        await asyncio.sleep(0)
+    await asyncio.Event().wait()
+
+
+if __name__ == "__main__":
+    asyncio.run(main())
