@@ -7,14 +7,27 @@ that claim when the run ends, however it ends.
 
 import random
 import socket
+from collections.abc import Sequence
+from functools import cache
+from pathlib import Path
 
 from winnow.testbed.errors import StartError
 
 LOOPBACK = "127.0.0.1"
 
-# Below the ephemeral range, from which the switches' own connections take thousands of ports.
-PORT_RANGE = range(20000, 32000)
+_PORTS = range(20000, 65536)  # a farm on this machine listens below
+_EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _TRIES = 2000
+
+
+@cache
+def _usable_ports() -> Sequence[int]:
+    """The switches' own connections take thousands of ephemeral ports, and would take ours."""
+    try:
+        first, last = map(int, _EPHEMERAL_RANGE.read_text().split())
+    except OSError:
+        first, last = 32768, 60999
+    return [port for port in _PORTS if not first <= port <= last] or _PORTS
 
 
 class Ports:
@@ -24,7 +37,7 @@ class Ports:
 
     def reserve(self) -> int:
         for _ in range(_TRIES):
-            port = self._random.choice(PORT_RANGE)
+            port = self._random.choice(_usable_ports())
             claim = socket.socket(socket.AF_UNIX)
             try:
                 claim.bind(f"\0winnow-port-{port}")
@@ -35,7 +48,7 @@ class Ports:
                 continue
             self._claims.append(claim)
             return port
-        raise StartError(f"no port is free from {PORT_RANGE[0]} to {PORT_RANGE[-1]}")
+        raise StartError(f"no port is free from {_PORTS[0]} to {_PORTS[-1]}")
 
     def close(self) -> None:
         for claim in self._claims:
