@@ -31,7 +31,8 @@ _RECORDS_SAMPLED = 40_000
 _SAMPLES_OF_A_FORM = 300
 _COMMON_SHARE = 0.98
 _TAG_PLACES = 16
-_FEW_VALUES = 12
+_FEW_TAGS = 12
+_FEW_CONSTANTS = 8
 _SMALL_NUMBER = 1 << 16
 _COUNTER_STEPS = 3
 _COUNTER_SHARE = 0.9
@@ -56,7 +57,7 @@ def learn(trace: Trace, overrides: Fingerprints) -> Lore:
     fields, labels = stable | volatile, {label for label, _ in events}
     stable = (stable | _named(fields, overrides.stable)) - _named(fields, overrides.volatile)
     periodic |= _named(labels, overrides.periodic)
-    periodic -= _named(labels, overrides.not_periodic)
+    periodic -= _named(periodic, overrides.not_periodic)
     examples = {label: event for label, event in events if label in periodic and "/" in label}
     bodies = [body_of(event.data) for event in examples.values() if isinstance(event, Message)]
     dull_words = lore.common_words.union(*(words_of(body)[0] for body in bodies))
@@ -92,7 +93,7 @@ def _find_tag(sample: list[tuple[Node, bytes]]) -> int | None:
         values = [(sender, body[place]) for sender, body in sample]
         by_sender = set(values)
         senders = {sender for sender, _ in values}
-        is_few = len({value for _, value in values}) <= _FEW_VALUES
+        is_few = len({value for _, value in values}) <= _FEW_TAGS
         if is_few and len(by_sender) > len(senders) and not _only_rises(values, steps=1):
             return place
     return None
@@ -155,7 +156,7 @@ def _is_stable(seen: list[tuple[Node, bytes]], names: set[int | bytes], replicas
     if len(numbers) == len(values) and _only_rises(numbers, _COUNTER_STEPS):
         return False
     strangers = distinct - names
-    return len(strangers) <= _FEW_VALUES and all(map(_could_be_a_constant, strangers))
+    return len(strangers) <= _FEW_CONSTANTS and all(map(_could_be_a_constant, strangers))
 
 
 def _as_value(raw: bytes) -> int | bytes:

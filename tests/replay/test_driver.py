@@ -1,0 +1,89 @@
+"""Replays on the sample controller, through the commands."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from bench.corpus import Case, make_case
+from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
+from winnow.replay.driver import Replayer
+from winnow.trace.file import read_trace
+
+KESTREL = Path(__file__).parents[2] / "targets" / "kestrel"
+
+
+def winnow(*arguments: object) -> tuple[int, str]:
+    command = [str(Path(sys.executable).with_name("winnow")), *map(str, arguments)]
+    done = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+    return done.returncode, done.stdout
+
+
+def as_json(*arguments: object) -> tuple[int, dict[str, Any]]:
+    status, output = winnow(*arguments, "--json")
+    return status, json.loads(output)
+
+
+@pytest.fixture(scope="module")
+def case(tmp_path_factory: pytest.TempPathFactory) -> Case:
+    return make_case("assumed-master", 1, "small", tmp_path_factory.mktemp("corpus"))
+
+
+def test_a_recorded_bug_comes_back_and_its_log_is_a_trace(case: Case, tmp_path: Path) -> None:
+    status, result = as_json("replay", case.path, "--times", 3, "--logs", tmp_path)
+    assert (status, result["replays"]) == (1, 3)
+    assert result["reproduced"] >= 2
+    log = read_trace(tmp_path / "replay-1.trace")
+    attempt = msgspec.msgpack.decode(log.attachments[ATTEMPT], type=Attempt)
+    assert attempt.run_id == log.header.run_id
+    assert attempt.tally.exact + attempt.tally.masked + attempt.tally.by_type > 0
+
+
+def test_it_does_not_come_back_on_a_mended_build(case: Case) -> None:
+    status, result = as_json("replay", case.path, "--target", KESTREL / "target.toml")
+    assert (status, result["reproduced"]) == (0, 0)
+    assert result["attempts"][0]["reason"]
+
+
+def test_the_bare_cause_reproduces_but_not_less_one_input(case: Case) -> None:
+    replayer = Replayer(read_trace(case.path))
+    assert "reproduced" in {replayer.attempt(Subsequence(case.cause)).outcome for _ in range(2)}
+    for gone in case.cause:
+        rest = tuple(number for number in case.cause if number != gone)
+        assert replayer.attempt(Subsequence(rest)).outcome != "reproduced"
+
+
+def test_a_controller_that_does_not_start_is_no_miss(case: Case) -> None:
+    trace = read_trace(case.path)
+    attempt = Replayer(trace, replace(trace.header.target, command=("false",))).attempt()
+    assert (attempt.outcome, attempt.has_run) == ("inconclusive", False)
+
+
+def test_an_exported_scenario_names_parts_keeps_ids_and_triggers_the_bug(tmp_path: Path) -> None:
+    trigger = tmp_path / "trigger.jsonl"
+    failover = [
+        {"do": "controller-crash", "replica": "master", "as": "old"},
+        {"do": "settle"},
+        {"do": "controller-start", "replica": "old"},
+        {"do": "settle"},
+    ]
+    cause = (KESTREL / "triggers" / "assumed-master.jsonl").read_text()
+    trigger.write_text("".join(json.dumps(line) + "\n" for line in failover) + cause)
+    record = ("record", KESTREL, "--env", "KESTREL_BUGS=assumed-master", "-t", "leaf-spine:16")
+    assert winnow(*record, "-s", trigger, "-o", tmp_path / "first.trace")[0] == 1
+
+    _, exported = winnow("export", tmp_path / "first.trace", "--format", "scenario")
+    lines = [json.loads(line) for line in exported.splitlines()]
+    assert [line["id"] for line in lines if "id" in line] == ["cause-1", "cause-2", "cause-3"]
+    named = [line["replica"] for line in lines if "replica" in line]
+    assert named == ["master", lines[0]["as"], "master"]
+    trigger.write_text(exported)
+    assert as_json(*record, "-s", trigger)[1]["violation"]["invariant"] == "one-master"
+
+    _, numbered = winnow("export", tmp_path / "first.trace", "--format", "scenario", "--numbered")
+    assert json.loads(numbered.splitlines()[0])["replica"] in range(3)

@@ -1,0 +1,34 @@
+from winnow.replay.sameness import same_violation
+from winnow.trace.violation import Violation, Witness
+
+
+def blackhole(kind: str, place: str, after: int = 9, suspects: tuple[str, ...] = ()) -> Violation:
+    witness = Witness(kind, place, "", hosts=(f"h{after}", "h0"))
+    return Violation("blackhole", (witness,), after, since_input=after // 5 * 5, suspects=suspects)
+
+
+def test_other_hosts_behind_the_same_fault_are_the_same_violation() -> None:
+    assert same_violation(blackhole("dead-link", "link 1-2"), blackhole("dead-link", "link 1-2", 2))
+
+
+def test_another_fault_is_another_violation() -> None:
+    assert not same_violation(
+        blackhole("dead-link", "link 1-2"), blackhole("dead-link", "link 3-4")
+    )
+
+
+def test_another_way_to_break_the_invariant_is_another_violation() -> None:
+    assert not same_violation(
+        blackhole("no-entry", "switch 1"), blackhole("drop-entry", "switch 1")
+    )
+
+
+def test_another_path_may_end_elsewhere_but_only_after_the_same_burst() -> None:
+    recorded = blackhole("no-entry", "switch 1")
+    assert same_violation(recorded, blackhole("no-entry", "switch 2", after=7))
+    assert not same_violation(recorded, blackhole("no-entry", "switch 2", after=3))
+
+
+def test_a_switch_that_an_input_named_is_no_accident_of_the_path() -> None:
+    recorded = blackhole("no-entry", "switch 1", suspects=("switch 1",))
+    assert not same_violation(recorded, blackhole("no-entry", "switch 2"))
