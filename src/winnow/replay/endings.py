@@ -41,8 +41,9 @@ class Endings:
         for number, step in lines.items():
             for name in _names_in(step.line) & (places | hosts):
                 latest.setdefault(name, number)
-        at_the_place = [latest[place] for place in places & latest.keys()]
-        self._named = set(at_the_place or latest.values())
+        # A dead link is the fault itself. A switch may only be where the path happened to end.
+        at_the_fault = [number for name, number in latest.items() if name.startswith("link")]
+        self._named = set(at_the_fault or latest.values())
 
     def of(self, subsequence: Subsequence) -> Ending:
         gap_s = next((gap.seconds for gap in subsequence.gaps if gap.before == END), 0.0)

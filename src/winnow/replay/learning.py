@@ -32,7 +32,8 @@ _SAMPLES_OF_A_FORM = 300
 _COMMON_SHARE = 0.98
 _TAG_PLACES = 16
 _FEW_TAGS = 12
-_FEW_CONSTANTS = 8
+_FEW_CONSTANTS = 12
+_FEW_NUMBERS = 5
 _SMALL_NUMBER = 1 << 16
 _COUNTER_STEPS = 3
 _COUNTER_SHARE = 0.9
@@ -156,6 +157,8 @@ def _is_stable(seen: list[tuple[Node, bytes]], names: set[int | bytes], replicas
     if len(numbers) == len(values) and _only_rises(numbers, _COUNTER_STEPS):
         return False
     strangers = distinct - names
+    if sum(isinstance(value, int) for value in strangers) > _FEW_NUMBERS:
+        return False
     return len(strangers) <= _FEW_CONSTANTS and all(map(_could_be_a_constant, strangers))
 
 
