@@ -1,4 +1,7 @@
-"""How often each planted bug's bare trigger fires, and that its variations never do.
+"""How often each planted bug's bare trigger fires, and how often variations of it do.
+
+It should never fire with the bug off, less one input, or (a race) settled between its inputs.
+"timed" shows how hard a race is: each `after` is replaced by the time that it took in a recording.
 
 python -m bench.triggers --runs 20 --topology fat-tree:400 --jobs 4
 """
@@ -10,25 +13,40 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
 from bench.corpus import BUGS, trigger
-from bench.corpus.trials import each_less_one_input, run_trial, settled_between_inputs
+from bench.corpus.trials import (
+    by_recorded_timing,
+    each_less_one_input,
+    run_trial,
+    settled_between_inputs,
+)
+from winnow.trace.lines import Line
 from winnow.trace.topology_file import load_topology
 
-VARIATIONS = ("whole", "bug-off", "less-one", "settled")
+VARIATIONS = ("whole", "bug-off", "less-one", "settled", "timed")
 
 
 def fires(bug: str, variation: str, spec: str, seed: int) -> list[bool]:
-    """The whole trigger must give the right violation and note; a variation must give neither."""
     topology = load_topology(spec)
     lines = trigger(bug, topology, seed)
-    if variation == "whole":
-        return [run_trial([bug], topology, lines) == (BUGS[bug].invariant, {bug})]
-    scenarios = {
-        "bug-off": [lines],
-        "less-one": each_less_one_input(lines),
-        "settled": [settled_between_inputs(lines)] if BUGS[bug].is_race else [],
-    }[variation]
-    switched_on = [] if variation == "bug-off" else [bug]
-    return [any(run_trial(switched_on, topology, scenario)) for scenario in scenarios]
+
+    def is_this_bug(scenario: list[Line]) -> bool:
+        return run_trial([bug], topology, scenario) == (BUGS[bug].invariant, {bug})
+
+    def is_unclean(bugs: list[str], scenario: list[Line]) -> bool:
+        return any(run_trial(bugs, topology, scenario))
+
+    match variation:
+        case "whole":
+            return [is_this_bug(lines)]
+        case "bug-off":
+            return [is_unclean([], lines)]
+        case "less-one":
+            return [is_unclean([bug], scenario) for scenario in each_less_one_input(lines)]
+        case "settled" if BUGS[bug].is_race:
+            return [is_unclean([bug], settled_between_inputs(lines))]
+        case "timed" if BUGS[bug].is_race:
+            return [is_this_bug(by_recorded_timing(bug, topology, lines))]
+    return []
 
 
 def main() -> None:

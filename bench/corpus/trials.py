@@ -2,6 +2,7 @@
 
 import tempfile
 from collections.abc import Iterable
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,6 +10,8 @@ from msgspec.structs import replace
 
 from bench.corpus.kestrel import fired, kestrel, noting
 from winnow.testbed.recorder import record
+from winnow.trace.events import Input
+from winnow.trace.file import read_trace
 from winnow.trace.lines import SETTLE, Line
 from winnow.trace.topology import Topology
 
@@ -32,6 +35,20 @@ def each_less_one_input(lines: list[Line]) -> list[list[Line]]:
 def settled_between_inputs(lines: list[Line]) -> list[Line]:
     """No `after` is left, since what it names is over once the network has settled."""
     return [each for line in lines for each in (replace(line, after=None), SETTLE)]
+
+
+def by_recorded_timing(bug: str, topology: Topology, lines: list[Line]) -> list[Line]:
+    """Records the lines once, and puts the time that each `after` took in its place."""
+    with tempfile.TemporaryDirectory() as scratch:
+        path = Path(scratch) / "trace"
+        record(kestrel([bug]), topology, lines, path)
+        times_us = [each.time_us for each in read_trace(path).records if isinstance(each, Input)]
+    gaps_s = iter([0.0, *((later - earlier) / 1e6 for earlier, later in pairwise(times_us))])
+    timed = []
+    for line in lines:
+        gap_s = 0.0 if line.do == "settle" else next(gaps_s, 0.0)
+        timed.append(replace(line, after=None, wait_s=gap_s) if line.after else line)
+    return timed
 
 
 def _without(lines: list[Line], index: int) -> list[Line]:
