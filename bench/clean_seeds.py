@@ -11,6 +11,8 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from bench.corpus import kestrel
 from winnow.fuzz.campaign import fuzz
 from winnow.trace.events import Summary
@@ -22,6 +24,8 @@ class Campaign(NamedTuple):
     events: int
     seed: int
 
+
+_AS_MANY_AS_IT_LIKES = 1000
 
 FULL_SIZE = (("fat-tree:400", 175_000), ("leaf-spine:400", 175_000))
 SMALLER = (
@@ -37,7 +41,8 @@ SMALLER = (
 def run(campaign: Campaign, folder: Path) -> Summary:
     trace = folder / f"seed-{campaign.seed}.winnow"
     topology = load_topology(campaign.topology)
-    summary = fuzz(kestrel(), topology, campaign.seed, campaign.events, trace)
+    target = replace(kestrel(), fuzz_drops_per_burst=_AS_MANY_AS_IT_LIKES)
+    summary = fuzz(target, topology, campaign.seed, campaign.events, trace)
     if not summary.violation:
         trace.unlink()
     return summary

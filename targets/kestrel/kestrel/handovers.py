@@ -1,6 +1,6 @@
 """When a host moves, frames that are already on their way chase it from its old switch.
 
-A handover lasts for one round: by the next, the new routes are in.
+A handover lasts for one round. The next comes once the new routes are in, or other news does.
 """
 
 from functools import partial

@@ -8,6 +8,7 @@ from functools import partial
 
 from kestrel.bugs import Bug, Bugs
 from kestrel.openflow import Command, Flows, Role, flow_mod, packet_out
+from kestrel.reactor import Action
 from kestrel.session import Session, Topic
 from kestrel.switches import Switches
 from kestrel.tables import Tables
@@ -21,7 +22,9 @@ class Installer:
         self._bugs = bugs
         self._mastered: set[int] = set()
         self._installed: dict[int, Flows] = {}  # what we believe; missing until it is first read
+        self._unconfirmed: set[int] = set()  # a barrier is outstanding
         self._unchecked: set[int] = set()
+        self._on_confirmed: Action | None = None
 
     def claim(self, session: Session) -> None:
         session.ask_role(Role.MASTER, self._generation, partial(self._on_mastered, session))
@@ -37,7 +40,7 @@ class Installer:
 
     def forget(self, switch: int) -> None:
         self._installed.pop(switch, None)
-        self._unchecked.discard(switch)
+        self._confirm(switch)
         if Bug.ASSUMED_MASTER not in self._bugs:
             self._mastered.discard(switch)
 
@@ -49,6 +52,13 @@ class Installer:
         self.tables = tables
         for switch in changed & self._installed.keys():
             self._write(self._switches.ready[switch])
+
+    def when_confirmed(self, action: Action) -> None:
+        """Acts once every switch has answered the barrier behind its latest write."""
+        if self._unconfirmed:
+            self._on_confirmed = action
+        else:
+            action()
 
     def send_frame(self, switch: int, ports: list[int], frame: bytes) -> None:
         self._switches.ready[switch].stream.write(packet_out(ports, frame))
@@ -83,4 +93,12 @@ class Installer:
             session.stream.write(flow_mod(Command.DELETE_STRICT, key))
         self._installed[session.switch] = wanted
         # This also abandons any dump in flight, which would be older than the write.
-        session.ask_barrier(lambda: self._unchecked.add(session.switch))
+        session.ask_barrier(partial(self._confirm, session.switch))
+        self._unconfirmed.add(session.switch)
+
+    def _confirm(self, switch: int) -> None:
+        self._unconfirmed.discard(switch)
+        self._unchecked.add(switch)
+        if self._on_confirmed and not self._unconfirmed:
+            action, self._on_confirmed = self._on_confirmed, None
+            action()

@@ -13,7 +13,7 @@ from kestrel.reactor import Reactor, Worker
 Entry = dict[str, Any]
 
 # Entries that arrive close together share one write.
-_GROUP_COMMIT_S = (0.003, 0.008)
+_GROUP_COMMIT_S = (0.001, 0.003)
 
 
 class Journal:

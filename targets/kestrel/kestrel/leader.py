@@ -148,19 +148,21 @@ class Leader:
         tables = Tables(self._inventory, self._store, self._handovers.paths())
         if self._installer:
             self._installer.install(tables)
-        else:
-            self._start_serving(tables)
+        installer = self._installer or self._start_serving(tables)
         self._is_busy = False
-        if self._has_news or plan.handovers:
+        if plan.handovers:
+            installer.when_confirmed(self._on_news)  # the next round ends them
+        if self._has_news:
             self._on_news()
 
-    def _start_serving(self, tables: Tables) -> None:
+    def _start_serving(self, tables: Tables) -> Installer:
         election = self._replication.election
         log(f"replica {election.leader} is serving")
         self._installer = Installer(self._switches, election.term, tables, self._bugs)
         for session in self._switches.ready.values():
             self._installer.claim(session)
         self._reactor.later(_TICK_S, partial(self._tick, self._installer, 0))
+        return self._installer
 
     def _tick(self, installer: Installer, count: int) -> None:
         if self._is_deposed:

@@ -14,6 +14,7 @@ from kestrel.reactor import Reactor, Stream, Timer
 # A request is soon taken for lost, unless it is one of a crowd, whose answers take their time.
 _RETRY_S = (0.08, 0.12)
 _RETRY_S_FOR_EACH_OPEN_REQUEST = 0.001
+_GREETING_DELAY_S = (0.001, 0.015)  # spreads out a crowd of new connections
 _MORE_PARTS = 1
 
 
@@ -53,7 +54,10 @@ class Session:
         self._reactor = reactor
         self._listener = listener
         self._requests: dict[int, _Request] = {}
-        self._ask(Topic.FEATURES, Type.FEATURES_REQUEST, b"", self._on_features)
+        reactor.later(
+            _GREETING_DELAY_S,
+            lambda: self._ask(Topic.FEATURES, Type.FEATURES_REQUEST, b"", self._on_features),
+        )
 
     def is_waiting_for(self, topic: Topic) -> bool:
         return any(request.topic is topic for request in self._requests.values())

@@ -13,7 +13,7 @@ from kestrel.reactor import Reactor
 from kestrel.session import Session, Topic
 
 # Switches tend to arrive in crowds, so their handshakes are finished in batches.
-_ADOPTION_DELAY_S = (0.004, 0.015)
+_ADOPTION_DELAY_S = (0.001, 0.003)
 
 
 class Observer(Protocol):
