@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from msgspec.structs import replace
@@ -33,6 +33,7 @@ class Trial:
     inconclusive: int = 0
     running: int = 0
     orderings: int = 0  # known from the first hit on
+    binding: set[int] = field(default_factory=set)  # orderings that made something wait in a hit
     verdict: Verdict | None = None
     last_reason: str = ""  # for its latest miss
 
@@ -152,6 +153,7 @@ class Evidence:
         else:
             trial.hits += 1
             trial.orderings = max(trial.orderings, attempt.orderings)
+            trial.binding.update(attempt.binding_ids or ())
             if trial.subsequence.orderings is None and attempt.ordering_ids is not None:
                 self._spell_out(trial, tuple(sorted(attempt.ordering_ids)))
 

@@ -15,6 +15,7 @@ from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
 from winnow.minimize.pacing import Timeline, longest_gap_s, with_gaps_capped, with_latest_gaps
 from winnow.replay.attempt import Subsequence
 
+_OPENING_SIZES = (3, 6, 10, 16, 26)
 # The whole trace is the dearest replay, so it waits until so many guesses have been tried.
 _GUESSES_BEFORE_WHOLE = 12
 WHOLE_TRIES = 8
@@ -71,11 +72,20 @@ class InputPass:
         whole = self.lead
         if whole.misses >= WHOLE_TRIES or whole.is_spent:
             return Stage.HOPELESS
+        for kept in self._opening_guesses():
+            agenda.want(self._trial_of(kept, is_paced=False), 1)
         if len(self._evidence.input_trials) >= _GUESSES_BEFORE_WHOLE:
             agenda.want(whole, min(WHOLE_TRIES, 3 * whole.misses + 1))
         if not self._ask_for_cuts(agenda):
             agenda.want(whole, WHOLE_TRIES)
         return Stage.GUESSING
+
+    def _opening_guesses(self) -> Iterator[frozenset[int]]:
+        """The few most suspect faults. If the clues are good, no long replay is ever needed."""
+        ranked = sorted(self._pairs(), key=lambda pair: -self._prior(pair, unforeseen=0.0))
+        for count in _OPENING_SIZES:
+            if 2 * count <= len(ranked):
+                yield frozenset[int]().union(*ranked[:count])
 
     def _ask_for_cuts(self, agenda: Agenda) -> bool:
         trials = self._evidence.input_trials

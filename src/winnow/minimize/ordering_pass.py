@@ -4,6 +4,7 @@ Without an ordering that it needs, a race is left to chance, and still hits now 
 proves little here, and a candidate is trusted only after a run of them.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -12,10 +13,13 @@ from winnow.minimize.agenda import Agenda
 from winnow.minimize.cutting import PINNED_AT, Cutting, Part
 from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
 from winnow.replay.attempt import Gap, Subsequence
+from winnow.replay.causality import Kind
 
 Ordering = int | Gap
 
-_EXPECTED_ORDERINGS = 2.0
+# How many orderings are expected to be needed, by whether they were aimed and ever made any wait.
+_EXPECTED = {(True, True): 1.5, (True, False): 0.2, (False, True): 1.0, (False, False): 0.2}
+_TRIES_OF_A_GUESS = 2
 # After so many replays, an ordering that is at all in doubt stays. After so many, all do.
 _REPLAYS_TO_SETTLE, _MOST_REPLAYS = 200, 280
 _IN_DOUBT_AT = 0.05
@@ -45,17 +49,12 @@ class OrderingPass:
         replays = sum(trial.tries for _, trial in self._trials)
         if self.lead.orderings == 0 or replays >= _MOST_REPLAYS:
             return False
-        # Many bugs are no race at all.
-        bare = self._trial_of(frozenset())
-        if not bare.misses or self._standard.blame(bare.hits, bare.misses) < 0:
-            tries = self._standard.tries_to_trust(bare) if bare.hits else 2
-            if agenda.want(bare, tries):
-                return True
+        if self._ask_for_guesses(agenda):
+            return True
         if not self._kept:
             return False
-        prior = min(0.4, _EXPECTED_ORDERINGS / len(self._kept))
         cutting = Cutting(
-            parts=[Part(frozenset([each]), prior) for each in sorted(self._kept, key=_position)],
+            parts=self._parts(),
             trials=self._trials,
             standard=self._standard,
             trial_of=self._trial_of,
@@ -63,9 +62,32 @@ class OrderingPass:
         )
         return cutting.ask(agenda)
 
+    def _ask_for_guesses(self, agenda: Agenda) -> bool:
+        """Many bugs are no race at all, and most others need only what the inputs aimed at."""
+        is_open = False
+        for guess in dict.fromkeys([frozenset(), frozenset(filter(_is_aimed, self._kept))]):
+            trial = self._trial_of(guess)
+            if guess == self._kept or self._standard.blame(trial.hits, trial.misses) > 0:
+                continue
+            if trial.hits and agenda.want(trial, self._standard.tries_to_trust(trial)):
+                return True
+            is_open |= agenda.want(trial, _TRIES_OF_A_GUESS)
+        return is_open
+
+    def _parts(self) -> list[Part[Ordering]]:
+        def clue(ordering: Ordering) -> tuple[bool, bool]:
+            return _is_aimed(ordering), isinstance(ordering, Gap) or ordering in self._full.binding
+
+        counts = Counter(map(clue, self._kept))
+        return [
+            Part(frozenset([each]), min(0.5, _EXPECTED[clue(each)] / counts[clue(each)]))
+            for each in sorted(self._kept, key=_position)
+        ]
+
     def neighbours(self) -> Iterator[Trial]:
-        """The lead with one of its dropped orderings back."""
-        for ordering in sorted(self._all - self._kept, key=_position, reverse=True):
+        """The lead with one of its dropped orderings back, the likeliest to help first."""
+        dropped = sorted(self._all - self._kept, key=_position, reverse=True)
+        for ordering in sorted(dropped, key=lambda each: each not in self._full.binding):
             yield self._trial_of(self._kept | {ordering})
 
     def _trial_of(self, kept: frozenset[Ordering]) -> Trial:
@@ -73,6 +95,11 @@ class OrderingPass:
         ids = tuple(sorted(each for each in kept if isinstance(each, int)))
         gaps = tuple(gap for gap in full.gaps if gap in kept)
         return self._evidence.trial(replace(full, orderings=ids, gaps=gaps))
+
+
+def _is_aimed(ordering: Ordering) -> bool:
+    """Whether it is a line's own `wait` or `after`, or a gap, and not derived from the run."""
+    return isinstance(ordering, Gap) or Kind(ordering % len(Kind)) in (Kind.PAUSE, Kind.TRIGGER)
 
 
 def _orderings_of(subsequence: Subsequence) -> frozenset[Ordering]:

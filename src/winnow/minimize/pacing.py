@@ -15,6 +15,7 @@ from winnow.replay.attempt import END, Gap, Subsequence
 _GAP_STEP_S = 0.05
 # A replay may take longer over the same inputs than the recording did.
 _SLACK = 1.2
+_INPUTS_IN_THE_FIRST_ESTIMATE = 16
 
 
 class Timeline:
@@ -27,11 +28,24 @@ class Timeline:
         starts_s = list(began_s.values())
         self._settled_s = dict(zip(began_s, [*starts_s[1:], self.end_s], strict=False))
         self.empty_cost_s = outline.startup_s + outline.grace_s / 2 + 0.25
-        self.input_cost_s = self.end_s / max(1, len(outline.inputs))
+        # Inputs that are far apart each take a burst's time.
+        self._timed_inputs = _INPUTS_IN_THE_FIRST_ESTIMATE
+        self._timed_s = self._timed_inputs * self.end_s / max(1, len(began_s)) / 2
+
+    @property
+    def input_cost_s(self) -> float:
+        return self._timed_s / self._timed_inputs
+
+    def learn(self, subsequence: Subsequence, seconds: float) -> None:
+        gaps_s = sum(gap.seconds for gap in subsequence.gaps)
+        if len(subsequence.inputs) >= _INPUTS_IN_THE_FIRST_ESTIMATE:
+            self._timed_inputs += len(subsequence.inputs)
+            self._timed_s += max(0.0, seconds - gaps_s - self.empty_cost_s)
 
     def cost_s(self, subsequence: Subsequence) -> float:
         gaps_s = sum(gap.seconds for gap in subsequence.gaps)
-        return self.empty_cost_s + self.input_cost_s * len(subsequence.inputs) + gaps_s
+        inputs_s = self.input_cost_s * len(subsequence.inputs)
+        return self.empty_cost_s + min(inputs_s + gaps_s, _SLACK * self.end_s)
 
     def at_same_pace(self, lead: Subsequence, kept: frozenset[int]) -> Subsequence:
         """Some of a lead's inputs, as far apart in time as they are in the lead."""

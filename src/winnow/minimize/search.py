@@ -79,6 +79,9 @@ class Search:
 
     def record(self, entry: Entry) -> None:
         self.ledger.record(entry)
+        if isinstance(entry, Ended) and entry.attempt.outcome != "inconclusive":
+            subsequence = self._evidence.running[entry.number].subsequence
+            self._timeline.learn(subsequence, entry.attempt.seconds)
         self._evidence.record(entry)
         if isinstance(entry, Started) and entry.in_batch:
             standing = self.ledger.running[entry.number]
@@ -270,16 +273,22 @@ class Search:
         return Plan(start=asks, stop=stop)
 
     def _overtaken(self, inputs: InputPass) -> list[int]:
-        if not inputs.lead.hits:
-            return []
-        return [
-            number
-            for number, standing in self.ledger.running.items()
-            if standing.subsequence.orderings is None and not standing.running[number].in_batch
-            if self._evidence.running[number] is not inputs.lead
-            if self.is_wrapping_up
-            or self._timeline.cost_s(standing.subsequence) > inputs.most_worthwhile_s()
-        ]
+        """Never by what a batch has shown so far, which would be a way to cheat it."""
+        most_s = inputs.most_worthwhile_s()
+        overtaken = []
+        for number, trial in self._evidence.running.items():
+            if trial is inputs.lead or not inputs.lead.hits:
+                continue
+            is_dear = self._timeline.cost_s(trial.subsequence) > most_s
+            if self._has_batch(trial):
+                is_over = is_dear and not self._improves(trial)
+            elif trial.subsequence.orderings is None:
+                is_over = is_dear or self.is_wrapping_up
+            else:
+                is_over = False
+            if is_over:
+                overtaken.append(number)
+        return overtaken
 
     def _finish(self, reason: str) -> list[Entry]:
         missed: Iterable[Standing] = (
