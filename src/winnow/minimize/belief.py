@@ -17,6 +17,8 @@ Floats = NDArray[np.float64]
 Positions = frozenset[int]  # among the parts
 
 _SWEEPS = 3
+# The miss of a longer shot would hardly move the belief, so it would be tried again and again.
+_LEAST_CHANCE = 0.2
 # Keeps exp() finite, and leaves every conclusion open to further evidence.
 _MOST_BLAME = 30.0
 # A part that has this much blame to itself explains every other miss without it.
@@ -63,7 +65,8 @@ class Belief:
         order, chances = self._unpinned(pinned_at)
         if not len(order):
             return None
-        kept = len(self._log_odds) - np.arange(1, len(order) + 1)
+        chances = chances[: max(1, np.count_nonzero(chances >= _LEAST_CHANCE))]
+        kept = len(self._log_odds) - np.arange(1, len(chances) + 1)
         worth = _entropy(chances) / (1.0 + part_cost * kept)
         return _prefix(order, chances, int(np.argmax(worth)) + 1)
 

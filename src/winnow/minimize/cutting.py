@@ -19,7 +19,7 @@ from winnow.minimize.evidence import Standard, Trial
 Member = TypeVar("Member", bound=Hashable)
 
 # A part this likely to be needed is left out of no more cuts.
-PINNED_AT = 0.75
+_PINNED_AT = 0.75
 # Beyond this many replays at once, each tells less than the one before.
 _NEEDED_WIDTH = 12
 # A miss with something that the lead does not have may be due to that, and not to what it lacked.
@@ -44,12 +44,11 @@ class Cutting(Generic[Member]):
     standard: Standard
     trial_of: Callable[[frozenset[Member]], Trial]
     part_cost: float = 0.0  # where a replay of no parts costs 1
-    pinned_at: float = PINNED_AT
 
     def ask(self, agenda: Agenda, most: int | None = None) -> bool:
         """Asks for cuts. False if there is none left to try, and none to wait for."""
         belief, pending = self._weigh()
-        widest = belief.widest_cut(self.pinned_at)
+        widest = belief.widest_cut(_PINNED_AT)
         if widest is None:
             return False
         is_open = bool(pending)
@@ -62,7 +61,7 @@ class Cutting(Generic[Member]):
             belief.suppose(left_out, running * miss)
         asked = refused = 0
         while asked != most and refused < _MOST_REFUSALS and not (is_open and agenda.is_full):
-            cut = belief.best_cut(self.pinned_at, self.part_cost)
+            cut = belief.best_cut(_PINNED_AT, self.part_cost)
             if cut is None:
                 break
             trial = self._trial_of(cut)
@@ -73,6 +72,14 @@ class Cutting(Generic[Member]):
             refused += agenda.pending(trial) == before
             belief.suppose(cut.left_out, miss)
         return is_open
+
+    def ask_to_trust(self, agenda: Agenda, pinned_at: float) -> bool:
+        """Asks for nothing but the cut of all parts that are less suspect than this."""
+        cut = self._weigh()[0].widest_cut(pinned_at)
+        if cut is None:
+            return False
+        trial = self._trial_of(cut)
+        return agenda.want(trial, self.standard.tries_to_trust(trial))
 
     def _weigh(self) -> tuple[Belief, list[tuple[Positions, int]]]:
         """The belief, and what the running attempts leave out."""

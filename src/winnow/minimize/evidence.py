@@ -11,7 +11,7 @@ from winnow.minimize.entries import Ended, Entry, Lost, Sealed, Started, Verdict
 from winnow.replay.attempt import Attempt, Subsequence
 
 # No question is put to more replays than this.
-MOST_TRIES = 20
+MOST_TRIES = 24
 # A subsequence that is always inconclusive must not hold the search up for ever.
 _INCONCLUSIVE_AS_ONE_MISS = 3
 # The odds, as a logarithm, at which a question counts as answered.
@@ -81,8 +81,9 @@ class Standard:
     @cached_property
     def _blame_of_each(self) -> tuple[float, float]:
         """Of a hit, and of a miss."""
-        # Never 0: with two separate causes, one hit does not clear all that it left out.
-        leak = 0.6 if self.strict else 0.02
+        # The share of its hits that it keeps all the same. Never 0: with two separate causes, one
+        # hit does not clear all that it left out. In a flaky bug, only a deep fall can be seen.
+        leak = 0.65 * self.rate**2 if self.strict else 0.02
         return math.log(leak), math.log((1 - self.rate * leak) / (1 - self.rate))
 
     def blame(self, hits: int, misses: int) -> float:
@@ -94,6 +95,9 @@ class Standard:
         if not trial.hits or not self.strict:
             return trial.hits > 0
         return -self.blame(trial.hits, trial.misses) >= (0.0 if trial.is_spent else _TRUSTED)
+
+    def rules_out(self, trial: Trial) -> bool:
+        return self.blame(trial.hits, trial.misses) >= _RULED_OUT
 
     def tries_to_trust(self, trial: Trial) -> int:
         """How many tries it will have had when it is trusted, if the rest all hit."""

@@ -31,7 +31,7 @@ _GAP_CAPS_S = (0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0)
 _CLEAN_TRIES = 6
 # One that has is weak if it misses so often in so many tries, while a larger lead hardly ever does.
 _WEAK_MISSES, _WEAK_TRIES = 3, 11
-_STEADY_HITS, _STEADY_MISSES = 16, 1
+_STEADY_HITS, _STEADY_MISSES = 22, 1
 
 
 class Stage(Enum):
@@ -146,7 +146,7 @@ class InputPass:
         control = self._control()
         if control is lead or control.misses > _STEADY_MISSES:
             return False
-        return agenda.want(control, min(control.tries + 6, _STEADY_HITS + control.misses))
+        return agenda.want(control, min(control.tries + 8, _STEADY_HITS + control.misses))
 
     def _control(self) -> Trial:
         """A larger candidate that is likely to hold whatever helped, and is not too dear."""

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from winnow.minimize.agenda import Agenda
-from winnow.minimize.cutting import PINNED_AT, Cutting, Part
+from winnow.minimize.cutting import Cutting, Part
 from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
 from winnow.replay.attempt import Gap, Subsequence
 from winnow.replay.causality import Kind
@@ -19,10 +19,9 @@ Ordering = int | Gap
 
 # How many orderings are expected to be needed, by whether they were aimed and ever made any wait.
 _EXPECTED = {(True, True): 1.5, (True, False): 0.2, (False, True): 1.0, (False, False): 0.2}
-_TRIES_OF_A_GUESS = 2
 # After so many replays, an ordering that is at all in doubt stays. After so many, all do.
 _REPLAYS_TO_SETTLE, _MOST_REPLAYS = 200, 280
-_IN_DOUBT_AT = 0.05
+_IN_DOUBT_AT = 0.1
 
 
 class OrderingPass:
@@ -32,7 +31,7 @@ class OrderingPass:
         self._full = full
         self._evidence = evidence
         self._all = _orderings_of(full.subsequence)
-        self._standard = Standard(measured_rate([full], least=0.4, most=0.96), strict=True)
+        self._standard = Standard(_rate_of(full, evidence), strict=True)
         self._trials = [
             (kept, trial)
             for trial in evidence.narrowed_trials
@@ -58,8 +57,9 @@ class OrderingPass:
             trials=self._trials,
             standard=self._standard,
             trial_of=self._trial_of,
-            pinned_at=PINNED_AT if replays < _REPLAYS_TO_SETTLE else _IN_DOUBT_AT,
         )
+        if replays >= _REPLAYS_TO_SETTLE:
+            return cutting.ask_to_trust(agenda, _IN_DOUBT_AT)
         return cutting.ask(agenda)
 
     def _ask_for_guesses(self, agenda: Agenda) -> bool:
@@ -67,11 +67,11 @@ class OrderingPass:
         is_open = False
         for guess in dict.fromkeys([frozenset(), frozenset(filter(_is_aimed, self._kept))]):
             trial = self._trial_of(guess)
-            if guess == self._kept or self._standard.blame(trial.hits, trial.misses) > 0:
+            if guess == self._kept or self._standard.rules_out(trial):
                 continue
             if trial.hits and agenda.want(trial, self._standard.tries_to_trust(trial)):
                 return True
-            is_open |= agenda.want(trial, _TRIES_OF_A_GUESS)
+            is_open |= agenda.want(trial, self._standard.tries_to_rule_out(trial))
         return is_open
 
     def _parts(self) -> list[Part[Ordering]]:
@@ -95,6 +95,17 @@ class OrderingPass:
         ids = tuple(sorted(each for each in kept if isinstance(each, int)))
         gaps = tuple(gap for gap in full.gaps if gap in kept)
         return self._evidence.trial(replace(full, orderings=ids, gaps=gaps))
+
+
+def _rate_of(full: Trial, evidence: Evidence) -> float:
+    """A lead that has ever missed may be a flaky bug's luckiest, so its near kin count too."""
+    kin = [
+        trial
+        for trial in (evidence.input_trials if full.misses else [full])
+        if full.inputs <= trial.inputs and len(trial.inputs) <= 3 * len(full.inputs) + 6
+        if trial.gaps_s >= full.gaps_s
+    ]
+    return measured_rate(kin, least=0.4, most=0.96)
 
 
 def _is_aimed(ordering: Ordering) -> bool:

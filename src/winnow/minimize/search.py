@@ -37,7 +37,7 @@ _TRIES_FOR_A_LEAD = 5
 _MOST_REPLACED = 15
 _REPLAYS_KEPT_FOR_THE_END = 15
 # Results along the way may take about one part in so many of the work.
-_WORK_FOR_EACH_INTERIM = 8
+_WORK_FOR_THE_FIRST_INTERIM, _WORK_FOR_EACH_INTERIM = 3, 8
 # A lead that is larger than this is far from the end, and may be reported without being vetted.
 _FAR_FROM_MINIMAL = 32
 _INCONCLUSIVE_TO_GIVE_UP = 40
@@ -131,7 +131,8 @@ class Search:
         if entries := self._certify_along_the_way(inputs, agenda):
             return entries
         stage = inputs.ask(agenda)
-        self._show(stage.value, inputs.lead)
+        if stage not in (Stage.DONE, Stage.HOPELESS):
+            self._show(stage.value, inputs.lead)
         if stage is Stage.HOPELESS or (stage is Stage.GUESSING and self._cannot_replay()):
             return self._finish(self._why_hopeless(inputs.lead))
         if stage in (Stage.GUESSING, Stage.CUTTING):
@@ -212,7 +213,8 @@ class Search:
             lead = next((each for each in leads if each.tries + each.running > 1), leads[0])
             cost_s = BATCH_SIZE * self._timeline.cost_s(lead.subsequence)
             spent_s = self._evidence.spent_s - self._spent_at_last_batch_s
-            if spent_s >= _WORK_FOR_EACH_INTERIM * cost_s:
+            factor = _WORK_FOR_EACH_INTERIM if best else _WORK_FOR_THE_FIRST_INTERIM
+            if spent_s >= factor * cost_s:
                 self._certify(lead, agenda)
         return []
 

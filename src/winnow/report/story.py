@@ -21,7 +21,7 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
         f"Inputs ({certificate.inputs} of {original.inputs:,}, on {switches:,} switches):",
         *(_input_lines(result) or ["  none: it happens at start-up"]),
         "",
-        f"Orderings ({certificate.orderings}):" if orderings else "Orderings: none is needed.",
+        "Order and timing:" if orderings else "Order and timing do not matter.",
         *(f"  - {ordering}" for ordering in orderings),
         "",
         "Violation:",
