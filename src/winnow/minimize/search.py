@@ -69,6 +69,8 @@ class Search:
         self.outline = outline
         self.ledger = Ledger()
         self._limits = limits
+        kept_back = min(_REPLAYS_KEPT_FOR_THE_END, limits.replays // 2)
+        self._replays_to_explore = limits.replays - kept_back
         self._evidence = Evidence()
         self._timeline = Timeline(outline)
         self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
@@ -112,7 +114,8 @@ class Search:
         verdicts = [sealed for each in self._unsealed.values() if (sealed := each.seal())]
         if verdicts:
             return Plan(entries=[*verdicts])
-        free_slots = min(slots - len(ledger.running), self._limits.replays - ledger.replays)
+        most_replays = self._limits.replays if self.is_wrapping_up else self._replays_to_explore
+        free_slots = min(slots - len(ledger.running), most_replays - ledger.replays)
         agenda = Agenda(self._evidence, self._timeline, free_slots)
         if ledger.finished is not None:
             return self._plan_extra(agenda)
@@ -154,7 +157,8 @@ class Search:
     def _conclude(self, inputs: InputPass, agenda: Agenda, reason: str | None) -> list[Entry]:
         """Certifies the smallest lead, or else its nearest neighbour that passes."""
         if not inputs.lead.hits:
-            return self._finish(reason or "")
+            has_time = self._reason_to_wrap_up is None
+            return [] if self.ledger.running and has_time else self._finish(reason or "")
         orderings = OrderingPass(inputs.lead, self._evidence)
         candidates = filter(self._improves, self._nearest_first(inputs, orderings))
         for trial in islice(candidates, _MOST_BATCHES_AT_THE_END):
@@ -303,9 +307,8 @@ class Search:
         return [*verdicts, Finished(self.ledger.best is not None, reason)]
 
     def _why_wrap_up(self) -> str | None:
-        budget = self._limits.replays
-        if self.ledger.replays >= budget - min(_REPLAYS_KEPT_FOR_THE_END, budget // 2):
-            return f"the budget of {budget} replays ran out"
+        if self.ledger.replays >= self._replays_to_explore:
+            return f"the budget of {self._limits.replays} replays ran out"
         return self._reason_to_wrap_up
 
     def _cannot_replay(self) -> bool:
