@@ -80,6 +80,10 @@ class SimulatedLoop(asyncio.SelectorEventLoop):
             machine.backlog.append((callback, context or contextvars.copy_context()))
 
 
+def current_machine() -> Machine | None:
+    return _MACHINE.get()
+
+
 def _offset_s() -> float:
-    machine = _MACHINE.get()
+    machine = current_machine()
     return machine.clock_offset_s if machine else 0.0

@@ -23,6 +23,8 @@ MAX_REFERRALS = 3
 # An idle worker that has missed a call is given nothing, since it may be gone.
 IDLE_TRUSTED_S = 1.5
 FORGIVE_WITHIN_S = 300.0
+# A job that is due a whole worker and has had none for this long stops waiting for one.
+STARVING_S = 5.0
 # Searches may take this part of a coordinator's time. Past that they plan less often and further
 # ahead, and it still gets round to its workers, its clients and the stores.
 PLANNING_PART = 0.3
@@ -157,6 +159,8 @@ class Dispatcher:
     def _reckon(self, now_s: float) -> None:
         self.scheduler.reckon(*self._head_count(), now_s)
         for claim in self.scheduler.own.values():
+            if not claim.running and claim.share >= 1 and claim.owed_s > STARVING_S * claim.share:
+                claim.urgent = max(claim.urgent, 1)
             if claim.urgent and claim.share:
                 claim.urgent = min(claim.urgent, max(math.ceil(claim.share) - claim.running, 0))
 

@@ -86,6 +86,7 @@ class Scheduler:
         self._even_split: dict[str, float] = {}
         self._unclaimed_each = 0.0
         self._reckoned_s: float | None = None
+        self._bar: tuple[bool, float] | None = None  # the greatest need, when last we looked
         self._pre_empted_s: dict[str, float] = {}
 
     @property
@@ -134,12 +135,18 @@ class Scheduler:
         def need(claim: Claim) -> tuple[bool, float]:
             return claim.urgent > 0, claim.hunger() + SWITCH_COST_S * (claim.key == warm_job)
 
+        # Most workers stay with their job, and that takes no look at all the others.
+        warm = self.own.get(warm_job or "")
+        if warm is not None and warm.waiting and self._bar is not None and need(warm) >= self._bar:
+            return Pick(warm)
         waiting = [claim for claim in claims if claim.waiting]
         entitled = [
             claim for claim in waiting if claim.group != CAMPAIGNS or claim.running < claim.share
         ]
         if entitled:
-            return Pick(max(entitled, key=need))
+            neediest = max(entitled, key=need)
+            self._bar = None if only_own else (neediest.urgent > 0, neediest.hunger())
+            return Pick(neediest)
         if speculating := [claim for claim in claims if claim.spare_waiting]:
             least = min(speculating, key=lambda each: each.spare_running - (each.key == warm_job))
             return Pick(least, speculative=True)
@@ -204,6 +211,7 @@ class Scheduler:
         return [Pick(claim) for _, _, claim in ranked[:count]]
 
     def _gather(self) -> None:
+        self._bar = None
         self._claims = list(self.own.values())
         for bulletin, _ in self._bulletins.values():
             self._claims += bulletin.claims

@@ -1,0 +1,56 @@
+import pytest
+
+from winnow.farm.coordinator.scheduler import Bulletin, Claim, Pick, Scheduler, fill
+from winnow.farm.jobs import CAMPAIGNS
+
+
+def _scheduler(workers: int, *claims: tuple[str, str, int, int]) -> Scheduler:
+    """Each claim is a key, a group, and how many tasks are running and waiting."""
+    scheduler = Scheduler("me", campaign_share=0.1)
+    for key, group, running, waiting in claims:
+        claim = scheduler.open_claim(key, group)
+        claim.running, claim.waiting = running, waiting
+    scheduler.reckon(workers, 0, now_s=0.0)
+    return scheduler
+
+
+def test_what_one_cannot_use_is_shared_by_the_others() -> None:
+    assert fill(10, [100, 1, 100, 3]) == [3, 1, 3, 3]
+
+
+def test_groups_share_first_and_their_jobs_second() -> None:
+    flood = [(f"flood{number}", "flood", 0, 50) for number in range(9)]
+    scheduler = _scheduler(100, ("rare", "rare", 0, 99), ("fuzz", CAMPAIGNS, 0, 99), *flood)
+    shares = {key: claim.share for key, claim in scheduler.own.items()}
+    assert (shares["rare"], shares["fuzz"], shares["flood0"]) == pytest.approx((45, 10, 5))
+
+
+def test_speculation_gets_only_a_worker_that_nobody_needs() -> None:
+    scheduler = _scheduler(10, ("greedy", "a", 9, 1), ("guessing", "b", 0, 0))
+    scheduler.own["guessing"].spare_waiting = 5
+    assert scheduler.pick("guessing") == Pick(scheduler.own["greedy"])
+    scheduler.own["greedy"].waiting = 0
+    assert scheduler.pick(None) == Pick(scheduler.own["guessing"], speculative=True)
+
+
+def test_speculation_gives_way_to_need_and_need_does_not() -> None:
+    scheduler = _scheduler(10, ("early", "a", 8, 0), ("late", "b", 0, 5))
+    scheduler.own["early"].spare_running = 2
+    assert scheduler.victims(0.0) == 2 * [Pick(scheduler.own["early"], speculative=True)]
+
+
+def test_a_worker_stays_with_its_trace_unless_another_job_is_clearly_behind() -> None:
+    scheduler = _scheduler(10, ("warm", "a", 4, 9), ("other", "b", 4, 9))
+    scheduler.own["other"].owed_s = 1.0
+    assert scheduler.pick("warm") == Pick(scheduler.own["warm"])
+    scheduler.own["other"].owed_s = 10.0
+    scheduler.reckon(10, 0, now_s=0.1)
+    assert scheduler.pick("warm") == Pick(scheduler.own["other"])
+
+
+def test_the_claims_of_a_silent_coordinator_lapse() -> None:
+    scheduler = _scheduler(10)
+    scheduler.hear(Bulletin("other", 5, 0, [Claim("job", "other", "a", waiting=9)]), now_s=0.0)
+    assert scheduler.pick(None) is not None
+    scheduler.reckon(10, 0, now_s=5.0)
+    assert scheduler.pick(None) is None

@@ -1,0 +1,220 @@
+"""The farm's times and shares, in simulated time."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import pytest
+
+from bench.farm import fairness
+from bench.farm.fleet import Sighting
+from bench.farm.standin import (
+    TARGET,
+    TOPOLOGY,
+    Planted,
+    StandinPerformer,
+    hungry_trace,
+    standin_trace,
+)
+from tests.farm.simulation.clock import current_machine
+from tests.farm.simulation.world import Node, World
+from tests.minimize.planted import Bug
+from winnow.farm.jobs import CampaignPlan
+from winnow.farm.messages import Failed, Outcome, Replay, Task
+from winnow.farm.worker.node import Permit
+from winnow.minimize.search import Limits, Plan, Search
+from winnow.minimize.agenda import Ask
+from winnow.replay.attempt import Gap, Subsequence
+
+EASY = Planted(Bug(20, (frozenset([4, 10]),)), replay_s=1.0)
+
+
+def _plan_for_ever(search: Search, slots: int) -> Plan:
+    first, free = search.ledger.next_number, slots - len(search.ledger.running)
+    wanted = (Subsequence((0,), gaps=(Gap(0, number),)) for number in range(first, first + free))
+    return Plan(start=[Ask(subsequence, False, False, 1.0) for subsequence in wanted])
+
+
+def simulated(story: Callable[[World], Coroutine[Any, Any, None]]) -> Callable[..., None]:
+    """In these stories, every job can always use more workers."""
+
+    def test(monkeypatch: pytest.MonkeyPatch) -> None:
+        monkeypatch.setattr(Search, "plan", _plan_for_ever)
+        world = World(seed=1)
+        world.run(story(world))
+
+    return test
+
+
+async def _submit_hungry(world: World, replay_s: float, look: str) -> str:
+    trace = hungry_trace(replay_s, look, world.chance)
+    return await world.submit(trace, f"{world.chance.random()}")
+
+
+async def _start_campaigns(world: World, count: int) -> list[str]:
+    plan = CampaignPlan(TARGET, TOPOLOGY)
+    return await world.ask(lambda each: each.desk.start_campaign(plan, range(count), 1, "k", "me"))
+
+
+def _spans(world: World) -> fairness.Spans:
+    sightings = (
+        Sighting(each.event, each.at_s, each.worker, each.job, each.replay.number)
+        for each in world.sightings
+    )
+    return fairness.spans_of(sightings, world.now_s)
+
+
+def _starts(world: World, job: str) -> int:
+    return sum(each.job == job and each.event == "start" for each in world.sightings)
+
+
+def _owner(world: World, job: str) -> Node:
+    return next(each for each in world.coordinators if each.machine.name == world.job(job).owner)
+
+
+@simulated
+async def test_jobs_whose_replays_cost_thirty_times_apart_get_equal_shares(world: World) -> None:
+    await world.start(coordinators=3, workers=60)
+    costs_s = fairness.costs_s(0.5)
+    jobs = [await _submit_hungry(world, cost_s, f"look{cost_s}") for cost_s in costs_s]
+    await asyncio.sleep(150)
+    least, most = fairness.extremes(_spans(world), jobs, world.now_s - 135, world.now_s)
+    assert 0.8 <= least <= most <= 1.2
+
+
+@simulated
+async def test_a_flood_of_look_alikes_shares_one_turn(world: World) -> None:
+    await world.start(coordinators=3, workers=20)
+    for _ in range(100):
+        await _submit_hungry(world, 10.0, "flood")
+    await asyncio.sleep(10)
+    rare = await _submit_hungry(world, 2.0, "rare")
+    await asyncio.sleep(60)
+    workers = fairness.time_within(_spans(world)[rare], world.now_s - 40, world.now_s) / 40
+    assert workers == pytest.approx(10, rel=0.2)
+
+
+@simulated
+async def test_a_new_group_starts_within_five_seconds_on_a_full_farm(world: World) -> None:
+    await world.start(coordinators=3, workers=4)
+    for number in range(6):
+        await _submit_hungry(world, 300.0, f"slow{number}")
+    await asyncio.sleep(20)
+    for number in range(4):
+        job = await _submit_hungry(world, 300.0, f"rare{number}")
+        await world.until(lambda: _starts(world, job), within_s=5)  # noqa: B023
+
+
+@simulated
+async def test_campaigns_take_what_is_idle_and_then_keep_a_tenth(world: World) -> None:
+    await world.start(coordinators=3, workers=20)
+    campaigns = await _start_campaigns(world, 300)
+
+    async def workers_on_campaigns(seconds: float) -> float:
+        before = sum(not world.job(job).is_open for job in campaigns)
+        await asyncio.sleep(seconds)
+        ended = sum(not world.job(job).is_open for job in campaigns) - before
+        return ended * world.campaign_s / seconds
+
+    await asyncio.sleep(2)
+    assert await workers_on_campaigns(20) > 17
+    for number in range(4):
+        await _submit_hungry(world, 3.0, f"look{number}")
+    await asyncio.sleep(20)
+    assert await workers_on_campaigns(100) == pytest.approx(2, rel=0.2)
+
+
+@simulated
+async def test_a_frozen_workers_replay_restarts_within_ten_seconds(world: World) -> None:
+    await world.start(coordinators=3, workers=9)
+    jobs = [await _submit_hungry(world, 100.0, f"look{number}") for number in range(9)]
+    await asyncio.sleep(30)
+    latest = {each.replay.number: each for each in world.sightings if each.job == jobs[0]}
+    (running,) = (each for each in latest.values() if each.event == "start")
+    before = _starts(world, jobs[0])
+    frozen = next(each for each in world.workers if each.machine.name == running.worker)
+    frozen.machine.is_paused = True
+    await world.until(lambda: _starts(world, jobs[0]) > before, within_s=10)
+
+
+@simulated
+async def test_a_deposed_coordinator_writes_nothing_when_it_wakes(world: World) -> None:
+    await world.start(coordinators=3, workers=6)
+    job = await _submit_hungry(world, 1.0, "look")
+    await asyncio.sleep(20)
+    owner = _owner(world, job)
+    owner.machine.is_paused = True
+    await asyncio.sleep(2)
+    before = _starts(world, job)
+    await world.until(lambda: _starts(world, job) > before, within_s=28)
+    for node in world.coordinators:
+        node.machine.is_paused = True
+    await asyncio.sleep(0.1)
+    written = len(world.contents.appends)
+    owner.machine.resume()
+    await asyncio.sleep(5)
+    assert len(world.contents.appends) == written
+
+
+@simulated
+async def test_a_cancelled_job_lets_its_workers_go(world: World) -> None:
+    await world.start(coordinators=3, workers=4)
+    job = await _submit_hungry(world, 100.0, "look")
+    await asyncio.sleep(10)
+    await world.ask(lambda each: each.desk.cancel(job, "me"))
+    await asyncio.sleep(2)
+    assert 0 < _starts(world, job) == len(world.sightings) / 2
+
+
+@pytest.mark.parametrize("harm", ["crashes its child", "kills its worker", "trips up the search"])
+def test_a_poisonous_trace_fails_its_own_job_and_no_other(
+    harm: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world = World(seed=1)
+    poisoned: list[str] = []
+    harmless, plan = StandinPerformer.perform, Search.plan
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if task.job in poisoned and isinstance(task.work, Replay):
+            if harm == "crashes its child":
+                return Failed("it died", "task")
+            machine = current_machine()
+            assert machine is not None
+            machine.is_dead = True
+            world.workers.append(world.new_worker())
+            await asyncio.sleep(1000)
+        return await harmless(self, task, permit)
+
+    def bad_plan(self: Search, slots: int) -> Any:
+        assert len(self.outline.inputs) == EASY.bug.inputs
+        return plan(self, slots)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=8)
+        poisoned.append(await _submit_hungry(world, 1.0, "poison"))
+        innocent = await world.submit(standin_trace(EASY, "innocent", "run"), "key")
+        await world.until(lambda: not world.job(poisoned[0]).is_open, within_s=120)
+        await world.until(lambda: not world.job(innocent).is_open, within_s=120)
+        assert world.job(poisoned[0]).state == "failed"
+        assert (world.job(innocent).state, world.job(innocent).inputs) == ("done", 2)
+
+    if harm == "trips up the search":
+        monkeypatch.setattr(Search, "plan", bad_plan)
+    else:
+        monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+def test_the_result_on_a_smaller_topology_arrives_after_the_job_is_done() -> None:
+    world = World(seed=1, limits=Limits())
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=8)
+        job = await world.submit(standin_trace(EASY, "look", "run"), "key")
+        await world.until(lambda: not world.job(job).is_open, within_s=120)
+        done = world.job(job)
+        await world.until(lambda: world.job(job).owner is None, within_s=120)
+        assert world.job(job).small_result is not None
+        assert (world.job(job).result, world.job(job).replays) == (done.result, done.replays)
+
+    world.run(story())

@@ -1,0 +1,41 @@
+"""`python -m bench.farm.simulate` runs thousands more."""
+
+import pytest
+
+from tests.farm.simulation.schedule import run_schedule
+from winnow.farm.catalog import Catalog
+from winnow.farm.coordinator import dispatcher
+from winnow.farm.desk import Desk
+from winnow.farm.jobs import Job
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_the_promises_hold_through_a_crash_schedule(seed: int) -> None:
+    run_schedule(seed)
+
+
+def test_a_schedule_is_the_same_each_time() -> None:
+    assert run_schedule(7) == run_schedule(7)
+
+
+def _run_until_one_fails() -> None:
+    for seed in range(300):
+        run_schedule(seed)
+
+
+def test_permits_that_never_run_out_are_caught(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(dispatcher, "PERMIT_S", 1000)
+    with pytest.raises(AssertionError, match="a start after"):
+        _run_until_one_fails()
+
+
+def test_a_status_from_the_cache_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
+    fresh_status = Desk.status
+
+    async def cached_status(desk: Desk, job_id: str) -> Job:
+        catalog: Catalog = desk._catalog
+        return catalog.get(job_id) or await fresh_status(desk, job_id)
+
+    monkeypatch.setattr(Desk, "status", cached_status)
+    with pytest.raises(AssertionError, match="backwards"):
+        _run_until_one_fails()

@@ -1,0 +1,81 @@
+import asyncio
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from bench.farm.standin import Planted, standin_trace
+from tests.minimize.planted import Bug
+from winnow.farm.catalog import Catalog
+from winnow.farm.desk import Desk
+from winnow.farm.store.interface import UnavailableError
+from winnow.farm.store.memory import MemoryStorage
+from winnow.trace.file import encode_trace, parse_trace
+
+TRACE = standin_trace(Planted(Bug(5, ()), 1.0), "look", "run")
+
+
+def _desk() -> tuple[Desk, MemoryStorage]:
+    storage = MemoryStorage()
+    return Desk(storage, Catalog(storage.ledger)), storage
+
+
+def test_an_old_trace_goes_only_once_its_job_has_ended() -> None:
+    async def story() -> None:
+        desk, storage = _desk()
+        receipt = await desk.submit(TRACE, "key", True, "me")
+        assert await desk.shelf.sweep(time.time() + 1) == 0
+        await desk.cancel(str(receipt.job), "me")
+        assert await desk.shelf.sweep(time.time() + 1) == 1
+        assert receipt.trace not in storage.contents.blobs
+
+    asyncio.run(story())
+
+
+def test_submitting_a_trace_again_makes_it_young() -> None:
+    async def story() -> None:
+        desk, storage = _desk()
+        await desk.submit(TRACE, "first", False, "me")
+        between = time.time()
+        receipt = await desk.submit(TRACE, "second", False, "me")
+        assert await desk.shelf.sweep(between) == 0
+        assert storage.contents.blobs[receipt.trace] == TRACE
+
+    asyncio.run(story())
+
+
+def test_a_result_that_is_submitted_as_a_trace_is_never_deleted() -> None:
+    async def story() -> None:
+        desk, _ = _desk()
+        trace = parse_trace(TRACE)
+        log = replace(trace, header=replace(trace.header, made_by="replay"))
+        await desk.submit(encode_trace(log), "key", False, "me")
+        assert await desk.shelf.sweep(time.time() + 1) == 0
+
+    asyncio.run(story())
+
+
+def test_a_trace_is_not_acknowledged_while_its_deletion_may_still_land(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def story() -> None:
+        desk, storage = _desk()
+        has_begun, may_go_on, delete = asyncio.Event(), asyncio.Event(), storage.blobs.delete
+
+        async def slow_delete(blob_id: str) -> None:
+            has_begun.set()
+            await may_go_on.wait()
+            await delete(blob_id)
+
+        monkeypatch.setattr(storage.blobs, "delete", slow_delete)
+        await desk.submit(TRACE, "first", False, "me")
+        sweep = asyncio.create_task(desk.shelf.sweep(time.time() + 1))
+        await has_begun.wait()
+        with pytest.raises(UnavailableError):
+            await desk.submit(TRACE, "second", False, "me")
+        may_go_on.set()
+        await sweep
+        receipt = await desk.submit(TRACE, "second", False, "me")
+        assert storage.contents.blobs[receipt.trace] == TRACE
+
+    asyncio.run(story())

@@ -1,0 +1,49 @@
+import asyncio
+from pathlib import Path
+
+from winnow.farm.jobs import Receipt
+from winnow.farm.messages import Taken
+from winnow.farm.store.memory import MemoryStorage
+from winnow.farm.worker.disk import BlobCache, Outbox
+
+
+def test_a_failing_trace_outlives_a_restart_until_it_is_acknowledged(tmp_path: Path) -> None:
+    async def story() -> None:
+        storage = MemoryStorage()
+        offers: asyncio.Queue[tuple[str, str]] = asyncio.Queue()
+
+        async def ignore(campaign: str, trace: str) -> None:
+            offers.put_nowait((campaign, trace))
+
+        async def take(campaign: str, trace: str) -> Taken:
+            offers.put_nowait((campaign, trace))
+            return Taken(Receipt(trace, "job"))
+
+        outbox = Outbox(tmp_path, storage.blobs, ignore)
+        first_life = asyncio.gather(outbox.deliver(), outbox.send("campaign", b"trace"))
+        offered = await offers.get()
+        first_life.cancel()
+        storage.contents.blobs.clear()
+        assert len(list(tmp_path.iterdir())) == 1
+
+        second_life = asyncio.create_task(Outbox(tmp_path, storage.blobs, take).deliver())
+        assert await offers.get() == offered
+        assert storage.contents.blobs == {offered[1]: b"trace"}
+        assert not list(tmp_path.iterdir())
+        second_life.cancel()
+
+    asyncio.run(story())
+
+
+def test_a_cached_trace_is_used_unless_it_is_damaged(tmp_path: Path) -> None:
+    async def story() -> None:
+        storage = MemoryStorage()
+        blob = await storage.blobs.put(b"trace")
+        cache = BlobCache(tmp_path, storage.blobs)
+        await cache.get(blob)
+        (tmp_path / blob).write_bytes(b"trice")
+        assert await cache.get(blob) == b"trace"
+        storage.faults.cut_off = True
+        assert await cache.get(blob) == b"trace"
+
+    asyncio.run(story())

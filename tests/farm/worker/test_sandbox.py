@@ -1,0 +1,52 @@
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import winnow
+from winnow.farm.worker.sandbox import Sandbox, choose_sandbox
+from winnow.trace.errors import BadInputError
+
+
+@pytest.fixture
+def secret(tmp_path: Path) -> Path:
+    for name in ("farm", "worker"):
+        (tmp_path / name).mkdir(mode=0o700)
+    (tmp_path / "farm/worker.json").write_text("hunter2")
+    (tmp_path / "worker/kept").write_text("hunter2")
+    return tmp_path / "farm/worker.json"
+
+
+@pytest.mark.parametrize("kind", ["bubblewrap", "unshare", "user:nobody"])
+def test_a_controller_finds_no_way_to_the_secrets(
+    kind: str, secret: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    if kind == "user:nobody" and os.getuid() != 0:
+        with pytest.raises(BadInputError, match="does not work"):
+            choose_sandbox(kind, [secret], tmp_path / "worker")
+        return
+    monkeypatch.setenv("WINNOW_TOKEN", "hunter2")
+    sandbox = Sandbox(kind, (secret, secret.parent), tmp_path / "worker")
+    if flaw := sandbox.flaw():
+        pytest.skip(f"{kind} does not work on this machine: {flaw}")
+    planted = Path(winnow.__file__).with_name("planted.py")
+    attack = f"""
+        umount {secret} {secret.parent}
+        unshare --user --map-root-user --mount sh -c 'umount -l {secret.parent}; cat {secret}'
+        cat {secret} {tmp_path}/worker/kept /proc/*/root{secret} /proc/{os.getpid()}/environ
+        env
+        kill -0 {os.getpid()} && echo hunter2
+        touch {planted} && rm {planted} && echo hunter2
+        echo mine > $TMPDIR/file && cat $TMPDIR/file
+    """
+    scratch = sandbox.make_scratch()
+    command, env = sandbox.command(scratch, ["sh", "-c", attack]), sandbox.environment(scratch)
+    output = subprocess.run(command, env=env, capture_output=True, check=True).stdout
+    assert b"hunter2" not in output
+    assert output.endswith(b"mine\n")
+
+
+def test_a_worker_refuses_a_named_sandbox_that_does_not_work(secret: Path, tmp_path: Path) -> None:
+    with pytest.raises(BadInputError, match="does not work"):
+        choose_sandbox("user:no-such-user", [secret], tmp_path / "worker")
