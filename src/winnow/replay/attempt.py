@@ -23,6 +23,10 @@ class Gap(Struct, frozen=True, array_like=True):
     before: int  # the number of a kept input, or END
     seconds: float  # at least this long after the kept input before it
 
+    def __post_init__(self) -> None:
+        # An int would be a float once it had been sent somewhere, and give another identity.
+        msgspec.structs.force_setattr(self, "seconds", float(self.seconds))
+
 
 class Subsequence(Struct, frozen=True):
     """What a candidate keeps, in terms of the original trace. Every tuple is sorted."""

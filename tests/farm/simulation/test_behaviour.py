@@ -22,8 +22,8 @@ from tests.minimize.planted import Bug
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Failed, Outcome, Replay, Task
 from winnow.farm.worker.node import Permit
-from winnow.minimize.search import Limits, Plan, Search
 from winnow.minimize.agenda import Ask
+from winnow.minimize.search import Limits, Plan, Search
 from winnow.replay.attempt import Gap, Subsequence
 
 EASY = Planted(Bug(20, (frozenset([4, 10]),)), replay_s=1.0)

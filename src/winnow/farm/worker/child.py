@@ -7,9 +7,8 @@ import sys
 import tempfile
 import threading
 import time
-from importlib import import_module
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import BinaryIO
 
 import msgspec
 
@@ -18,6 +17,7 @@ from winnow.farm.worker.chores import LENGTH, Answer, Chore
 from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import build_result
 from winnow.minimize.outline import outline_of
+from winnow.replay.driver import Replayer
 from winnow.testbed.errors import ControllerError
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
@@ -32,7 +32,7 @@ class Child:
     def __init__(self, folder: Path) -> None:
         self._file = folder / "out"
         self._trace: Trace | None = None
-        self._replayer: Any = None
+        self._replayer: Replayer | None = None
         self._is_abortable = False
         self._abort = threading.Event()
 
@@ -84,9 +84,7 @@ class Child:
                 return Answer(outline=outline_of(self._trace))
             case chores.Prepare():
                 assert self._trace is not None
-                self._replayer = self._replayer or import_module("winnow.replay.driver").Replayer(
-                    self._trace
-                )
+                self._replayer = self._replayer or Replayer(self._trace)
             case chores.RunAttempt():
                 return self._attempt(chore)
             case chores.BuildResult(certificate, logs):
