@@ -13,7 +13,18 @@ from typing import Annotated, Any, NoReturn
 import typer
 from typer.core import TyperGroup
 
-from winnow.cli import export, jobs, minimize, nodes, operate, replay, runs, show, topology
+from winnow.cli import (
+    export,
+    jobs,
+    minimize,
+    nodes,
+    onboarding,
+    operate,
+    replay,
+    runs,
+    show,
+    topology,
+)
 from winnow.cli.output import (
     JSON_WANTED,
     CommandError,
@@ -100,6 +111,7 @@ def _winnow(
     """
 
 
+app.add_typer(onboarding.app)
 app.add_typer(runs.app)
 app.add_typer(replay.app)
 app.add_typer(minimize.app)

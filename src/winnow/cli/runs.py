@@ -69,7 +69,8 @@ def record(
     states = [state.name for state in target.states]
     lines = load_scenario(scenario, topology, target.replicas, states)
     with _ending_cleanly():
-        summary = recorder.record(target, topology, lines, out, Options(switch_processes))
+        install_aloud(target)
+    summary = recorder.record(target, topology, lines, out, Options(switch_processes))
     _finish_run(summary, out, as_json)
 
 
@@ -106,7 +107,7 @@ def fuzz(
     It stops at the first violation, and then exits with 1.
 
     The kinds of fault are link-down, switch-down, controller-crash, controller-pause, partition,
-    channel-down, hold, drop, host-move and host-send.
+    channel-down, hold, drop, host-move, host-send and run.
     """
     from winnow.fuzz import campaign
     from winnow.testbed.options import Options
@@ -117,6 +118,7 @@ def fuzz(
     topology = load_topology(topology_spec)
     if seed is None:
         seed = secrets.randbelow(10**9)
+    install_aloud(target)
     note(f"Fuzzing {target.name} on {topology_spec} with seed {seed}.")
     with _ending_cleanly(), _progress(events) as on_burst:
         options = Options(switch_processes)
@@ -166,6 +168,15 @@ def _ending_cleanly() -> Iterator[None]:
         yield
     finally:
         signal.signal(signal.SIGTERM, earlier)
+
+
+def install_aloud(target: Target) -> None:
+    """A run would do it too, but in silence."""
+    from winnow.testbed.installs import install, is_installed
+
+    if not is_installed(target):
+        note(f"Installing {target.name}. This is done once on each machine.")
+        install(target)
 
 
 @contextmanager

@@ -28,6 +28,7 @@ LOSSY_SHARE = 0.7
 _LONG_WAIT_SHARE = 0.02
 _MAJORITY_LOSS_SHARE = 0.2
 _FOLLOWED_MOVE_SHARE = 0.5
+_NEVER_FOLLOW_A_MOVE = ("link-down", "host-send", "run")
 
 # In bursts: how long after some trouble an announcement might still go unheard.
 _UNSTEADY_AFTER_ELECTION = 2
@@ -63,6 +64,7 @@ class Planner:
         self._weights = usable_weights(target, topology)
         self._terrain = Terrain(chance, topology)
         self._replicas = target.replicas
+        self._commands = target.fuzz_commands
         # A controller that sets up routes only on demand never shows that it heard of a move.
         self._time_to_hear_s = target.check.grace_s / 5
         self._most_down: dict[Action, int] = {
@@ -106,6 +108,8 @@ class Planner:
         for kind in self._chance.choices(list(weights), list(weights.values()), k=_TRIES):
             if kind == "host-send":
                 return self._send()
+            if kind == "run":
+                return self._run_command()
             if self._move() if kind == "host-move" else self._fail(kind):
                 return None
         return None
@@ -205,6 +209,10 @@ class Planner:
         self._add(outage.recovery)
         return True
 
+    def _run_command(self) -> None:
+        replica = self._chance.randrange(self._replicas)
+        self._add(Line("run", replica=replica, command=self._chance.choice(self._commands)))
+
     # Hosts
 
     def _send(self) -> None:
@@ -229,7 +237,7 @@ class Planner:
     def _follow_move(self, host: str) -> None:
         """Nothing else is under way, so a flow-mod at the new switch shows that it was heard."""
         acted = Selector(self._terrain.places[host].switch, "to-switch", "FLOW_MOD")
-        kinds = [kind for kind in self._phase.weights if kind not in ("link-down", "host-send")]
+        kinds = [kind for kind in self._phase.weights if kind not in _NEVER_FOLLOW_A_MOVE]
         kind = self._chance.choices(kinds, [self._phase.weights[kind] for kind in kinds])[0]
         if kind == "host-move":
             self._move_host(host, after=acted)

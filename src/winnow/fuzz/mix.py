@@ -24,6 +24,7 @@ DEFAULT_WEIGHTS: dict[Action, float] = {
     "drop": 6,
     "host-move": 6,
     "host-send": 2,
+    "run": 2,
 }
 
 # These are aimed at the messages that another input causes, so they never stand alone.
@@ -52,6 +53,7 @@ def usable_weights(target: Target, topology: Topology) -> dict[Action, float]:
         "partition": target.replicas > 1,
         "host-move": bool(topology.hosts and _has_empty_port(topology)),
         "host-send": len(topology.hosts) > 1,
+        "run": bool(target.fuzz_commands),
     }
     weights = {
         kind: weight

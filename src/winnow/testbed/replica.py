@@ -6,6 +6,8 @@ import signal
 import sys
 from collections.abc import Callable, Sequence
 
+from winnow.testbed.clock import FastClock
+from winnow.testbed.log_files import LogFile
 from winnow.testbed.options import Options
 from winnow.testbed.poller import Poller
 from winnow.testbed.process import Process
@@ -40,8 +42,15 @@ class Replica:
             "replica": str(number),
             "topology": str(workspace.topology),
             "state_dir": str(workspace.state_dir(number)),
+            "installed": str(workspace.installed),
             **addresses,
         }
+        self._logs = [
+            LogFile(workspace.here / expand(path, self._values), self._read_logged_line)
+            for path in target.logs
+        ]
+        preloaded = (target.env | options.env).get("LD_PRELOAD")
+        self._clock = FastClock(target.speed, preloaded) if target.speed != 1 else None
         self._busy_since_s: float | None = None
         self.process: Process | None = None  # the latest, which may have ended
         self.is_alive = False
@@ -64,20 +73,33 @@ class Replica:
         # A state change that sat in an output buffer would be seen late, or never.
         env = {"PYTHONUNBUFFERED": "1", **os.environ}
         env |= {name: expand(value, self._values) for name, value in added.items()}
-        words = [expand(word, self._values) for word in (*self._options.wrapper, *command)]
+        pid = self.process.first_pid() if self.process and self.is_alive else None
+        # For a dead replica it is no number, so that a signal can reach nobody else.
+        values = self._values | {"pid": str(pid or "none")}
+        words = [expand(word, values) for word in (*self._options.wrapper, *command)]
         return Process(words, env, self._workspace.here, self._poller, on_line)
 
     def start(self) -> None:
         if self.process:
             self.process.wait()  # until then, the old process may hold the ports
-        self.process = self.run(self._target.command, self._read_line)
+        clock = self._clock.prefix(self._poller.tick()) if self._clock else ()
+        self.process = self.run((*clock, *self._target.command), self._read_line)
         self.is_alive = True
         self.started_s = self._poller.now_s
 
     def kill(self) -> None:
         if self.process:
             self.process.kill()
+            self.read_logs()
         self.is_alive = self.is_paused = False
+
+    def read_logs(self) -> None:
+        for log in self._logs:
+            log.read()
+
+    def close(self) -> None:
+        for log in self._logs:
+            log.close()
 
     def set_paused(self, paused: bool) -> bool:
         if not (self.process and self.is_alive) or paused == self.is_paused:
@@ -94,6 +116,11 @@ class Replica:
         if self._busy_since_s is None:
             self._busy_since_s = now_s
         return now_s - self._busy_since_s > self._target.check.grace_s
+
+    def _read_logged_line(self, line: str) -> None:
+        if self.process:
+            self.process.tail.append(line)
+        self._read_line(line)
 
     def _read_line(self, line: str) -> None:
         for name, pattern in self._patterns:

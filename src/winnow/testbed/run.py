@@ -11,6 +11,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from winnow.testbed import inputs
+from winnow.testbed.installs import install
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.quiet import PATIENT_S
@@ -160,6 +161,7 @@ def open_run(
     quiet_s: float | None = None,
 ) -> Iterator[Run]:
     """The trace appears at `out` only once it is whole. A known `quiet_s` is not learned again."""
+    install(header.target)
     with ExitStack() as resources:
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording = Recording(writer)

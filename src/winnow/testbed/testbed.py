@@ -93,9 +93,8 @@ class Testbed:
                 "peers": self._peers.addresses_for(number),
             }
             on_state = self.exchange.change_state
-            self.replicas.append(
-                Replica(number, target, options, workspace, addresses, self.poller, on_state)
-            )
+            replica = Replica(number, target, options, workspace, addresses, self.poller, on_state)
+            self.replicas.append(resources.enter_context(closing(replica)))
         resources.callback(self.stop)
 
     @property
@@ -152,6 +151,7 @@ class Testbed:
         """Does what is due, and sends what has been written. True if anything was sent."""
         now_s, network = self.poller.now_s, self.network
         for replica in self.replicas:
+            replica.read_logs()
             if replica.is_alive and replica.process and replica.process.exit_status is not None:
                 self._note_exit(replica, replica.process)
         for port in self.control_ports:

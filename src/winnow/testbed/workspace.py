@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 
+from winnow.testbed.installs import installed_folder
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import INVARIANTS, Target
 from winnow.trace.target_file import unpack_files
@@ -31,6 +32,7 @@ class Workspace:
         fcntl.flock(self._lock, fcntl.LOCK_EX)
         self.here = self.folder / "target"
         self.here.mkdir()
+        self.installed = installed_folder(target)
         unpack_files(target, self.here)
         self.topology = self.folder / "topology.json"
         self.topology.write_bytes(msgspec.json.encode(topology))

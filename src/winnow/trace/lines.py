@@ -43,7 +43,7 @@ RECOVERY_OF: dict[Action, Action] = {
 }
 
 # What the fuzzer can be given a weight for. A recovery comes with its failure.
-FAULT_KINDS: tuple[Action, ...] = (*RECOVERY_OF, "drop", "host-move", "host-send")
+FAULT_KINDS: tuple[Action, ...] = (*RECOVERY_OF, "drop", "host-move", "host-send", "run")
 FAILURE_OF = {recovery: failure for failure, recovery in RECOVERY_OF.items()}
 
 

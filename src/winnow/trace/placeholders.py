@@ -19,6 +19,8 @@ PLACEHOLDERS = (
     "peers",
     "topology",
     "state_dir",
+    "installed",
+    "pid",
 )
 
 _BRACED = re.compile(r"\{(?P<literal>\{[A-Za-z][\w-]*\})\}|\{(?P<name>[A-Za-z][\w-]*)\}")

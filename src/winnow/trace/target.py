@@ -66,3 +66,7 @@ class Target(Struct, frozen=True):
     fuzz_weights: dict[str, float] = {}
     files: tuple[TargetFile, ...] = ()
     fuzz_drops_per_burst: int = DROPS_PER_BURST
+    fuzz_commands: tuple[tuple[str, ...], ...] = ()  # for the fuzzer's `run` inputs
+    install: tuple[str, ...] = ()  # fills {installed}, once for each machine
+    logs: tuple[str, ...] = ()  # files whose lines count as the controller's output
+    speed: float = 1.0  # of the controller's and the switches' clocks. Winnow's own stays real

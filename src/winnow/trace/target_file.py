@@ -27,6 +27,7 @@ from winnow.trace.target import (
 )
 
 MAX_REPLICAS = 64
+MAX_SPEED = 100
 MAX_FILES = 20_000
 MAX_FILES_BYTES = 60 * 2**20
 
@@ -34,6 +35,7 @@ MAX_FILES_BYTES = 60 * 2**20
 class _Fuzz(Struct, forbid_unknown_fields=True):
     weights: dict[str, float] = {}
     drops_per_burst: int = DROPS_PER_BURST
+    commands: tuple[tuple[str, ...], ...] = ()
 
 
 class _Document(Struct, forbid_unknown_fields=True):
@@ -41,7 +43,10 @@ class _Document(Struct, forbid_unknown_fields=True):
     name: str = ""
     replicas: int = 1
     files: tuple[str, ...] = ()
+    install: tuple[str, ...] = ()
     prepare: tuple[str, ...] = ()
+    logs: tuple[str, ...] = ()
+    speed: float = 1.0
     env: dict[str, str] = {}
     peers: Peers = Peers()
     state: tuple[StatePattern, ...] = ()
@@ -94,6 +99,10 @@ def check_target(target: Target) -> None:
         raise FlawError(("command",), "the command is empty (list the program and its arguments)")
     for keys, text in _texts_with_placeholders(target):
         check_placeholders(text, keys)
+        if "{installed}" in text and not target.install:
+            raise FlawError(keys, "nothing fills {installed} (add an `install` command)")
+    if not all(target.fuzz_commands):
+        raise FlawError(("fuzz", "commands"), "a command is empty (remove it)")
     for name in target.env:
         if not re.fullmatch(r"[^=\0]+", name):
             raise FlawError(("env", name), f'"{name}" cannot name a variable (rename it)')
@@ -103,6 +112,10 @@ def check_target(target: Target) -> None:
     _check_invariants(target.check)
     check_weights(target.fuzz_weights)
     _check_files(target.files)
+
+
+def files_named_in(text: str) -> list[str]:
+    return re.findall(r"\{here\}/(\w[\w./-]{0,200})", text)
 
 
 def check_weights(weights: Mapping[str, float]) -> None:
@@ -128,6 +141,10 @@ def _target_of(document: _Document, path: Path) -> Target:
         fingerprints=document.fingerprints,
         fuzz_weights=document.fuzz.weights,
         fuzz_drops_per_burst=document.fuzz.drops_per_burst,
+        fuzz_commands=document.fuzz.commands,
+        install=document.install,
+        logs=document.logs,
+        speed=document.speed,
     )
     check_target(target)
     folder = path.parent
@@ -151,6 +168,10 @@ def _text_at(table: object, keys: Keys) -> str:
 def _texts_with_placeholders(target: Target) -> Iterator[tuple[Keys, str]]:
     yield from ((("command", index), word) for index, word in enumerate(target.command))
     yield from ((("prepare", index), word) for index, word in enumerate(target.prepare))
+    yield from ((("install", index), word) for index, word in enumerate(target.install))
+    yield from ((("logs", index), path) for index, path in enumerate(target.logs))
+    for index, command in enumerate(target.fuzz_commands):
+        yield from ((("fuzz", "commands", index), word) for word in command)
     yield from ((("env", name), value) for name, value in target.env.items())
 
 
@@ -171,6 +192,8 @@ def _check_limits(target: Target) -> None:
             raise FlawError(("check", key), f'"{key}" is {seconds} (give seconds, above 0)')
     if not 0 <= (target.check.quiet_s or 0) < math.inf:
         raise FlawError(("check", "quiet"), '"quiet" is out of range (give seconds, 0 or more)')
+    if not 1 <= target.speed <= MAX_SPEED:
+        raise FlawError(("speed",), f"choose a speed from 1 to {MAX_SPEED}")
     if target.fuzz_drops_per_burst < 0:
         raise FlawError(("fuzz", "drops_per_burst"), "choose 0 or more drops")
     if not 1 <= target.switches.tables <= 254:
@@ -254,7 +277,7 @@ def _invariant_files(check: Check, folder: Path) -> Iterator[Path]:
 def _mentioned_files(target: Target, folder: Path) -> Iterator[Path]:
     """A file that is named as `{here}/...` is plainly needed, whether or not it is listed."""
     for _, text in _texts_with_placeholders(target):
-        for relative in re.findall(r"\{here\}/(\w[\w./-]{0,200})", text):
+        for relative in files_named_in(text):
             if ".." not in PurePosixPath(relative).parts and (folder / relative).is_file():
                 yield folder / relative
 

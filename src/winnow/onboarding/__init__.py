@@ -1,0 +1,1 @@
+"""Helps a controller's author to a target file that works."""

@@ -1,0 +1,130 @@
+"""A checkup in words: what works, what is missing, and what to do about it."""
+
+from collections import Counter
+from collections.abc import Iterator
+from typing import Literal
+
+from msgspec import Struct
+
+from winnow.onboarding.checkup import Checkup
+from winnow.trace.target import Target
+from winnow.trace.topology import Topology
+from winnow.trace.violation import Violation
+from winnow.trace.words import describe_evidence, describe_violation
+
+_SLOW_START_S = 3.0
+_NAMES_SHOWN = 12
+_WARNINGS_SHOWN = 10
+
+_REMEDIES = {
+    "one-master": 'If it never asks for a role, take "one-master" out of `invariants`.',
+    "loop": "If it floods, and has no spanning tree, give it a topology without cycles.",
+    "isolation": 'If it knows nothing of tenants, take "isolation" out of `invariants`.',
+    "blackhole": "Does it install a table-miss entry, and can it route on this topology?",
+    "crash": "`winnow record` and `winnow show --logs` give the end of its log.",
+}
+
+
+class Remark(Struct, frozen=True):
+    level: Literal["ok", "note", "FAIL"]
+    topic: str
+    text: str  # may have several lines
+
+
+def remarks_on(checkup: Checkup, target: Target, topology: Topology) -> list[Remark]:
+    return [
+        *_start_up(checkup, target),
+        *_connections(checkup, len(topology.switches)),
+        *_messages(checkup),
+        *_replication(checkup, target),
+        *_invariants(checkup, target),
+        Remark("ok", "volatile", _listing(["xid", *checkup.volatile])),
+        Remark("ok", "periodic", _listing(_periodic_names(checkup.periodic))),
+    ]
+
+
+def _start_up(checkup: Checkup, target: Target) -> Iterator[Remark]:
+    listening_s = max(replica.listening_seconds or 0.0 for replica in checkup.replicas)
+    text = f"listening after {listening_s:.2f} s"
+    if checkup.startup_seconds and not (
+        checkup.violation and checkup.violation.after_input is None
+    ):
+        text += f", settled after {checkup.startup_seconds:.2f} s"
+        if checkup.startup_seconds - listening_s > _SLOW_START_S and target.speed == 1:
+            advice = "Every replay pays for that. If it waits on timers, try `speed = 10`."
+            yield Remark("note", "start-up", f"{text}\n{advice}")
+            return
+    speed = f", with its clock at {target.speed:g}x" if target.speed != 1 else ""
+    yield Remark("ok", "start-up", text + speed)
+
+
+def _connections(checkup: Checkup, switches: int) -> Iterator[Remark]:
+    for number, replica in enumerate(checkup.replicas):
+        text = f"replica {number} shook hands with {replica.switches} of {switches} switches"
+        if replica.hang_ups:
+            text += f", and hung up {replica.hang_ups} times (the switches dial again)"
+        if replica.switches == 0:
+            advice = "It sent no FEATURES_REQUEST. It must speak OpenFlow 1.3, without TLS."
+            yield Remark("FAIL", "connections", f"{text}\n{advice}")
+        else:
+            yield Remark("ok" if replica.switches == switches else "note", "connections", text)
+
+
+def _messages(checkup: Checkup) -> Iterator[Remark]:
+    counts = Counter(checkup.messages).most_common()
+    sent = _listing([f"{count:,} {name}" for name, count in counts])
+    if checkup.warnings:
+        yield Remark("ok", "messages", sent)
+        yield Remark("note", "unsupported", "\n".join(checkup.warnings[:_WARNINGS_SHOWN]))
+    else:
+        yield Remark("ok", "messages", f"{sent}\nThe switches supported all of them.")
+
+
+def _replication(checkup: Checkup, target: Target) -> Iterator[Remark]:
+    if target.replicas > 1 and not checkup.peer_messages:
+        text = "no message passed between replicas. If they talk, they must use {peers} for it."
+        yield Remark("note", "peers", text)
+    elif target.replicas > 1 and target.peers.framing == "opaque":
+        text = "their traffic has no `framing`, so the fuzzer will drop none of it"
+        yield Remark("note", "peers", text)
+    elif target.replicas > 1:
+        yield Remark("ok", "peers", f"{checkup.peer_messages:,} messages between replicas")
+    for name, count in checkup.states.items():
+        if count:
+            yield Remark("ok", "states", f'"{name}" was seen in {count:,} of its lines')
+        else:
+            advice = "If it should have been, check its pattern, and `logs`."
+            yield Remark("note", "states", f'"{name}" was not seen. {advice}')
+
+
+def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
+    names = target.check.invariants
+    if checkup.violation:
+        remedy = _REMEDIES.get(checkup.violation.invariant, "")
+        text = f"with no faults, {_described(checkup.violation)}\n{remedy}"
+        yield Remark("FAIL", "invariants", text.strip())
+        return
+    yield Remark("ok", "invariants", f"{_listing(list(names))}: all hold with no faults")
+    if checkup.has_master and "one-master" not in names:
+        yield Remark("note", "invariants", 'it asks for the master role, so add "one-master"')
+    if checkup.violation_after_faults:
+        advice = "That is either your first bug, or `grace` is too short for this controller."
+        text = f"after a link or a switch failed, {_described(checkup.violation_after_faults)}"
+        yield Remark("note", "faults", f"{text}\n{advice}")
+    else:
+        yield Remark("ok", "faults", "they also hold after a link fails and a switch reboots")
+
+
+def _described(violation: Violation) -> str:
+    return "\n".join([describe_violation(violation), *describe_evidence(violation.witnesses[0])])
+
+
+def _periodic_names(labels: list[str]) -> list[str]:
+    """The forms of one kind of message between replicas are shown as that kind."""
+    names = (f"peer {label.partition('/')[0]}" if "/" in label else label for label in labels)
+    return list(dict.fromkeys(names))
+
+
+def _listing(names: list[str]) -> str:
+    more = f" and {len(names) - _NAMES_SHOWN} more" if len(names) > _NAMES_SHOWN else ""
+    return ", ".join(names[:_NAMES_SHOWN]) + more if names else "none"

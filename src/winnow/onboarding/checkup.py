@@ -1,0 +1,123 @@
+"""Tries a target out, and notes what works.
+
+The run has two parts. The first has no faults, and only that one decides whether the target is
+fit to be fuzzed. The second has two mild ones, since fields only show as volatile in messages
+that are sent more than once.
+"""
+
+import tempfile
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec import Struct
+
+from winnow.replay.learning import learn
+from winnow.testbed.recorder import record
+from winnow.testbed.testbed import Testbed
+from winnow.trace.events import Connection, Message, Settle, StateChange, Trace
+from winnow.trace.file import read_trace
+from winnow.trace.lines import SETTLE, Line
+from winnow.trace.openflow_types import type_of
+from winnow.trace.target import Target
+from winnow.trace.topology import Topology
+from winnow.trace.violation import Violation
+
+_MOST_SENDERS = 8
+_LEAST_WATCH_S = 2.0
+_MOST_WATCH_S = 10.0
+
+
+class ReplicaReport(Struct, frozen=True):
+    listening_seconds: float | None  # from the start of the run to its first connection
+    switches: int  # that it asked for their features
+    hang_ups: int  # connections that it closed while nothing was wrong
+
+
+class Checkup(Struct, frozen=True):
+    startup_seconds: float
+    replicas: list[ReplicaReport]
+    has_master: bool
+    messages: dict[str, int]  # that the controller sent to switches, by type
+    peer_messages: int
+    states: dict[str, int]  # how often each pattern was found
+    warnings: tuple[str, ...]  # unsupported messages, above all
+    violation: Violation | None  # with no faults
+    violation_after_faults: Violation | None
+    volatile: list[str]
+    periodic: list[str]
+
+    @property
+    def is_ok(self) -> bool:
+        return self.violation is None and all(replica.switches for replica in self.replicas)
+
+
+def check_up(target: Target, topology: Topology) -> Checkup:
+    """Raises StartError if the controller does not start."""
+    scenario = _Scenario(target, topology)
+    with tempfile.TemporaryDirectory(prefix="winnow-check-") as folder:
+        path = Path(folder) / "check.trace"
+        summary = record(target, topology, scenario.lines, path)
+        trace = read_trace(path)
+    had_faults = scenario.faults_began_at is not None
+    lore = learn(trace, target.fingerprints)
+    messages = [each for each in trace.records if isinstance(each, Message) and each.source < 0]
+    states = Counter(each.name for each in trace.records if isinstance(each, StateChange))
+    return Checkup(
+        startup_seconds=round(summary.startup_s, 3),
+        replicas=[
+            _replica_report(trace, replica, scenario.faults_began_at)
+            for replica in range(target.replicas)
+        ],
+        has_master=any(
+            isinstance(each, Settle) and each.master is not None for each in trace.records
+        ),
+        messages=dict(Counter(type_of(each.data) for each in messages if each.dest >= 0)),
+        peer_messages=sum(each.dest < 0 for each in messages),
+        states={state.name: states[state.name] for state in target.states},
+        warnings=summary.warnings,
+        violation=None if had_faults else summary.violation,
+        violation_after_faults=summary.violation if had_faults else None,
+        volatile=sorted(lore.volatile),
+        periodic=sorted(lore.periodic),
+    )
+
+
+class _Scenario:
+    def __init__(self, target: Target, topology: Topology) -> None:
+        self._topology = topology
+        self._watch_s = min(max(target.check.grace_s, _LEAST_WATCH_S), _MOST_WATCH_S)
+        self.faults_began_at: int | None = None  # a position in the trace
+
+    def lines(self, testbed: Testbed) -> Iterator[Line]:
+        yield from self._traffic()
+        yield Line("settle", wait_s=self._watch_s)
+        self.faults_began_at = testbed.recording.next_position
+        for link in self._topology.links[-1:]:
+            yield from (Line("link-down", a=link.a, b=link.b), SETTLE)
+            yield from (Line("link-up", a=link.a, b=link.b), SETTLE)
+        switch = self._topology.switches[-1]
+        yield from (Line("switch-down", switch=switch), Line("switch-up", switch=switch), SETTLE)
+        yield from self._traffic()
+
+    def _traffic(self) -> Iterator[Line]:
+        hosts = self._topology.hosts
+        for sender in hosts[:_MOST_SENDERS]:
+            fellows = [host for host in hosts if host.tenant == sender.tenant and host != sender]
+            if fellows:
+                yield Line("host-send", host=sender.name, to=fellows[0].name)
+        yield SETTLE
+
+
+def _replica_report(trace: Trace, replica: int, faults_began_at: int | None) -> ReplicaReport:
+    calm = trace.records[:faults_began_at]
+    changes = [each for each in calm if isinstance(each, Connection) and each.replica == replica]
+    sent = (each for each in calm if isinstance(each, Message) and each.source == ~replica)
+    greeted = {
+        each.dest for each in sent if each.dest >= 0 and type_of(each.data) == "FEATURES_REQUEST"
+    }
+    return ReplicaReport(
+        listening_seconds=round(changes[0].time_us / 1e6, 3) if changes else None,
+        switches=len(greeted),
+        hang_ups=sum(not change.is_open for change in changes),
+    )

@@ -1,0 +1,100 @@
+"""Writes Faucet's configuration for a Winnow topology: one stack, with the spines as its roots.
+
+With --toggle, it changes the configuration that is there and tells Faucet to reload it.
+"""
+
+import argparse
+import json
+import os
+import re
+import signal
+from pathlib import Path
+from typing import Any
+
+Table = dict[str, Any]
+
+FIRST_VID = 100
+UNPLUGGED_PORT = "99"
+# Forbids nothing that Winnow's hosts send, but changes Faucet's pipeline.
+NO_TELNET = [
+    {"rule": {"dl_type": 0x800, "ip_proto": 6, "tcp_dst": 23, "actions": {"allow": 0}}},
+    {"rule": {"actions": {"allow": 1}}},
+]
+
+
+def configuration(topology: Table, vlan_per_tenant: bool, settings: Table) -> Table:
+    datapaths: Table = {
+        f"s{switch}": {"dp_id": switch, "hardware": "Open vSwitch", "interfaces": {}, **settings}
+        for switch in topology["switches"]
+    }
+
+    def add_port(switch: int, port: int, interface: Table) -> None:
+        datapaths[f"s{switch}"]["interfaces"][str(port)] = interface
+
+    for link in topology["links"]:
+        for near, far in ("ab", "ba"):
+            peer = {"dp": f"s{link[far]}", "port": link[f"{far}_port"]}
+            add_port(link[near], link[f"{near}_port"], {"stack": peer})
+    # A port is in one VLAN, so with a VLAN for each tenant no host is free to move.
+    edges = topology["hosts"] + ([] if vlan_per_tenant else topology["spare_ports"])
+    vlans: Table = {}
+    for edge in edges:
+        vlan = edge["tenant"] if vlan_per_tenant else "office"
+        vlans.setdefault(vlan, {"vid": FIRST_VID + len(vlans)})
+        add_port(edge["switch"], edge["port"], {"native_vlan": vlan})
+    if topology["links"]:
+        for priority, switch in enumerate(_roots(topology), start=1):
+            datapaths[f"s{switch}"]["stack"] = {"priority": priority}
+    return {"vlans": vlans, "acls": {"no-telnet": NO_TELNET}, "dps": datapaths}
+
+
+def _roots(topology: Table) -> list[int]:
+    leaves = {edge["switch"] for edge in topology["hosts"] + topology["spare_ports"]}
+    spines = [switch for switch in topology["switches"] if switch not in leaves]
+    return spines or topology["switches"][:1]
+
+
+def toggle(config: Table, what: str) -> None:
+    """Adds a port or an ACL at the last switch with an edge port, or takes it away again."""
+    interfaces, edge = [
+        (datapath["interfaces"], interface)
+        for datapath in config["dps"].values()
+        for port, interface in datapath["interfaces"].items()
+        if "native_vlan" in interface and port != UNPLUGGED_PORT
+    ][-1]
+    if what == "port" and not interfaces.pop(UNPLUGGED_PORT, None):
+        interfaces[UNPLUGGED_PORT] = {"native_vlan": edge["native_vlan"]}
+    if what == "acl" and not edge.pop("acl_in", None):
+        edge["acl_in"] = "no-telnet"
+
+
+def save(config: Table, folder: Path) -> None:
+    text = json.dumps(config, indent=1)
+    (folder / "faucet.json").write_text(text)
+    # JSON is YAML, but Faucet takes a quoted port number for a port's name.
+    (folder / "new.yaml").write_text(re.sub(r'"(\d+)":', r"\1:", text))
+    (folder / "new.yaml").replace(folder / "faucet.yaml")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--topology", type=Path)
+    parser.add_argument("--vlan-per-tenant", action="store_true")
+    parser.add_argument("--settings", type=json.loads, default={}, help="for every switch")
+    parser.add_argument("--toggle", choices=("port", "acl"))
+    parser.add_argument("--pid", default="none")
+    options = parser.parse_args()
+    if options.toggle:
+        config = json.loads((options.folder / "faucet.json").read_text())
+        toggle(config, options.toggle)
+    else:
+        topology = json.loads(options.topology.read_text())
+        config = configuration(topology, options.vlan_per_tenant, options.settings)
+    save(config, options.folder)
+    if options.pid.isdigit():
+        os.kill(int(options.pid), signal.SIGHUP)
+
+
+if __name__ == "__main__":
+    main()
