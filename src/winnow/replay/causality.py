@@ -65,15 +65,19 @@ class Causality:
             seconds = (step.due_us - step.window_start_us) / 1e6
         return Pause(ordering_id(step.position, Kind.PAUSE), seconds) if seconds else None
 
-    def trigger(self, burst: Burst, step: Step, causes: Causes) -> Await | None:
+    def trigger(self, burst: Burst, step: Step, causes: Causes, is_kept: bool) -> Await | None:
         if step.trigger is None or step.line.after is None:
             return None
         event = burst.event_at(step.trigger)
         recorded_s = self._waited_s(step, event)
-        if event.is_chatter or (causes.is_sure and isinstance(event.record, StateChange)):
+        if (event.is_chatter and is_kept) or (
+            causes.is_sure and isinstance(event.record, StateChange)
+        ):
             timeout_s = self._grace_s
-        else:
+        elif is_kept or causes.is_sure:
             timeout_s = 3 * recorded_s + 3 * self._quiet_s
+        else:
+            timeout_s = recorded_s
         return Await(
             ordering_id(step.position, Kind.TRIGGER),
             burst.known(event, with_others=not event.is_chatter),

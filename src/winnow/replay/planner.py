@@ -12,7 +12,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Subsequence
-from winnow.replay.bursts import Burst, Reader, Step
+from winnow.replay.bursts import Burst, Event, Reader, Step
 from winnow.replay.causality import Causality, Causes
 from winnow.replay.endings import Endings
 from winnow.replay.learning import learn
@@ -27,6 +27,8 @@ LONG_IN_DELAYS = 3
 # Where all the long waits of a trace come to this many graces or less, pruning drops none.
 _WAITS_KEPT_IN_GRACES = 2
 
+_CONNECTING: frozenset[Action] = frozenset(("switch-up", "channel-up", "controller-start"))
+_HANDSHAKE = frozenset(("HELLO", "FEATURES_REQUEST", "FEATURES_REPLY"))
 _TRAPS: frozenset[Action] = frozenset(("drop", "hold"))
 _DELAYING: frozenset[Action] = _TRAPS | {"controller-pause", "partition", "channel-down"}
 # After one of these, a new master is no surprise.
@@ -109,10 +111,9 @@ class _Draft:
             after = bisect_right(busy, index)
             follows_kept = at > 0 and has_kept[busy[at - 1]]
             is_beside_kept = follows_kept or after == len(busy) or has_kept[busy[after]]
-            if has_kept[index] or any(self._planner.is_long(step) for step in burst.steps):
-                stages += self._burst(burst, follows_kept, has_kept[index] or is_beside_kept)
-            elif follows_kept and not burst.numbers:
-                stages += self._burst(burst, follows_kept, is_beside_kept)
+            has_long_wait = any(self._planner.is_long(step) for step in burst.steps)
+            if has_kept[index] or has_long_wait or (follows_kept and not burst.numbers):
+                stages += self._burst(burst, has_kept[index] or is_beside_kept)
         return tuple(stages)
 
     def _in_force(self, orderings: Iterable[Ordering | None]) -> list[Ordering]:
@@ -124,13 +125,16 @@ class _Draft:
         self.ordering_ids.update(each.id for each in kept)
         return kept
 
-    def _burst(self, burst: Burst, follows_kept: bool, is_near_kept: bool) -> list[Stage]:
+    def _burst(self, burst: Burst, is_near_kept: bool) -> list[Stage]:
         stages: list[Stage] = []
         passed_over: list[Stage] = []  # pruned lines, whose waiting falls to the next kept one
         causes = Causes()
         for step, following in zip(burst.steps, [*burst.steps[1:], None], strict=True):
-            stage = self._waiting(burst, step, causes, follows_kept, is_near_kept)
+            stage = self._waiting(burst, step, causes, is_near_kept)
             is_kept = step.number is None or step.number in self._kept
+            if step.number is None and not any(each.victim for each in stages):
+                # With no hold or drop for it to end, it does not matter when a settle begins.
+                passed_over = [self._for_timers_only(each) for each in passed_over]
             if is_kept:
                 stages += self._kept_line(burst, step, causes, passed_over, stage)
                 passed_over = []
@@ -170,9 +174,7 @@ class _Draft:
         was_delayed = causes.was_delayed or record.line.do in _DELAYING
         return Causes(causes.kept, causes.pruned + 1, causes.first_kept_at, was_delayed)
 
-    def _waiting(
-        self, burst: Burst, step: Step, causes: Causes, follows_kept: bool, is_near_kept: bool
-    ) -> Stage:
+    def _waiting(self, burst: Burst, step: Step, causes: Causes, is_near_kept: bool) -> Stage:
         """What this line waited for, less what pruning has made pointless."""
         planner, causality = self._planner, self._causality
         is_own = step.number in self._kept or (step.number is None and is_near_kept)
@@ -189,10 +191,10 @@ class _Draft:
         if step.trigger is not None and (is_own or causes.kept):
             event = burst.event_at(step.trigger)
             # With no input before it in its burst, a timer from an earlier one may have sent it.
-            is_left_over = not causes.pruned and (follows_kept or self._follows_kept)
+            is_left_over = not causes.pruned and self._follows_kept
             is_expected = causes.kept or is_left_over or event.is_chatter
-            if is_expected and not self._is_reflex_of_pruned(step.trigger):
-                awaits += self._in_force([causality.trigger(burst, step, causes)])
+            if is_expected and not self._is_due_to_pruned(burst, step, event):
+                awaits += self._in_force([causality.trigger(burst, step, causes, is_own)])
         if causes.kept and step.number is not None and not causes.was_delayed:
             awaits += self._in_force(causality.awaits(burst, step, causes))
         return Stage(
@@ -202,13 +204,23 @@ class _Draft:
             awaits=tuple(awaits),
         )
 
-    def _is_reflex_of_pruned(self, position: int) -> bool:
-        records = self._planner.trace.records
-        event = records[position]
-        if not (isinstance(event, Message) and event.source >= 0):
+    def _is_due_to_pruned(self, burst: Burst, step: Step, event: Event) -> bool:
+        """A switch's report of an input, or its handshake, has a cause that is known."""
+        message = event.record
+        if not isinstance(message, Message):
             return False
-        cause = records[event.cause]
-        return isinstance(cause, Input) and cause.number not in self._kept
+        cause = self._planner.trace.records[message.cause]
+        if message.source >= 0 and isinstance(cause, Input):
+            return cause.number not in self._kept
+        switch = max(message.source, message.dest)
+        openers = [
+            each.number
+            for each in burst.steps
+            if each.position < step.position
+            and each.line.do in _CONNECTING
+            and each.line.switch in (None, switch)
+        ]
+        return event.type in _HANDSHAKE and bool(openers) and self._kept.isdisjoint(openers)
 
     def _kept_line(
         self, burst: Burst, step: Step, causes: Causes, passed_over: list[Stage], waiting: Stage
@@ -239,8 +251,11 @@ class _Draft:
             )
         # A pruned line's events matter only to tell an earlier wave from the one that was meant.
         alike = (each for each in stage.awaits if each.event.type == trigger.event.type)
+        return replace(self._for_timers_only(stage), awaits=tuple(alike))
+
+    def _for_timers_only(self, stage: Stage) -> Stage:
         is_long = stage.pause and stage.pause.seconds >= self._planner.long_s
-        return replace(stage, pause=stage.pause if is_long else None, awaits=tuple(alike))
+        return replace(stage, pause=stage.pause if is_long else None, awaits=())
 
 
 def _anchored(stage: Stage) -> Stage:
