@@ -21,12 +21,18 @@ def same_violation(recorded: Violation, seen: Violation) -> bool:
     ]
     if any(one.place == other.place for one, other in pairs):
         return True
-    # A path that differs may end at another switch. Only the same last burst says that the same
-    # inputs led there.
-    return _is_same_burst(recorded, seen) and any(
-        _could_lie_elsewhere(one, recorded) and _could_lie_elsewhere(other, seen)
+    # A path that differs may end at another switch. That it is the same fault then shows in the
+    # host that is cut off, or in the burst that led there.
+    return any(
+        _could_lie_elsewhere(one, recorded)
+        and _could_lie_elsewhere(other, seen)
+        and (_is_same_burst(recorded, seen) or _have_one_addressee(one, other))
         for one, other in pairs
     )
+
+
+def _have_one_addressee(one: Witness, other: Witness) -> bool:
+    return len(one.hosts) > 1 and one.hosts[1:2] == other.hosts[1:2]
 
 
 def _is_same_burst(recorded: Violation, seen: Violation) -> bool:
