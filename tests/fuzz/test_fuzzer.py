@@ -18,7 +18,7 @@ from winnow.trace.scenario import format_line, load_scenario
 from winnow.trace.target import Peers, Target
 from winnow.trace.topology import Topology
 
-TARGET = Target("example", ("run",), replicas=3, peers=Peers("lines"))
+TARGET = Target("example", ("run",), replicas=3, peers=Peers("lines"), fuzz_commands=(("reload",),))
 FAILURE_OF = {recovery: failure for failure, recovery in RECOVERY_OF.items()}
 REPLICA_FAULTS = ("controller-crash", "controller-pause", "partition")
 TIME_TO_HEAR_S = TARGET.check.grace_s / 5

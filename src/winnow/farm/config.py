@@ -83,6 +83,8 @@ class WorkerConfig(Section, frozen=True):
     access: Access
     sandbox: str = "auto"
     hide: tuple[str, ...] = ()  # folders with secrets, which controllers must not see
+    # Whether to run a target's `install` command, which needs the network. See docs/farm.md.
+    may_install: bool = False
 
 
 Config = TypeVar("Config", bound=Struct)

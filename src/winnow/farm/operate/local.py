@@ -93,7 +93,7 @@ class LocalFarm:
                 return
             self.config_folder.mkdir(mode=0o700, exist_ok=True)
             farm = configure.new_farm(first_port=ports.claim_block(self.config_folder), tls=tls)
-            worker = structs.replace(farm.worker, hide=(str(self.folder),))
+            worker = structs.replace(farm.worker, hide=(str(self.folder),), may_install=True)
             configure.save_farm(structs.replace(farm, worker=worker), self.config_folder)
 
     def folder_of(self, name: str) -> Path:

@@ -12,6 +12,7 @@ from winnow.farm.config import WorkerConfig, load_config
 from winnow.farm.messages import new_session
 from winnow.farm.store.client import connect
 from winnow.farm.worker.disk import Outbox
+from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.node import Worker
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import choose_sandbox
@@ -33,7 +34,10 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             worker = Worker(new_session(name), storage.bus, random.Random())
             logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
             outbox = Outbox(folder / "outbox", storage.blobs, worker.offer)
-            performer = SandboxedPerformer(sandbox, storage.blobs, outbox, folder, worker.session)
+            installer = Installer(sandbox, config.may_install)
+            performer = SandboxedPerformer(
+                sandbox, installer, storage.blobs, outbox, folder, worker.session
+            )
             try:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(outbox.deliver())

@@ -11,6 +11,7 @@ import socket
 import stat
 import struct
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 _MS_BIND_RECURSIVE = 0x1000 | 0x4000
@@ -80,7 +81,8 @@ def main(arguments: list[str]) -> None:
         if Path(kernel_knobs).exists():
             _mount(kernel_knobs, kernel_knobs, "", _MS_BIND_RECURSIVE)
             _set_read_only(kernel_knobs, True)
-    with socket.socket() as any_socket:
+    # In the machine's own network, loopback is up already, and not ours to touch.
+    with socket.socket() as any_socket, suppress(PermissionError):
         fcntl.ioctl(any_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", _IFF_UP))
     os.chdir("/")
     os.execvp(_DROP_ALL[0], [*_DROP_ALL, *words])

@@ -27,6 +27,7 @@ from winnow.farm.worker import chores
 from winnow.farm.worker.booth import Booth, ChildFailedError
 from winnow.farm.worker.chores import Answer, Chore
 from winnow.farm.worker.disk import BlobCache, Outbox, ReplayLog
+from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.node import Permit
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.trace.errors import BadInputError
@@ -43,9 +44,16 @@ class SandboxedPerformer:
     """A child serves one job and is then killed, so no job's code can tamper with another's."""
 
     def __init__(
-        self, sandbox: Sandbox, blobs: Blobs, outbox: Outbox, folder: Path, worker: str
+        self,
+        sandbox: Sandbox,
+        installer: Installer,
+        blobs: Blobs,
+        outbox: Outbox,
+        folder: Path,
+        worker: str,
     ) -> None:
         self._sandbox = sandbox
+        self._installer = installer
         self._blobs = blobs
         self._outbox = outbox
         self._cache = BlobCache(folder / "cache", blobs)
@@ -126,6 +134,7 @@ class SandboxedPerformer:
         campaign = work.campaign
         await self._enter(task)
         plan = msgspec.msgpack.decode(await self._cache.get(campaign.plan), type=CampaignPlan)
+        await self._installer.provide(plan.target)
         answer = await self._ask(task, chores.RunFuzzer(plan, campaign.seed, campaign.events))
         if answer.file is None:
             return Fuzzed(answer.events)
@@ -153,7 +162,10 @@ class SandboxedPerformer:
     async def _load(self, task: Task, trace: str) -> None:
         await self._enter(task)
         if not self._is_loaded:
-            await self._ask(task, chores.Load(await self._cache.get(trace)))
+            data = await self._cache.get(trace)
+            cover = await asyncio.to_thread(parse_cover, data)
+            await self._installer.provide(cover.header.target)
+            await self._ask(task, chores.Load(data))
             self._is_loaded = True
 
     async def _ask(self, task: Task, chore: Chore) -> Answer:

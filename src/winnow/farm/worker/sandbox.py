@@ -13,6 +13,7 @@ from pathlib import Path
 
 import winnow
 from winnow.farm.worker import confine
+from winnow.testbed.installs import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
@@ -35,22 +36,33 @@ class Sandbox:
             return Path(tempfile.mkdtemp(dir=self.folder / "scratch"))
         # The other user cannot get into the worker's folder.
         scratch = Path(tempfile.mkdtemp(prefix="winnow-scratch-"))
-        shutil.chown(scratch, self.kind.removeprefix("user:"))
+        self.hand_over(scratch)
         return scratch
+
+    def hand_over(self, folder: Path) -> None:
+        """Lets the sandbox's user write in this folder."""
+        if self.kind.startswith("user:"):
+            shutil.chown(folder, self.kind.removeprefix("user:"))
 
     def environment(self, scratch: Path) -> dict[str, str]:
         home = _SCRATCH_INSIDE if self.kind in ("bubblewrap", "unshare") else str(scratch)
         passed_on = {name: os.environ[name] for name in _PASSED_ON if name in os.environ}
-        return passed_on | {"HOME": home, "TMPDIR": home}
+        return passed_on | {"HOME": home, "TMPDIR": home, INSTALLS_VARIABLE: str(installs_folder())}
 
-    def command(self, scratch: Path, inner: Sequence[str]) -> list[str]:
+    def command(
+        self, scratch: Path, inner: Sequence[str], filling: Path | None = None
+    ) -> list[str]:
+        """An install, which is `filling` a folder, may write there and use the network."""
+        mounts = self._mounts(scratch, filling)
         if self.kind == "bubblewrap":
             walls = "--unshare-all --unshare-user --die-with-parent --cap-drop ALL --chdir /"
+            walls += " --share-net" if filling else ""
             base = "--ro-bind / / --dev /dev --proc /proc"
-            return ["bwrap", *walls.split(), *base.split(), *self._mounts(scratch), "--", *inner]
+            return ["bwrap", *walls.split(), *base.split(), *mounts, "--", *inner]
         if self.kind == "unshare":
-            walls = "--user --map-root-user --mount --pid --net --ipc --fork --kill-child"
-            setup = [sys.executable, "-I", "-S", confine.__file__, *self._mounts(scratch)]
+            walls = "--user --map-root-user --mount --pid --ipc --fork --kill-child"
+            walls += "" if filling else " --net"
+            setup = [sys.executable, "-I", "-S", confine.__file__, *mounts]
             return ["unshare", *walls.split(), *setup, "--", *inner]
         if self.kind.startswith("user:"):
             user = pwd.getpwnam(self.kind.removeprefix("user:"))
@@ -58,7 +70,7 @@ class Sandbox:
             return ["setpriv", *identity, "--no-new-privs", "--inh-caps=-all", *inner]
         return list(inner)
 
-    def _mounts(self, scratch: Path) -> list[str]:
+    def _mounts(self, scratch: Path, filling: Path | None) -> list[str]:
         """In bubblewrap's words, the outermost first. The rest is there, read-only."""
         mounts = {
             "/tmp": ["--bind", "/tmp"],
@@ -68,6 +80,13 @@ class Sandbox:
         for code in (sys.base_prefix, sys.prefix, Path(winnow.__file__).parent):
             path = str(Path(code).resolve())
             mounts[path] = ["--ro-bind", path]
+        if installs_folder().is_dir():
+            mounts[str(installs_folder())] = ["--ro-bind", str(installs_folder())]
+        if filling:
+            mounts[str(filling)] = ["--bind", str(filling)]
+            # The resolver's configuration is often a link into /run, which is hidden.
+            if (resolver := Path("/etc/resolv.conf").resolve()).is_file():
+                mounts[str(resolver)] = ["--ro-bind", str(resolver)]
         for secret in (self.folder, *self.secrets):
             if secret.exists():
                 mounts[str(secret)] = ["--tmpfs"] if secret.is_dir() else ["--ro-bind", os.devnull]
