@@ -8,18 +8,16 @@ Each seed that 3 divides is recorded with all ten bugs switched on.
 
 import argparse
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 from statistics import median
 
-import msgspec
-
 from bench.alternatives.picire_ddmin import picire_ddmin
 from bench.alternatives.textbook_ddmin import ddmin
-from bench.corpus import BUGS, SIZES, Case, make_case
-from bench.minimizing.others import Minimizer, Rival, measure_other
+from bench.corpus import BUGS, SIZES, make_case
+from bench.minimizing.others import Rival, measure_other, measure_unguided
 from bench.minimizing.ours import FURTHER_REPLAYS, SCENARIO_RUNS, Measured, measure
 
 
@@ -27,13 +25,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--search", choices=("winnow", "ddmin", "picire"), default="winnow")
+    parser.add_argument(
+        "--search", choices=("winnow", "unguided", "ddmin", "picire"), default="winnow"
+    )
     parser.add_argument("--bug", choices=BUGS, nargs="+", default=list(BUGS), help="default: each")
     parser.add_argument("--seed", type=int, nargs="+", default=[11, 12, 13])
     parser.add_argument("--size", choices=SIZES, default="full")
     parser.add_argument("--jobs", type=int, default=15, help="replays at a time, in one search")
     parser.add_argument("--at-once", type=int, default=1, help="searches at a time")
-    parser.add_argument("--cap", type=float, default=600, help="seconds for ddmin or picire")
+    parser.add_argument("--cap", type=float, default=600, help="seconds, for the other searches")
     parser.add_argument("-o", "--out", type=Path, required=True, help="a folder")
     arguments = parser.parse_args()
 
@@ -48,21 +48,24 @@ def main() -> None:
     # A search would carry on from what an earlier run left.
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir()
+    jobs, cap_s = arguments.jobs, arguments.cap
+    others = {
+        "unguided": partial(measure_unguided, jobs=jobs, cap_s=cap_s, folder=folder),
+        "ddmin": partial(measure_other, minimizer=ddmin, cap_s=cap_s),
+        "picire": partial(measure_other, minimizer=partial(picire_ddmin, jobs=jobs), cap_s=cap_s),
+    }
     with ProcessPoolExecutor(arguments.at_once) as pool:
         if arguments.search == "winnow":
-            rows = _ours(pool, cases, arguments.jobs, folder)
-            (folder / "rows.json").write_bytes(msgspec.json.encode(rows))
+            _print_ours(pool.map(partial(measure, jobs=jobs, folder=folder), cases))
         else:
-            is_picire = arguments.search == "picire"
-            minimizer = partial(picire_ddmin, jobs=arguments.jobs) if is_picire else ddmin
-            _others(pool, cases, minimizer, arguments.cap)
+            _print_others(pool.map(others[arguments.search], cases))
 
 
-def _ours(pool: ProcessPoolExecutor, cases: list[Case], jobs: int, folder: Path) -> list[Measured]:
+def _print_ours(measured: Iterable[Measured]) -> None:
     print("bug, seed, surplus (* not the planted inputs), orderings, replays, wait s, command s,")
     print("further hits, of those by this bug, violations when fixed, scenario hits, switches")
     rows = []
-    for row in pool.map(partial(measure, jobs=jobs, folder=folder), cases):
+    for row in measured:
         size = f"{row.surplus:+}{' ' if row.is_planted_cause else '*'} {row.orderings:2}"
         print(
             f"{row.bug:16} {row.seed:3} {size if row.is_certified else 'FAILED'} {row.replays:4} "
@@ -71,11 +74,10 @@ def _ours(pool: ProcessPoolExecutor, cases: list[Case], jobs: int, folder: Path)
             flush=True,
         )
         rows.append(row)
-    print(*summarize(rows), sep="\n")
-    return rows
+    print(*_summary(rows), sep="\n")
 
 
-def summarize(rows: list[Measured]) -> list[str]:
+def _summary(rows: list[Measured]) -> list[str]:
     good = [row for row in rows if row.is_certified]
     clean = sum(not row.violations_without_the_bug for row in good)
     lines = [f"certified {len(good)} of {len(rows)}, and clean without the bug {clean}"]
@@ -94,11 +96,9 @@ def summarize(rows: list[Measured]) -> list[str]:
     ]
 
 
-def _others(
-    pool: ProcessPoolExecutor, cases: list[Case], minimizer: Minimizer, cap_s: float
-) -> None:
-    rows: list[Rival] = []
-    for row in pool.map(partial(measure_other, minimizer=minimizer, cap_s=cap_s), cases):
+def _print_others(measured: Iterable[Rival]) -> None:
+    rows = []
+    for row in measured:
         print(
             f"{row.bug:16} {row.seed:3} {row.inputs:4} inputs for {row.cause_inputs:2}, "
             f"{row.replays:4} replays, {row.seconds:4.0f} s{'' if row.is_finished else ', capped'}",

@@ -1,21 +1,22 @@
-"""Runs another minimizer over the same replayer.
-
-It gets failures paired with their recoveries first, and then the single inputs that are left. It
-has no orderings to shrink and no certificate to earn, so it has less to do than ours.
-"""
+"""Runs other searches over the same replayer."""
 
 import multiprocessing
 import signal
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
+from pathlib import Path
 from types import FrameType
 
 import msgspec
+from msgspec.structs import replace
 
 from bench.alternatives.textbook_ddmin import Units
 from bench.corpus import Case
+from winnow.minimize.driver import Driver
 from winnow.minimize.outline import outline_of
+from winnow.minimize.search import Limits, Search
+from winnow.minimize.work_folder import WorkFolder
 from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.file import read_trace
@@ -38,6 +39,10 @@ class Rival(msgspec.Struct, frozen=True):
 
 
 def measure_other(case: Case, minimizer: Minimizer, cap_s: float) -> Rival:
+    """It gets failures paired with their recoveries first, and then the inputs that are left.
+
+    It has no orderings to shrink and no certificate to earn, so it has less to do than ours.
+    """
     began_s = time.monotonic()
     trace = read_trace(case.path)
     replayer = Replayer(trace)
@@ -71,6 +76,25 @@ def measure_other(case: Case, minimizer: Minimizer, cap_s: float) -> Rival:
         child.kill()
     return Rival(
         case.bug, case.seed, is_finished, smallest.value, len(case.cause), replays.value, seconds
+    )
+
+
+def measure_unguided(case: Case, jobs: int, cap_s: float, folder: Path) -> Rival:
+    """Our own search, with every input as suspect as any other. It does all of its usual work."""
+    began_s = time.monotonic()
+    trace = read_trace(case.path)
+    outline = outline_of(trace)
+    inputs = tuple(replace(each, suspicion=2 / case.inputs) for each in outline.inputs)
+    search = Search(replace(outline, inputs=inputs), Limits(topology=False))
+    out = folder / f"{case.path.stem}.trace"
+    with closing(WorkFolder(out.with_suffix(".work"), trace.header.run_id)) as work:
+        driver = Driver(search, work, Replayer(trace).attempt, out)
+        driver.run(jobs, cap_s, watch=lambda: None)
+    best, seconds = search.ledger.best, time.monotonic() - began_s
+    is_finished = best is not None and driver.ran_to_its_end
+    kept = best.inputs if best else case.inputs
+    return Rival(
+        case.bug, case.seed, is_finished, kept, len(case.cause), search.ledger.replays, seconds
     )
 
 

@@ -92,7 +92,7 @@ def show(
             say(_format_row(row))
         lines = []
     else:
-        lines = _summary_lines(trace)
+        lines = _summary_lines(trace, path)
     if logs:
         result["logs"] = trace.summary.log_tails
         for number, tail in enumerate(trace.summary.log_tails):
@@ -141,8 +141,10 @@ def _fields_of(trace: Trace) -> dict[str, object]:
     }
 
 
-def _summary_lines(trace: Trace) -> list[str]:
+def _summary_lines(trace: Trace, path: Path) -> list[str]:
+    from winnow.minimize.certificate import read_certificate
     from winnow.report.listing import Filter, rows_of
+    from winnow.report.story import story_of
 
     header, summary = trace.header, trace.summary
     topology = header.topology
@@ -159,6 +161,8 @@ def _summary_lines(trace: Trace) -> list[str]:
     ]
     if trace.attachments:
         lines.append(f"Attached  {', '.join(trace.attachments)}")
+    if certificate := read_certificate(trace.attachments):
+        return [*lines, "", *warning_lines(summary), *story_of(trace, certificate, str(path))]
     inputs = list(rows_of(trace, Filter(kinds=frozenset(["input"]))))
     if inputs:
         is_cut = len(inputs) > _INPUTS_IN_SUMMARY
