@@ -3,6 +3,7 @@ import struct
 from collections import defaultdict
 from itertools import pairwise
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -150,6 +151,19 @@ def test_what_had_not_happened_yet_is_held_until_the_input_is_in() -> None:
     input_s = stage.records[stage.input_at(1)].time_us / 1e6
     assert stage.sent_at(b"update\n") < stage.sent_at(flow_mod(1)) < stage.input_at(1)
     assert stage.delivered_s[stage.sent_at(b"update\n")] >= input_s - 1e-6
+
+
+def test_an_input_stays_right_behind_its_mark_though_it_must_wait_for_something_else() -> None:
+    def controller(reroute_s: float, update_s: float) -> Controller:
+        return answers(
+            Send(reroute_s, MASTER, 1, flow_mod(1)), Send(update_s, MASTER, BACKUP, b"update\n")
+        )
+
+    trace = recording([link_down(1), link_down(2, after=TO_SWITCH)], controller(0.015, 0.005))
+    stage, _ = replayed(plan_of(trace), controller(0.005, 0.015))
+    input_s = stage.records[stage.input_at(1)].time_us / 1e6
+    assert stage.sent_at(b"update\n") < stage.input_at(1)
+    assert stage.delivered_s[stage.sent_at(flow_mod(1))] == pytest.approx(input_s)
 
 
 def test_raced_messages_reach_their_receiver_in_the_recorded_order() -> None:

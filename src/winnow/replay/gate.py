@@ -9,6 +9,8 @@ The rules:
 3. Events are counted from the stage before, or from the start of the burst, and never from the
    start of the trace. A settle wipes the slate, so no drift outlasts a burst.
 4. While an input waits, work that the recording had not seen by then is held behind its fence.
+   So is the message that the input is aimed at, if it comes ahead of the input's other
+   predecessors. If what it is aimed at cannot be held, the input goes at once.
 5. Chatter and all else flows freely. Only a kept `hold` keeps a message back for longer than the
    batching delay, and nothing ever overtakes another message on its channel.
 """
@@ -29,6 +31,8 @@ from winnow.testbed.policy import Channel, Moment
 from winnow.testbed.queues import Queues
 from winnow.trace.events import Fate, StateChange
 from winnow.trace.lines import Line, Selector
+
+_EARLY = "the message that an input is aimed at has come early"
 
 
 @dataclass(frozen=True)
@@ -74,6 +78,8 @@ class Gate:
         self._began: Moment | None = None  # of the stage that is waiting
         self._waits_began: Moment | None = None
         self._watches: list[Watch] = []
+        self._aim: Watch | None = None
+        self._early_since: Moment | None = None
         self._missing: list[Await] = []
         self._fence: Fence | None = None
         self._fenced: list[Live] = []
@@ -95,6 +101,9 @@ class Gate:
         self._events.append(event)
         if self.snares.armed and (fate := self.snares.sent(event, channel)) is not None:
             return fate
+        if self._aim and self._is_early(event, self._aim):
+            self._early_since = self._early_since or self._moment
+            return self._queues.admit(position, channel, _EARLY)
         if is_chatter:
             return self._queues.admit(position, channel)
         if self._fence and source < 0 and name not in self._fence.passing:
@@ -111,6 +120,12 @@ class Gate:
         if is_free:
             self._races.went(position)
         return fate
+
+    def _is_early(self, event: Live, aim: Watch) -> bool:
+        is_aimed_at = event.type == aim.awaited.event.type and event.fits(aim.selector)
+        return (
+            is_aimed_at and not event.is_chatter and any(each is not aim for each in self._watches)
+        )
 
     def state_changed(self, position: int, change: StateChange) -> None:
         name, is_chatter = self._typer.of_state(change)
@@ -192,6 +207,8 @@ class Gate:
             )
             for each in stage.awaits
         ]
+        triggers = (each for each in self._watches if each.awaited.is_trigger)
+        self._aim = next(triggers, None) if stage.line else None
 
     def _first_index(self, awaited: Await) -> int:
         if awaited.is_trigger:
@@ -209,8 +226,15 @@ class Gate:
             has_trigger = any(each.is_trigger for each in stage.awaits)
             self._waits_began = self._moment if has_trigger else self._began
         self._watches = [each for each in self._watches if not self._is_over(each)]
+        if self._aim and self._aim.found and self._is_out_of_hand():
+            self.tally.skipped += len(self._watches)
+            self._watches = []
         self._binding_ids.update(each.awaited.id for each in self._watches)
         return not self._watches and self._has_passed(self._last_input_s + stage.gap_s)
+
+    def _is_out_of_hand(self) -> bool:
+        """A race that the trigger has opened closes by itself, unless the trigger is held."""
+        return self._early_since is None or self._is_too_long(self._early_since)
 
     def _has_paused(self, since_s: float, seconds: float) -> bool:
         """A short wait was aimed between two events, so it ends when the second one shows."""
@@ -261,12 +285,19 @@ class Gate:
 
     def _mind_the_fence(self) -> None:
         """What the input waits for may need what is held, so the fence does not last."""
-        if not self._fenced:
-            return
-        moment, since, quiet_s = self._moment, self._fenced_since, self._plan.quiet_s
-        is_idle = moment.idle_s - since.idle_s >= quiet_s
-        if is_idle or moment.now_s - since.now_s >= BUSY_IN_DELAYS * quiet_s:
+        if self._fenced and self._is_too_long(self._fenced_since):
             self._lift_fence()
+        if self._early_since and self._is_too_long(self._early_since):
+            self._lift_early()
+
+    def _is_too_long(self, since: Moment) -> bool:
+        moment, quiet_s = self._moment, self._plan.quiet_s
+        is_idle = moment.idle_s - since.idle_s >= quiet_s
+        return is_idle or moment.now_s - since.now_s >= BUSY_IN_DELAYS * quiet_s
+
+    def _lift_early(self) -> None:
+        self._queues.lift(_EARLY)
+        self._aim = self._early_since = None
 
     def _lift_fence(self) -> None:
         if self._fence:
@@ -274,6 +305,7 @@ class Gate:
         self._fence, self._fenced = None, []
 
     def _let_go(self, stage: Stage, recorded: Line) -> Go:
+        self._lift_early()
         self.snares.choose()
         if stage.number is None:
             self.snares.release(Selector())
