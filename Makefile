@@ -22,11 +22,9 @@ lint: install
 test: lint
 	$(BIN)/pytest --numprocesses $(TEST_JOBS) $(PYTEST_FLAGS)
 
-# Fuzzes the sample controller with its bugs switched on. Status 1 is the violation that we want.
+# The main job from start to finish, on a farm on this machine, in under three minutes.
 demo: install
-	mkdir -p out
-	$(BIN)/winnow fuzz targets/kestrel/buggy.toml --topology fat-tree:16 -o out/demo.trace; test $$? = 1
-	$(BIN)/winnow show out/demo.trace
+	scripts/demo.sh
 
 # After a change to the dependencies in pyproject.toml. Needs uv.
 lock:
