@@ -5,7 +5,7 @@ cd "$(dirname "$0")/.."
 PATH="$PWD/.venv/bin:$PATH"
 
 out=out/demo
-deadline_s=160
+deadline_s=155
 cores=$(nproc)
 # A small replay mostly waits for the controller's timers, so a core can take two.
 workers=$((cores >= 12 ? 24 : cores * 2))
@@ -13,7 +13,10 @@ runs_at_once=$((cores >= 12 ? 4 : 2))
 
 pick() { python -c "import json, sys; found = json.load(sys.stdin); print($1)"; }
 step() { printf '\n== %s (%d s)\n' "$1" "$SECONDS"; }
-failures() { winnow status --json 2>/dev/null | pick "*(j['job'] for j in found['jobs'] if j['kind'] == 'minimize' and $1)"; }
+minimizations() {
+  winnow status --json 2>/dev/null |
+    pick "*(job['job'] for job in found['jobs'] if job['kind'] == 'minimize' and $1)"
+}
 
 rm -rf "$out" && mkdir -p "$out"
 farm=$(mktemp -d)
@@ -25,10 +28,10 @@ WINNOW_URL=$(pick "found['url']" <<<"$up")
 WINNOW_TOKEN=$(pick "found['token']" <<<"$up")
 export WINNOW_URL WINNOW_TOKEN
 
-while [ -z "$(failures True)" ] && ((SECONDS < deadline_s)); do
+while [ -z "$(minimizations True)" ] && ((SECONDS < deadline_s)); do
   step "Fuzzing the sample controller, with its ten bugs switched on"
-  runs=$(winnow campaign targets/kestrel/buggy.toml --topology leaf-spine:8 --events 4000 \
-    --count "$runs_at_once" --json | pick "*found['jobs']")
+  runs=$(winnow campaign targets/kestrel/buggy.toml --topology leaf-spine:8 --events 6000 \
+    --count "$runs_at_once" --json 2>/dev/null | pick "*found['jobs']")
   for run in $runs; do winnow status "$run" --wait 2>/dev/null; done
 done
 
@@ -36,10 +39,11 @@ step "Minimizing what they found"
 timeout $((SECONDS < deadline_s ? deadline_s - SECONDS : 1)) winnow status --wait ||
   { echo "Time is up, so these are the best results yet."; winnow status; }
 
-results=$(failures "j['result']")
+results=$(minimizations "job['result']")
 for job in $results; do
   step "The result of job $job"
   winnow fetch "$job" -o "$out/$job.trace"
+  winnow show "$out/$job.trace"
   winnow verify "$out/$job.trace"
 done
 

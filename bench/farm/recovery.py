@@ -65,6 +65,15 @@ def _lose_workers(rig: Rig, jobs: list[str], fleet: subprocess.Popen[bytes]) -> 
     )
 
 
+def _lose_a_long_job(rig: Rig, attempts: int) -> None:
+    job = str(rig.client.submit(hungry_trace(0.5, "long", random.Random())).job)
+    wait_until(lambda: len(rig.sightings()) > 2 * attempts, 1800)
+    _lose_machines(
+        rig, [job], [_busiest_coordinator(rig, [job]), rig.nodes("store")[0]], signal.SIGKILL
+    )
+    print(f"its job had recorded {attempts} attempts, and is {rig.client.cancel(job).state}")
+
+
 def _busiest_coordinator(rig: Rig, jobs: list[str]) -> Node:
     owner = str(max(map(rig.client.status, jobs), key=lambda job: job.replays).owner)
     return next(node for node in rig.nodes("coordinator") if owner.startswith(f"{node.name}-"))
@@ -73,9 +82,12 @@ def _busiest_coordinator(rig: Rig, jobs: list[str]) -> Node:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--attempts", type=int, help="first, lose a job with this many recorded")
     arguments = parser.parse_args()
     chance = random.Random()
     with local_farm(0) as rig, rig.standins(WORKERS, FLEETS) as fleets:
+        if arguments.attempts:
+            _lose_a_long_job(rig, arguments.attempts)
         for _ in range(arguments.rounds):
             traces = [hungry_trace(2.0, f"look{number}", chance) for number in range(JOBS)]
             jobs = [str(rig.client.submit(trace).job) for trace in traces]

@@ -18,6 +18,9 @@ from winnow.farm import messages
 from winnow.farm.messages import Outcome, Replay, Task
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.node import Permit
+from winnow.minimize.agenda import Ask
+from winnow.minimize.search import Plan, Search
+from winnow.replay.attempt import Gap, Subsequence
 from winnow.trace.events import Header, Summary, Trace
 from winnow.trace.file import encode_trace, parse_cover
 from winnow.trace.target import Target
@@ -108,3 +111,10 @@ def hungry_trace(replay_s: float, look: str, chance: random.Random) -> bytes:
     """One whose search can use more workers for a long time."""
     bug = Bug(1000, (frozenset(chance.sample(range(1000), 150)),), rate=0.7)
     return standin_trace(Planted(bug, replay_s), look, f"{chance.getrandbits(64):x}")
+
+
+def plan_for_ever(search: Search, slots: int) -> Plan:
+    """In place of Search.plan: always wants more, and costs nothing."""
+    first, free = search.ledger.next_number, slots - len(search.ledger.running)
+    wanted = (Subsequence((0,), gaps=(Gap(0, number),)) for number in range(first, first + free))
+    return Plan(start=[Ask(subsequence, False, False, 1.0) for subsequence in wanted])

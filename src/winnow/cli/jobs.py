@@ -209,7 +209,7 @@ def _wait_for_all(client: "Client") -> None:
     def is_busy() -> bool:
         # In this order, since a job only moves on, and a campaign adds a job before it ends.
         states = (*OPEN_STATES, *OPEN_STATES)
-        return any(next(client.jobs(state=state), None) for state in states)
+        return any(next(client.jobs(state=state, limit="1"), None) for state in states)
 
     busy = is_busy()
     while busy:

@@ -61,7 +61,8 @@ class Catalog:
         self.waiting: dict[str, dict[str, None]] = {}
         self.on_claim: Callable[[str], None] = lambda owner: None
         self._ledger = ledger
-        self._cursor = EMPTY
+        self.read_up_to = EMPTY
+        self.newest_write = EMPTY  # of our own
         # With no name, SQLite keeps a few pages in memory and the rest in a file that it deletes.
         self._database = sqlite3.connect("", isolation_level=None)
         self._database.execute("PRAGMA journal_mode = OFF")
@@ -127,17 +128,20 @@ class Catalog:
         except ConflictError:
             await self.refresh()
             return False
-        self._take(record, version)
+        self.newest_write = max(self.newest_write, version)
+        # A new job is left for a read to bring, so that every coordinator has the same queues.
+        if after != EMPTY:
+            self._take(record, version)
         return True
 
     async def _read(self) -> None:
         async with self._reading:
             self._next_read = None
             while True:
-                page = await self._ledger.read("job.*", self._cursor, PAGE)
+                page = await self._ledger.read("job.*", self.read_up_to, PAGE)
                 for append in page.appends:
                     self._take(append.entries[-1], append.version)
-                self._cursor = page.version
+                self.read_up_to = page.version
                 if len(page.appends) < PAGE:
                     return
 

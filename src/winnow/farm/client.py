@@ -94,7 +94,7 @@ class Client:
         return _decode(self._request("GET", f"/v1/jobs/{_segment(job)}"), Job)
 
     def jobs(self, **filters: str) -> Iterator[Job]:
-        """Newest first. The filters are `state`, `kind`, `group` and `trace`."""
+        """Newest first. The filters are `state`, `kind`, `group`, `trace`; `limit` is a page."""
         query = filters
         while True:
             page = _decode(self._request("GET", "/v1/jobs", query), JobPage)

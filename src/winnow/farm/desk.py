@@ -51,8 +51,9 @@ class Desk:
         """The caller has seen to it that storage is writable."""
         cover, trace = await self._examine(data)
         job = _minimization(cover, trace, job_id_for(key), by) if minimize else None
-        if job is not None and (earlier := self._catalog.get(job.job)) is not None:
-            _require_same(earlier, job)
+        if job is not None:
+            await self._catalog.refresh()
+            _require_same(self._catalog.get(job.job) or job, job)
         await self._put(data)
         return await self._acknowledge(data, cover, trace, job, by)
 

@@ -27,6 +27,7 @@ WRITE_OFF_S = 6.0
 
 ROLL = "winnow.roll"  # each coordinator says its session's name here, for workers to find it
 BULLETINS = "winnow.bulletins"
+NEWS = "winnow.news"  # the ledger's version, once a job's record has changed
 
 
 # Safe as a word of a subject.

@@ -7,13 +7,13 @@ from typing import Any
 import pytest
 
 from bench.farm import fairness
-from bench.farm.fleet import Sighting
 from bench.farm.standin import (
     TARGET,
     TOPOLOGY,
     Planted,
     StandinPerformer,
     hungry_trace,
+    plan_for_ever,
     standin_trace,
 )
 from tests.farm.simulation.clock import current_machine
@@ -22,24 +22,16 @@ from tests.minimize.planted import Bug
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Failed, Outcome, Replay, Task
 from winnow.farm.worker.node import Permit
-from winnow.minimize.agenda import Ask
-from winnow.minimize.search import Limits, Plan, Search
-from winnow.replay.attempt import Gap, Subsequence
+from winnow.minimize.search import Limits, Search
 
 EASY = Planted(Bug(20, (frozenset([4, 10]),)), replay_s=1.0)
-
-
-def _plan_for_ever(search: Search, slots: int) -> Plan:
-    first, free = search.ledger.next_number, slots - len(search.ledger.running)
-    wanted = (Subsequence((0,), gaps=(Gap(0, number),)) for number in range(first, first + free))
-    return Plan(start=[Ask(subsequence, False, False, 1.0) for subsequence in wanted])
 
 
 def simulated(story: Callable[[World], Coroutine[Any, Any, None]]) -> Callable[..., None]:
     """In these stories, every job can always use more workers."""
 
     def test(monkeypatch: pytest.MonkeyPatch) -> None:
-        monkeypatch.setattr(Search, "plan", _plan_for_ever)
+        monkeypatch.setattr(Search, "plan", plan_for_ever)
         world = World(seed=1)
         world.run(story(world))
 
@@ -56,14 +48,6 @@ async def _start_campaigns(world: World, count: int) -> list[str]:
     return await world.ask(lambda each: each.desk.start_campaign(plan, range(count), 1, "k", "me"))
 
 
-def _spans(world: World) -> fairness.Spans:
-    sightings = (
-        Sighting(each.event, each.at_s, each.worker, each.job, each.replay.number)
-        for each in world.sightings
-    )
-    return fairness.spans_of(sightings, world.now_s)
-
-
 def _starts(world: World, job: str) -> int:
     return sum(each.job == job and each.event == "start" for each in world.sightings)
 
@@ -78,7 +62,7 @@ async def test_jobs_whose_replays_cost_thirty_times_apart_get_equal_shares(world
     costs_s = fairness.costs_s(0.5)
     jobs = [await _submit_hungry(world, cost_s, f"look{cost_s}") for cost_s in costs_s]
     await asyncio.sleep(150)
-    least, most = fairness.extremes(_spans(world), jobs, world.now_s - 135, world.now_s)
+    least, most = fairness.extremes(world.spans(), jobs, world.now_s - 135, world.now_s)
     assert 0.8 <= least <= most <= 1.2
 
 
@@ -90,7 +74,7 @@ async def test_a_flood_of_look_alikes_shares_one_turn(world: World) -> None:
     await asyncio.sleep(10)
     rare = await _submit_hungry(world, 2.0, "rare")
     await asyncio.sleep(60)
-    workers = fairness.time_within(_spans(world)[rare], world.now_s - 40, world.now_s) / 40
+    workers = fairness.time_within(world.spans()[rare], world.now_s - 40, world.now_s) / 40
     assert workers == pytest.approx(10, rel=0.2)
 
 

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from bench.farm import fairness, fleet
 from bench.farm.standin import Planted, StandinPerformer
 from tests.farm.simulation.clock import Machine, SimulatedLoop
 from winnow.farm.coordinator.node import Coordinator
@@ -133,6 +134,13 @@ class World:
     def job(self, job_id: str) -> Job:
         """Straight from the ledger."""
         return msgspec.json.decode(self.contents.logs[f"job.{job_id}"][-1].entries[-1], type=Job)
+
+    def spans(self) -> fairness.Spans:
+        sightings = (
+            fleet.Sighting(each.event, each.at_s, each.worker, each.job, each.replay.number)
+            for each in self.sightings
+        )
+        return fairness.spans_of(sightings, self.now_s)
 
     async def until(self, holds: Callable[[], object], within_s: float) -> float:
         """Gives the time that it took."""

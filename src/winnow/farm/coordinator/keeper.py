@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Iterator
-from itertools import count
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import suppress
+from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import asdict, replace
 
@@ -16,13 +18,16 @@ from winnow.farm.coordinator.minimize_run import MinimizeRun
 from winnow.farm.coordinator.runs import CampaignRun, Progress, Run
 from winnow.farm.jobs import Job
 from winnow.farm.messages import PERMIT_S
-from winnow.farm.store.interface import MAX_APPEND_BYTES, ConflictError, Ledger, StoreError
+from winnow.farm.store.interface import EMPTY, MAX_APPEND_BYTES, ConflictError, Ledger, StoreError
 from winnow.farm.store.lease import Lease
 from winnow.minimize.search import Limits
 
 logger = logging.getLogger(__name__)
 
+Result = TypeVar("Result")
+
 RETRY_S = 0.5
+PAGE = 2000
 # Room for clocks that run at different rates.
 PERMIT_MARGIN_S = 0.5
 # The ledger keeps every record for good, so a mere count of replays is saved ever more seldom.
@@ -110,8 +115,10 @@ class Keeper:
     async def _take_lease(self, log: str) -> list[history.Entry]:
         claim = history.encode(history.Claimed(self._session, self._tenure), time.time())
         entries: list[history.Entry] = []
-        page = await self._ledger.read(log)
+        version = EMPTY
         while True:
+            page = await _insist(partial(self._ledger.read, log, version, PAGE), f"reading {log}")
+            version = page.version
             for position, data in enumerate(page.entries, 1):
                 entry = history.decode(data).entry
                 if isinstance(entry, history.Claimed) and entry.tenure >= self._tenure:
@@ -119,12 +126,10 @@ class Keeper:
                 entries.append(entry)
                 if position % 200 == 0:
                     await asyncio.sleep(0)
-            try:
-                self._lease = await Lease.take(self._ledger, log, page.version, claim)
-            except ConflictError:
-                page = await self._ledger.read(log, page.version)
-            else:
-                return entries
+            if len(page.appends) < PAGE:
+                with suppress(ConflictError):
+                    self._lease = await Lease.take(self._ledger, log, version, claim)
+                    return entries
 
     async def _follow(self, run: Run) -> None:
         loop = asyncio.get_running_loop()
@@ -167,20 +172,31 @@ class Keeper:
             job = advance(job, progress, worker_s, time.time())
             return replace(job, owner=None) if is_over else job
 
-        for tries in count():
-            try:
-                await self._catalog.update(self._job.job, change)
-            except StoreError as error:
-                if not tries:
-                    logger.warning("the status of job %s must wait: %s", self._job.job, error)
-                await asyncio.sleep(RETRY_S)
-            else:
-                return
+        job_id = self._job.job
+        await _insist(partial(self._catalog.update, job_id, change), f"the status of job {job_id}")
+
+
+async def _insist(request: Callable[[], Awaitable[Result]], what: str) -> Result:
+    complaint = ""
+    while True:
+        try:
+            return await request()
+        except StoreError as error:
+            if str(error) != complaint:
+                complaint = str(error)
+                logger.warning("%s must wait: %s", what, complaint)
+            await asyncio.sleep(RETRY_S)
 
 
 def advance(job: Job, progress: Progress, worker_s: float, unix_s: float) -> Job:
     if not job.is_open:
         return replace(job, small_result=progress.small_result or job.small_result)
+    # After a salvage, a job's log may end before the reports that clients have already seen.
+    sizes = ((progress.inputs, job.inputs), (progress.orderings, job.orderings))
+    if job.result is not None and any(new is None or new > (old or 0) for new, old in sizes):
+        state = "done" if progress.state == "not-certified" else progress.state
+        progress = Progress(state, progress.reason, replays=progress.replays)
+    progress = replace(progress, replays=max(progress.replays or 0, job.replays))
     known = {name: value for name, value in asdict(progress).items() if value is not None}
     job = replace(job, **known, worker_s=round(max(worker_s, job.worker_s), 1))
     if job.state != "queued" and job.started_unix_s is None:

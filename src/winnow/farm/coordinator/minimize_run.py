@@ -25,6 +25,9 @@ from winnow.replay.attempt import Attempt
 
 PLAN_EVERY_S = 0.25
 MOST_AHEAD = 4  # rounds of replays
+# A plan takes time in proportion to this product, and nothing else runs meanwhile. Without a bound,
+# a huge trace would have each coordinator in turn taken for dead.
+ASKS_TIMES_INPUTS = 300_000
 # The search for a result on a smaller topology lives on spare workers, and there may be none.
 EXTRA_SEARCH_S = 300.0
 
@@ -40,6 +43,7 @@ class MinimizeRun(Run):
         self._limits = limits
         self._search: Search | None = None
         self._original_s = 0.0
+        self._most_asks = 0
         self._logs: dict[int, str] = {}
         self._reports: dict[str, Reported] = {}  # by subsequence
         self._published: dict[bool, tuple[Certificate, str]] = {}  # the last, extra or not
@@ -91,12 +95,13 @@ class MinimizeRun(Run):
         if now_s > self._close_at_s:
             self._record(Closed())
         ahead = min(self._answers + 1, MOST_AHEAD * slots) if is_late else 0
-        while (plan := search.plan(slots + ahead)).entries:
+        most = len(search.ledger.running) + self._most_asks
+        while (plan := search.plan(min(slots + ahead, most))).entries:
             for entry in plan.entries:
                 self._record(entry)
         if search.ledger.finished is not None:
             self._close_at_s = min(self._close_at_s, now_s + EXTRA_SEARCH_S)
-        self._planned, self._answers = (slots, now_s), 0
+        self._planned, self._answers = (min(slots, most), now_s), 0
         for speculative in (False, True):
             self._asks[speculative] = deque(
                 ask for ask in plan.start if ask.speculative == speculative
@@ -190,6 +195,7 @@ class MinimizeRun(Run):
             case Outlined(packed):
                 outline = unpack_outline(packed)
                 self._search = Search(outline, self._limits)
+                self._most_asks = max(ASKS_TIMES_INPUTS // (len(outline.inputs) + 1), 1)
                 self._original_s = outline.startup_s + outline.end_s + outline.grace_s
             case Logged(number, blob):
                 self._logs[number] = blob

@@ -11,12 +11,12 @@ from winnow.farm import messages
 from winnow.farm.catalog import Catalog
 from winnow.farm.coordinator.admission import Peers, admit, home_of
 from winnow.farm.coordinator.dispatcher import Dispatcher
-from winnow.farm.coordinator.keeper import Keeper
+from winnow.farm.coordinator.keeper import RETRY_S, Keeper
 from winnow.farm.coordinator.scheduler import Bulletin
 from winnow.farm.desk import Desk
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Call, Found, Taken, ToCoordinator, ToWorker
-from winnow.farm.store.interface import NoSuchBlobError, Storage, StoreError
+from winnow.farm.store.interface import EMPTY, NoSuchBlobError, Storage, StoreError
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 
@@ -24,7 +24,8 @@ logger = logging.getLogger(__name__)
 
 TICK_S = 0.1
 ROLL_EVERY_S = 0.5
-READ_EVERY_S = 0.25
+# A read of the ledger costs a write, so without news it is only a safeguard against lost news.
+READ_EVERY_S = (0.1, 2.0)
 # A coordinator that cannot read the ledger for this long falls silent, so that others take over.
 STALE_S = 10.0
 MAX_CLAIMS_AT_ONCE = 50
@@ -51,6 +52,7 @@ class Coordinator:
         self._outgoing: asyncio.Queue[tuple[str, bytes]] = asyncio.Queue()
         self._tasks = asyncio.TaskGroup()
         self._read_s: float | None = None
+        self._newest_write = EMPTY  # of a job's record, by anyone
 
     @property
     def is_current(self) -> bool:
@@ -67,25 +69,29 @@ class Coordinator:
         async with self._tasks:
             await bus.subscribe(messages.coordinator_subject(self.session), self._on_call)
             await bus.subscribe(messages.BULLETINS, self._on_bulletin)
+            await bus.subscribe(messages.NEWS, self._on_news)
             self._tasks.create_task(self._keep_reading())
             self._tasks.create_task(self._keep_ticking())
             while True:
                 await bus.publish(*await self._outgoing.get())
 
     async def _keep_reading(self) -> None:
+        least_s, most_s = READ_EVERY_S
         while True:
+            is_due = self._read_s is None or _now_s() - self._read_s > most_s
             try:
-                await self.catalog.refresh()
+                if is_due or self._newest_write > self.catalog.read_up_to:
+                    await self.catalog.refresh()
+                    self._read_s = _now_s()
             except StoreError as error:
                 logger.warning("cannot read the ledger: %s", error)
-                await asyncio.sleep(2 * READ_EVERY_S)
+                await asyncio.sleep(RETRY_S)
             else:
-                self._read_s = _now_s()
                 self._take_jobs()
-                await asyncio.sleep(READ_EVERY_S)
+                await asyncio.sleep(least_s)
 
     async def _keep_ticking(self) -> None:
-        rolled_s = float("-inf")
+        rolled_s, announced = float("-inf"), EMPTY
         while True:
             now_s = _now_s()
             bulletin = self.dispatcher.tick(now_s)
@@ -95,6 +101,9 @@ class Coordinator:
                 self._outgoing.put_nowait((messages.ROLL, self.session.encode()))
             if self.is_current and (is_roll_due or self._keepers or bulletin.workers):
                 self._outgoing.put_nowait((messages.BULLETINS, msgspec.msgpack.encode(bulletin)))
+            if self.catalog.newest_write > announced:
+                announced = self.catalog.newest_write
+                self._outgoing.put_nowait((messages.NEWS, b"%d" % announced))
             self._act()
             await asyncio.sleep(TICK_S)
 
@@ -132,6 +141,9 @@ class Coordinator:
                 await asyncio.sleep(STALE_S)
 
         return self._tasks.create_task(contained())
+
+    def _on_news(self, version: bytes) -> None:
+        self._newest_write = max(self._newest_write, int(version))
 
     def _on_bulletin(self, data: bytes) -> None:
         bulletin = _bulletin_decoder.decode(data)

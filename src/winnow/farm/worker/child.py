@@ -1,5 +1,6 @@
 """The process inside the sandbox. It serves one trace, and keeps that parsed between replays."""
 
+import faulthandler
 import os
 import queue
 import signal
@@ -22,6 +23,8 @@ from winnow.testbed.errors import ControllerError
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import parse_trace
+
+LONGEST_BURST_S = 1800
 
 
 class _Aborted(BaseException):
@@ -90,7 +93,10 @@ class Child:
             case chores.BuildResult(certificate, logs):
                 return Answer(file=build_result(certificate, logs))
             case chores.RunFuzzer(plan, seed, events):
-                summary = fuzz(plan.target, plan.topology, seed, events, self._file)
+                _expect_a_burst(0)
+                target, topology = plan.target, plan.topology
+                summary = fuzz(target, topology, seed, events, self._file, on_burst=_expect_a_burst)
+                faulthandler.cancel_dump_traceback_later()
                 trace = self._file.read_bytes() if summary.violation else None
                 return Answer(file=trace, events=summary.events)
         return Answer()
@@ -110,6 +116,12 @@ class Child:
         return Answer(
             attempt=attempt, file=self._file.read_bytes() if self._file.exists() else None
         )
+
+
+def _expect_a_burst(events: int) -> bool:
+    """A campaign may rightly take hours, so one that hangs is known by a burst that never ends."""
+    faulthandler.dump_traceback_later(LONGEST_BURST_S, exit=True)
+    return True
 
 
 def main() -> None:

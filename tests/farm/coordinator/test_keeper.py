@@ -1,0 +1,25 @@
+from winnow.farm.coordinator.keeper import advance
+from winnow.farm.coordinator.runs import Progress
+from winnow.farm.jobs import Job
+
+
+def test_a_log_that_was_cut_short_cannot_make_a_result_grow() -> None:
+    seen = Job(
+        job="job",
+        kind="minimize",
+        state="running",
+        target="t",
+        group="g",
+        inputs=5,
+        orderings=2,
+        result="small",
+        replays=90,
+        submitted_by="me",
+        submitted_unix_s=0,
+    )
+    later = advance(
+        seen, Progress("running", inputs=9, orderings=2, result="large", replays=40), 0, 0
+    )
+    assert (later.inputs, later.result, later.replays) == (5, "small", 90)
+    assert advance(later, Progress("not-certified"), 0, 0).state == "done"
+    assert advance(later, Progress("done", inputs=3, orderings=2, result="best"), 0, 0).inputs == 3
