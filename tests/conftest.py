@@ -17,3 +17,9 @@ def pytest_runtest_makereport(
     if report.skipped and item.config.getoption("--no-skips"):
         report.outcome = "failed"
     return report
+
+
+@pytest.fixture(scope="session")
+def anyio_backend() -> str:
+    """For tests that are marked `anyio`."""
+    return "asyncio"

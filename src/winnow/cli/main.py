@@ -22,6 +22,7 @@ from winnow.cli import (
     operate,
     replay,
     runs,
+    salvage,
     show,
     topology,
 )
@@ -120,6 +121,7 @@ app.add_typer(show.app)
 app.add_typer(topology.app)
 app.add_typer(jobs.app)
 app.add_typer(operate.app)
+app.add_typer(salvage.app)
 app.add_typer(nodes.app)
 
 

@@ -42,12 +42,16 @@ class Decision(Struct, frozen=True):
 def decide(*, intact: bool, blank: bool, others: Sequence[Report], waited_s: float) -> Decision:
     """`others` are the reports of the group's other stores, of those that answer."""
     all_answer = len(others) == REPLICAS - 1
-    others_have_quorum = sum(other.in_touch for other in others) >= QUORUM
-    is_new_farm = intact and blank and all_answer
-    if others_have_quorum and not is_new_farm and (waited_s < THROUGH_OTHERS_S or not intact):
+    if intact:
+        # Stores that are still catching up may need this one's vote in order to finish.
+        is_worth_trying = sum(other.is_serving for other in others) >= QUORUM
+        is_worth_trying &= waited_s < THROUGH_OTHERS_S
+    else:
+        is_worth_trying = sum(other.in_touch for other in others) >= QUORUM
+    if is_worth_trying:
         return Decision(Way.THROUGH_OTHERS, "committing a write through the other stores")
     if not intact:
-        disk = "empty" if blank else "old"
+        disk = "empty" if blank else "old or damaged"
         return Decision(
             Way.WAIT,
             f"its disk is {disk}, so it may not vote until {QUORUM} other stores are running"

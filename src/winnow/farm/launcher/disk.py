@@ -1,8 +1,9 @@
-"""A store's folder: NATS's files, and the stamp that says how recent they are.
+"""A store's folder: NATS's files, and the stamp that says how far they can be trusted.
 
 stamp        see `store.roll_call`
 jetstream/   NATS's own
 set-aside/   damaged replicas, kept until their replacements are whole
+recovery/    links to blocks, while the server starts
 """
 
 import asyncio
@@ -11,38 +12,42 @@ import time
 from collections.abc import Mapping
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from winnow.farm.store.memo import MemoFile, sync_folder
 from winnow.farm.store.streams import LEDGER
 from winnow.trace.errors import BadInputError
 
+# These may stand in place of a stream's name.
 EVERYTHING = "everything"
+SETTINGS = "_meta_"  # NATS's name for the Raft group that holds the streams' settings
 
 
-class _Stamp(Struct):
+class _Stamp(Struct, frozen=True):
     farm_id: str
     store: str
     stamp: int = 0
     stamps: dict[str, int] = {}  # the highest heard of for each store
     raft_groups: dict[str, str] = {}  # of each stream that this disk is known to hold
+    damaged: frozenset[str] = frozenset()  # to be fetched afresh
+    has_forgotten: bool = False  # NATS has dropped messages from one of those
 
 
-def stream_folder(store_folder: Path, stream: str) -> Path:
-    account = "ledger" if stream == LEDGER else "blobs"
-    return store_folder / "jetstream" / account / "streams" / stream
+def identify(folder: Path) -> str | None:
+    """The id of the farm that this is a disk of."""
+    saved = MemoFile(folder / "stamp", _Stamp).load()
+    return saved.farm_id if saved else None
 
 
 class Disk:
     def __init__(self, folder: Path, farm_id: str, name: str) -> None:
         self.folder = folder
         self.stamps: dict[str, int] = {}  # shared with the roll call
-        self._farm_id = farm_id
-        self._name = name
+        self.damaged: set[str] = set()
+        self.has_forgotten = False
+        self.raft_groups: dict[str, str] = {}
         self._file = MemoFile(folder / "stamp", _Stamp)
-        self._saved = _Stamp(farm_id, name)
-        self._raft_groups: dict[str, str] = {}
-        self._has_its_streams = True
+        self._blank = self._saved = _Stamp(farm_id, name)
 
     @property
     def blank(self) -> bool:
@@ -50,77 +55,104 @@ class Disk:
 
     @property
     def intact(self) -> bool:
-        return self._has_its_streams and self._saved.stamp >= self.stamps.get(self._name, 0)
-
-    def has_had(self, stream: str) -> bool:
-        return stream in self._raft_groups
+        return not self.has_forgotten and self._saved.stamp >= self._highest_stamp()
 
     def load(self) -> None:
-        saved = self._file.load() or _Stamp(self._farm_id, self._name)
-        if (saved.farm_id, saved.store) != (self._farm_id, self._name):
+        saved, expected = self._file.load() or self._blank, self._blank
+        if (saved.farm_id, saved.store) != (expected.farm_id, expected.store):
             raise BadInputError(
                 f"{self.folder} is the disk of {saved.store} in the farm {saved.farm_id}, not of"
-                f" {self._name} in {self._farm_id}: check --name, --config and --dir"
+                f" {expected.store} in {expected.farm_id}: check --name, --config and --dir"
             )
         self._saved = saved
-        self._raft_groups = dict(saved.raft_groups)
-        for name, stamp in [*saved.stamps.items(), (self._name, saved.stamp)]:
+        self.raft_groups = dict(saved.raft_groups)
+        self.damaged = set(saved.damaged)
+        for name, stamp in [*saved.stamps.items(), (saved.store, saved.stamp)]:
             self.stamps[name] = max(stamp, self.stamps.get(name, 0))
-        self._has_its_streams = all(
-            folder.is_dir() for stream in saved.raft_groups for folder in self._folders_of(stream)
+        self.has_forgotten = saved.has_forgotten
+        self.note_dropped(
+            {name for path, name in self.block_folders().items() if not path.is_dir()}
         )
+
+    def note_dropped(self, streams: set[str]) -> None:
+        self.damaged |= streams
+        self.has_forgotten |= bool(streams)
 
     def was_replaced(self) -> bool:
         return self._file.was_replaced()
 
-    def note_streams(self, raft_groups: Mapping[str, str]) -> None:
-        self._raft_groups.update(raft_groups)
+    def stream_folder(self, stream: str) -> Path:
+        account = "ledger" if stream == LEDGER else "blobs"
+        return self.folder / "jetstream" / account / "streams" / stream
+
+    def block_folders(self) -> Mapping[Path, str]:
+        """Each known stream's messages and Raft log, by the stream's name."""
+        raft = self.folder / "jetstream" / "system" / "_js_"
+        folders = {raft / SETTINGS: SETTINGS} if self.raft_groups else {}
+        for stream, group in self.raft_groups.items():
+            folders |= {raft / group: stream, self.stream_folder(stream): stream}
+        return folders
 
     async def remember(self) -> None:
-        """Saves what has been heard of the other stores."""
-        if self.stamps != self._saved.stamps:
+        """Saves what has been learnt, and leaves the stamp as it is."""
+        if self._record(self._saved.stamp) != self._saved:
             await self._save(self._saved.stamp)
 
     async def stamp(self) -> None:
         """Declares the disk up to date. Only for a store that has been admitted."""
         # The clock lifts a restored disk's stamps above those of its lost future, which a store
         # that is down just now may remember. A wrong clock can only make a store wait.
-        stamp = max(time.time_ns() // 10**6, self.stamps.get(self._name, 0) + 1)
-        if not self._has_its_streams:
-            self._raft_groups = {}
+        stamp = max(time.time_ns() // 10**6, self._highest_stamp() + 1)
         await self._save(stamp)
-        self._has_its_streams = True
         # Nobody may hear of a stamp that a power cut could still take back.
-        self.stamps[self._name] = max(stamp, self.stamps.get(self._name, 0))
+        self.stamps[self._saved.store] = max(stamp, self._highest_stamp())
 
     def free_bytes(self) -> int:
         existing = next(path for path in [self.folder, *self.folder.parents] if path.exists())
         return shutil.disk_usage(existing).free
 
-    def set_aside(self, stream: str) -> None:
-        """Takes one stream's replica, or EVERYTHING, from NATS, which will fetch it afresh."""
-        target = self.folder / "set-aside" / stream
-        shutil.rmtree(target, ignore_errors=True)
-        is_known = stream in self._raft_groups
-        for folder in self._folders_of(stream) if is_known else [self.folder / "jetstream"]:
-            if folder.exists():
-                moved = target / folder.relative_to(self.folder)
-                moved.parent.mkdir(parents=True, exist_ok=True)
-                folder.replace(moved)
-                sync_folder(folder.parent)
-        self._has_its_streams = False
+    def set_aside_damaged(self) -> None:
+        """Takes those replicas from NATS, which will fetch them afresh."""
+        folders = self.block_folders()
+        if self.damaged <= set(folders.values()):
+            doomed = [path for path, name in folders.items() if name in self.damaged]
+        else:
+            doomed = [self.folder / "jetstream"]
+            self.raft_groups.clear()
+        for folder in filter(Path.exists, doomed):
+            moved = self.folder / "set-aside" / folder.relative_to(self.folder)
+            shutil.rmtree(moved, ignore_errors=True)
+            moved.parent.mkdir(parents=True, exist_ok=True)
+            folder.replace(moved)
+            sync_folder(folder.parent)
+        for stream in self.damaged:
+            self.raft_groups.pop(stream, None)
+        self.damaged.clear()
+        self.has_forgotten = False
 
     async def drop_set_aside(self) -> None:
         if (self.folder / "set-aside").exists():
             await asyncio.to_thread(shutil.rmtree, self.folder / "set-aside", ignore_errors=True)
 
-    def _folders_of(self, stream: str) -> list[Path]:
-        raft = self.folder / "jetstream" / "system" / "_js_" / self._raft_groups[stream]
-        return [raft, stream_folder(self.folder, stream)]
+    def _highest_stamp(self) -> int:
+        return self.stamps.get(self._saved.store, 0)
+
+    def _record(self, stamp: int) -> _Stamp:
+        return structs.replace(
+            self._blank,
+            stamp=stamp,
+            stamps=dict(self.stamps),
+            raft_groups=dict(self.raft_groups),
+            damaged=frozenset(self.damaged),
+            has_forgotten=self.has_forgotten,
+        )
 
     async def _save(self, stamp: int) -> None:
-        record = _Stamp(
-            self._farm_id, self._name, stamp, dict(self.stamps), dict(self._raft_groups)
-        )
-        await asyncio.to_thread(self._file.save, record)
-        self._saved = record
+        record = self._record(stamp)
+        saving = asyncio.create_task(asyncio.to_thread(self._file.save, record))
+        try:
+            await asyncio.shield(saving)
+        finally:
+            # The thread cannot be cancelled, and must not overlap the next save or load.
+            await saving
+            self._saved = record

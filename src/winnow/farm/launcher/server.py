@@ -5,10 +5,13 @@ import contextlib
 import ctypes
 import json
 import os
+import secrets
 import shutil
 import signal
+import socket
 import sysconfig
-from collections.abc import AsyncIterator
+from asyncio.subprocess import Process
+from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -51,12 +54,14 @@ def stream_settings(name: str) -> dict[str, object]:
     }
 
 
-def server_settings(config: StoreConfig, store: StoreAddress, folder: Path) -> dict[str, Any]:
+def _settings(
+    config: StoreConfig, store: StoreAddress, folder: Path, files: "_MemoryFiles"
+) -> dict[str, Any]:
     access = config.access
     listen = config.listen or store.host
     group = [other for other in access.stores if other.group == store.group]
     kept_local = {"deny": ["$JS.API.DIRECT.GET.>", BEACON]}
-    return {
+    settings: dict[str, Any] = {
         "server_name": store.name,
         "listen": host_and_port(listen, store.client_port),
         "max_payload": 4 * 2**20,
@@ -90,80 +95,136 @@ def server_settings(config: StoreConfig, store: StoreAddress, folder: Path) -> d
             "ping_max": 2,
         },
     }
-
-
-def _accounts(config: StoreConfig) -> dict[str, object]:
-    def user(name: str, password: str, **allowed: list[str]) -> dict[str, object]:
-        limits = {"permissions": allowed} if allowed else {}
-        return {"user": name, "password": password, **limits}
-
-    def account(name: str, **for_workers: list[str]) -> dict[str, object]:
-        return {
-            "jetstream": {"cluster_traffic": "owner"},
-            "users": [
-                user(f"store-{name}", config.access.password),
-                user(f"coordinator-{name}", config.coordinator_password),
-                user(f"worker-{name}", config.worker_password, **for_workers),
-            ],
-        }
-
-    shelves = [
-        subject for name in SHELVES for subject in (f"{name}.>", f"$JS.API.DIRECT.GET.{name}")
-    ]
-    return {
-        "system": {"users": [user("store-system", config.access.password)]},
-        "ledger": account(
-            "ledger",
-            publish=["winnow.coordinator.>"],
-            subscribe=["winnow.worker.>", "winnow.roll", BEACON],
-        ),
-        "blobs": account("blobs", publish=shelves, subscribe=["_INBOX.>"]),
-    }
-
-
-@contextlib.asynccontextmanager
-async def running_server(
-    config: StoreConfig, store: StoreAddress, folder: Path
-) -> AsyncIterator[asyncio.subprocess.Process]:
-    """The settings and keys reach the server as files in memory: the disk may be full."""
-    descriptors: list[int] = []
-
-    def as_file(text: str) -> str:
-        descriptors.append(os.memfd_create("settings"))
-        os.write(descriptors[-1], text.encode())
-        return f"/proc/self/fd/{descriptors[-1]}"
-
-    settings = server_settings(config, store, folder)
-    if config.identity is not None and config.access.authority is not None:
+    if config.identity is not None and access.authority is not None:
         tls = {
-            "cert_file": as_file(config.identity.certificate),
-            "key_file": as_file(config.identity.key),
-            "ca_file": as_file(config.access.authority),
+            "cert_file": files.path_of(config.identity.certificate),
+            "key_file": files.path_of(config.identity.key),
+            "ca_file": files.path_of(access.authority),
             "timeout": 5,
         }
         settings["tls"] = {**tls, "handshake_first": True}
         settings["cluster"]["tls"] = tls
-    settings_path = as_file(json.dumps(settings, indent=1, ensure_ascii=False))
+    return settings
+
+
+def _accounts(config: StoreConfig) -> dict[str, object]:
+    def insiders(account: str) -> list[dict[str, object]]:
+        return [
+            {"user": f"store-{account}", "password": config.access.password},
+            {"user": f"coordinator-{account}", "password": config.coordinator_password},
+        ]
+
+    def worker(account: str, **permissions: list[str]) -> dict[str, object]:
+        password = config.worker_password
+        return {"user": f"worker-{account}", "password": password, "permissions": permissions}
+
+    services = [f"{name}.>" for name in SHELVES] + [
+        f"$JS.API.DIRECT.GET.{name}" for name in SHELVES
+    ]
+    heard_by_workers = ["winnow.worker.>", "winnow.roll", BEACON]
+    return {
+        "system": {"users": [{"user": "store-system", "password": config.access.password}]},
+        "ledger": {"jetstream": {"cluster_traffic": "owner"}, "users": insiders("ledger")},
+        "blobs": {
+            "jetstream": {"cluster_traffic": "owner"},
+            "users": insiders("blobs"),
+            "exports": [{"service": subject, "accounts": ["workers"]} for subject in services],
+        },
+        # Permissions are not enough to keep a worker inside `blobs` harmless. The server answers to
+        # whatever reply subject it is given, and that may be the one that deletes a stream.
+        "workers": {
+            "users": [worker("blobs", publish=services, subscribe=["_INBOX.>"])],
+            "imports": [{"service": {"account": "blobs", "subject": each}} for each in services],
+        },
+        "bus": {
+            "users": [
+                *insiders("bus"),
+                worker("bus", publish=["winnow.coordinator.>"], subscribe=heard_by_workers),
+            ]
+        },
+    }
+
+
+@contextlib.asynccontextmanager
+async def server_in_farm(
+    config: StoreConfig, store: StoreAddress, folder: Path
+) -> AsyncIterator[Process]:
+    with _MemoryFiles() as files:
+        settings = _settings(config, store, folder, files)
+        async with _running(config, settings, files) as server:
+            yield server
+
+
+@contextlib.asynccontextmanager
+async def server_on_its_own(
+    config: StoreConfig, store: StoreAddress, folder: Path
+) -> AsyncIterator[Process]:
+    """It reads its disk as usual, but can neither vote nor lead.
+
+    NATS opens its Raft logs only once it has a route, so it is given an empty server for company.
+    """
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    secret = {"user": "route", "password": f"x{secrets.token_hex(16)}"}
+    cluster: dict[str, object] = {
+        "authorization": secret,
+        "routes": [f"nats://route:{secret['password']}@{address}"],
+    }
+    with _MemoryFiles() as files:
+        settings = _settings(config, store, folder, files)
+        cluster["name"] = settings["cluster"]["name"]
+        settings["cluster"] = cluster | {"listen": "127.0.0.1:-1"}
+        company = {
+            "listen": "127.0.0.1:-1",
+            "accounts": {"system": {"users": [secret]}},
+            "system_account": "system",
+            "cluster": cluster | {"listen": address, "routes": []},
+            "log_file": os.devnull,
+        }
+        async with _running(config, company, files), _running(config, settings, files) as server:
+            yield server
+
+
+class _MemoryFiles(contextlib.ExitStack):
+    """Settings and keys reach the server this way, so that a store's disk holds no secret."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.descriptors: list[int] = []
+
+    def path_of(self, text: str) -> str:
+        descriptor = os.memfd_create("settings")
+        self.callback(os.close, descriptor)
+        self.descriptors.append(descriptor)
+        os.write(descriptor, text.encode())
+        return f"/proc/self/fd/{descriptor}"
+
+
+@contextlib.asynccontextmanager
+async def _running(
+    config: StoreConfig, settings: Mapping[str, object], files: _MemoryFiles
+) -> AsyncIterator[Process]:
+    path = files.path_of(json.dumps(settings, indent=1, ensure_ascii=False))
     libc = ctypes.CDLL(None)
-    try:
-        process = await asyncio.create_subprocess_exec(
-            *(find_binary(config), "--config", settings_path),
-            pass_fds=descriptors,
-            # A server that outlived its launcher would acknowledge writes with no stamp to show.
-            preexec_fn=lambda: libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
-        )
-    finally:
-        for descriptor in descriptors:
-            os.close(descriptor)
+    process = await asyncio.create_subprocess_exec(
+        *(find_binary(config), "--config", path),
+        pass_fds=files.descriptors,
+        # A server that outlived its launcher would acknowledge writes with no stamp to show.
+        preexec_fn=lambda: libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
+    )
     try:
         yield process
     finally:
         with contextlib.suppress(ProcessLookupError, TimeoutError):
             process.terminate()
             await asyncio.wait_for(process.wait(), STOP_S)
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
+        kill(process)
         await process.wait()
+
+
+def kill(process: Process) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
 
 
 class Replica(Struct, frozen=True):
@@ -171,7 +232,7 @@ class Replica(Struct, frozen=True):
 
     messages: int
     last_sequence: int
-    raft_group: str
+    raft_group: str | None  # None until the server has joined the stream to its group
     leads: bool
 
 
@@ -192,12 +253,11 @@ class Monitor:
             stream["name"]: Replica(
                 stream["state"]["messages"],
                 stream["state"]["last_seq"],
-                stream["stream_raft_group"],
+                stream.get("stream_raft_group"),
                 leads=stream.get("cluster", {}).get("leader") == self._link.name,
             )
             for account in answer.get("account_details") or []
             for stream in account.get("stream_detail") or []
-            if "stream_raft_group" in stream
         }
 
     async def _ask(self, topic: str, **options: bool) -> dict[str, Any]:

@@ -6,20 +6,30 @@ import logging
 import os
 import signal
 import time
+from asyncio.subprocess import Process
 from pathlib import Path
 from typing import TypeVar
 
 from msgspec import structs
 
-from winnow.farm.config import QUORUM, StoreAddress, StoreConfig, load_config
+from winnow.farm.config import StoreAddress, StoreConfig, load_config
 from winnow.farm.launcher import admission
 from winnow.farm.launcher.admission import Way
 from winnow.farm.launcher.disk import EVERYTHING, Disk
-from winnow.farm.launcher.server import Monitor, find_binary, running_server, stream_settings
-from winnow.farm.launcher.watch import StopServerError, Watch
+from winnow.farm.launcher.recovery import Recovery
+from winnow.farm.launcher.server import (
+    Monitor,
+    Replica,
+    find_binary,
+    kill,
+    server_in_farm,
+    server_on_its_own,
+    stream_settings,
+)
+from winnow.farm.launcher.watch import StopServerError, Watch, ledger_with_holes
 from winnow.farm.operate.ports import require_free
 from winnow.farm.store.interface import StoreError
-from winnow.farm.store.links import Link
+from winnow.farm.store.links import Link, NoAnswerError
 from winnow.farm.store.roll_call import Report, RollCall
 from winnow.farm.store.streams import Group
 from winnow.trace.errors import BadInputError
@@ -30,6 +40,8 @@ STAMP_EVERY_S = 0.1
 LAST_SHARE_OF_RESERVE = 1 / 8
 # A replica that fails twice within this time is fetched afresh.
 FORGIVE_S = 600.0
+# How long a server on its own may take to open its Raft logs. It cannot always tell which.
+RAFT_LOGS_S = 2.0
 
 logger = logging.getLogger(__name__)
 Failure = TypeVar("Failure", bound=BaseException)
@@ -44,11 +56,13 @@ class Store:
         peers = [store for store in self._group.stores if store != address]
         self._roll_call = RollCall(config.access, peers, self._disk.stamps, self._report)
         self._system = Link(config.access, address, "system")
+        self._monitor = Monitor(self._system)
+        self._bus = Link(config.access, address, "bus")
         self._watch: Watch | None = None
         self._waiting_for = "starting"
         self._free_bytes = self._disk.free_bytes()
-        self._last_stop: StopServerError | None = None
-        self._to_rebuild: str | None = None
+        self._last_suspect: str | None = None
+        self._failed_twice: set[str] = set()
 
     async def run(self) -> None:
         self._disk.load()
@@ -61,6 +75,7 @@ class Store:
             while True:
                 try:
                     await self._be_admitted()
+                    await self._inspect()
                     await self._serve()
                 except* StopServerError as stops:
                     self._note_stop(_first(stops))
@@ -69,7 +84,7 @@ class Store:
                 await asyncio.sleep(0.5)
         finally:
             calling.cancel()
-            await asyncio.gather(self._group.close(), self._system.close())
+            await asyncio.gather(self._group.close(), self._system.close(), self._bus.close())
 
     def _others(self) -> list[Report]:
         return list(self._roll_call.reports().values())
@@ -80,6 +95,7 @@ class Store:
             "waiting",
             self._waiting_for,
             intact=self._disk.intact,
+            damaged=tuple(sorted(self._disk.damaged)),
             free_bytes=self._free_bytes,
             nearly_full=self._free_bytes < self._config.reserve_bytes,
         )
@@ -88,10 +104,10 @@ class Store:
         return structs.replace(
             report,
             state="serving" if watch.caught_up else "catching-up",
-            detail="its replica of the ledger is damaged" if watch.ledger == "damaged" else "",
+            detail=f"damaged: {', '.join(report.damaged)}" if report.damaged else "",
             in_touch=watch.in_touch,
             positions={name: replica.last_sequence for name, replica in watch.replicas.items()},
-            ledger=watch.ledger,
+            wants_restart=watch.reason_to_restart is not None,
             ledger_lost=watch.ledger_lost,
         )
 
@@ -102,16 +118,16 @@ class Store:
 
     def _note_stop(self, stop: StopServerError) -> None:
         logger.warning("the server was stopped: %s", stop)
-        failed_before = self._last_stop is not None and self._last_stop.suspect == stop.suspect
-        self._to_rebuild = stop.suspect if stop.damaged or failed_before else None
-        self._last_stop = stop
+        if stop.suspect is not None and stop.suspect == self._last_suspect:
+            self._failed_twice.add(stop.suspect)
+        self._last_suspect = stop.suspect
 
     async def _be_admitted(self) -> None:
         self._disk.load()
+        self._wait_for("calling the roll")
         began_s = time.monotonic()
         while True:
-            if self._disk.was_replaced():
-                raise StopServerError("its disk was replaced")
+            self._require_same_disk()
             if await self._has_room(spare=2):
                 await self._disk.remember()
                 decision = admission.decide(
@@ -126,14 +142,13 @@ class Store:
                 self._wait_for(decision.reason)
                 if decision.way is Way.THROUGH_OTHERS and await self._commit_through_others():
                     logger.info("admitted through the others")
-                    self._rebuild_if_due()
+                    self._set_aside_damaged()
                     break
             else:
                 self._wait_for("its disk is full")
                 began_s = time.monotonic()
             await asyncio.sleep(STAMP_EVERY_S)
-        if self._disk.was_replaced():
-            raise StopServerError("its disk was replaced")
+        self._require_same_disk()
         await self._disk.stamp()
 
     async def _commit_through_others(self) -> bool:
@@ -150,13 +165,14 @@ class Store:
                 raise outcome
         return not any(isinstance(outcome, StoreError) for outcome in outcomes)
 
-    def _rebuild_if_due(self) -> None:
+    def _set_aside_damaged(self) -> None:
         """Only just after a write through the others, which proves that three hold everything."""
-        serving = sum(other.state == "serving" for other in self._others())
-        if self._to_rebuild is not None and serving >= QUORUM:
-            logger.warning("setting aside %s, to fetch it afresh", self._to_rebuild)
-            self._disk.set_aside(self._to_rebuild)
-            self._to_rebuild = self._last_stop = None
+        self._disk.damaged |= self._failed_twice
+        if self._disk.damaged:
+            logger.warning("setting aside %s, to fetch afresh", ", ".join(self._disk.damaged))
+            self._failed_twice.clear()
+            self._last_suspect = None
+        self._disk.set_aside_damaged()
 
     async def _has_room(self, spare: int) -> bool:
         self._free_bytes = self._disk.free_bytes()
@@ -164,39 +180,76 @@ class Store:
             await self._disk.drop_set_aside()
         return self._free_bytes >= self._config.reserve_bytes * LAST_SHARE_OF_RESERVE * spare
 
-    async def _serve(self) -> None:
-        watch = Watch(
-            self._address.name, self._group, Monitor(self._system), self._disk, self._others
-        )
+    async def _inspect(self) -> None:
+        """Lets the server read its disk where it can do no harm (see `recovery`)."""
+        disk = self._disk
+        if not disk.raft_groups:
+            return
+        self._wait_for("its server is reading its disk")
+        recovery = await asyncio.to_thread(Recovery, disk.block_folders(), disk.folder / "recovery")
         try:
-            async with (
-                running_server(self._config, self._address, self._disk.folder) as server,
-                asyncio.TaskGroup() as tasks,
-            ):
-                self._watch = watch
-                tasks.create_task(watch.run())
-                tasks.create_task(self._keep_stamping(server))
-                status = await server.wait()
-                # A server that gives up by itself may have met a file that it cannot read.
-                suspect = EVERYTHING if status > 0 and not watch.caught_up else None
-                raise StopServerError(f"it exited with status {status}", suspect)
+            async with server_on_its_own(self._config, self._address, disk.folder) as server:
+                replicas = await self._once_loaded(server)
+                disk.note_dropped(await asyncio.to_thread(recovery.cut_short))
+                disk.note_dropped(ledger_with_holes(replicas))
         finally:
-            self._watch = None
-            if watch.caught_up and time.monotonic() - watch.began_s > FORGIVE_S:
-                self._last_stop = None
+            await disk.remember()
+        if disk.has_forgotten:
+            raise StopServerError(f"it dropped damaged messages of {', '.join(disk.damaged)}")
 
-    async def _keep_stamping(self, server: asyncio.subprocess.Process) -> None:
+    async def _once_loaded(self, server: Process) -> dict[str, Replica]:
+        """The server takes clients once it has read its streams, and reads its Raft logs next."""
+        answering_since_s = None
+        while server.returncode is None:
+            with contextlib.suppress(NoAnswerError):
+                replicas = await self._monitor.replicas()
+                answering_since_s = answering_since_s or time.monotonic()
+                grouped = {name for name, replica in replicas.items() if replica.raft_group}
+                is_late = time.monotonic() - answering_since_s > RAFT_LOGS_S
+                if grouped >= self._disk.raft_groups.keys() or is_late:
+                    return replicas
+            await asyncio.sleep(0.05)
+        raise _exited(server.returncode, while_starting=True)
+
+    async def _serve(self) -> None:
+        watch = Watch(self._bus, self._group, self._monitor, self._disk, self._others)
+        async with server_in_farm(self._config, self._address, self._disk.folder) as server:
+            self._watch = watch
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._keep_stamping(server))
+                    tasks.create_task(watch.run())
+                    raise _exited(await server.wait(), while_starting=not watch.caught_up)
+            finally:
+                self._watch = None
+                self._wait_for("its server is stopping")
+                if watch.caught_up and time.monotonic() - watch.began_s > FORGIVE_S:
+                    self._last_suspect = None
+                if self._disk.has_forgotten or self._disk.was_replaced():
+                    kill(server)
+                if not self._disk.was_replaced():
+                    await self._disk.remember()
+
+    async def _keep_stamping(self, server: Process) -> None:
         try:
             while await self._has_room(spare=1):
-                if self._disk.was_replaced():
-                    server.kill()
-                    raise StopServerError("its disk was replaced")
+                self._require_same_disk()
                 await self._disk.stamp()
                 await asyncio.sleep(STAMP_EVERY_S)
         except OSError:
-            server.kill()
+            kill(server)
             raise
         raise StopServerError("its disk is full")
+
+    def _require_same_disk(self) -> None:
+        if self._disk.was_replaced():
+            raise StopServerError("its disk was replaced")
+
+
+def _exited(status: int, while_starting: bool) -> StopServerError:
+    # A server that gives up by itself may have met a file that it cannot read.
+    suspect = EVERYTHING if status > 0 and while_starting else None
+    return StopServerError(f"it exited with status {status}", suspect)
 
 
 def _first(group: BaseExceptionGroup[Failure]) -> Failure:

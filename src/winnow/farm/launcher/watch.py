@@ -1,15 +1,14 @@
-"""Looks after a running server, until it has to be stopped."""
+"""Looks after a server that has joined the others, until it has to be stopped."""
 
 import asyncio
 import contextlib
 import logging
 import time
 from collections.abc import Callable
-from typing import Literal
 
 from winnow.farm.config import QUORUM
 from winnow.farm.launcher.disk import EVERYTHING, Disk
-from winnow.farm.launcher.scrub import Scrub
+from winnow.farm.launcher.scrub import ReplicaFiles, Scrub
 from winnow.farm.launcher.server import Monitor, Replica, stream_settings
 from winnow.farm.store.bus import BEACON, BEACON_EVERY_S
 from winnow.farm.store.interface import StoreError
@@ -17,6 +16,8 @@ from winnow.farm.store.links import Link, NoAnswerError
 from winnow.farm.store.roll_call import Report
 from winnow.farm.store.streams import LEDGER, Group, Stream
 
+CHECK_EVERY_S = 0.5
+NEWEST_BLOCKS_EVERY_S = 2.0
 SCRUB_REST_S = 20.0
 # A replica that others are ahead of, and that has not moved for this long, is stuck.
 STUCK_S = 30.0
@@ -27,16 +28,21 @@ logger = logging.getLogger(__name__)
 class StopServerError(Exception):
     """The server must stop. It starts again once it is admitted again."""
 
-    def __init__(self, reason: str, suspect: str | None = None, damaged: bool = False) -> None:
+    def __init__(self, reason: str, suspect: str | None = None) -> None:
         super().__init__(reason)
-        self.suspect = suspect  # the stream at fault, or EVERYTHING
-        self.damaged = damaged  # for certain, so that a mere restart is not worth trying
+        self.suspect = suspect  # the stream whose files may be at fault, or EVERYTHING
+
+
+def ledger_with_holes(replicas: dict[str, Replica]) -> set[str]:
+    """Nothing is deleted from the ledger, so counting tells whether NATS has dropped any of it."""
+    ledger = replicas.get(LEDGER)
+    return {LEDGER} if ledger and ledger.messages != ledger.last_sequence else set()
 
 
 class Watch:
     def __init__(
         self,
-        name: str,
+        bus: Link,
         group: Group,
         monitor: Monitor,
         disk: Disk,
@@ -44,85 +50,97 @@ class Watch:
     ) -> None:
         self.began_s = time.monotonic()
         self.caught_up = False
-        self.has_routes = False
         self.replicas: dict[str, Replica] = {}
-        self.ledger: Literal["unchecked", "whole", "damaged"] = "unchecked"
         self.ledger_lost = 0
-        self._name = name
+        self._bus = bus
+        self._name = bus.name
         self._group = group
         self._monitor = monitor
         self._disk = disk
         self._others = others
+        self._has_routes = False
+        self._cache_is_bad = False
         self._behind_since: dict[str, tuple[int, float]] = {}
+        self._scrubbed: set[str] = set()
+        self._files = {
+            stream.name: ReplicaFiles(disk.stream_folder(stream.name)) for stream in group.streams
+        }
 
     @property
     def in_touch(self) -> bool:
-        return self.has_routes and len(self._others()) >= QUORUM - 1
+        return self._has_routes and len(self._others()) >= QUORUM - 1
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_beaconing())
-            tasks.create_task(self._keep_checking())
-            await self._catch_up()
+            tasks.create_task(self._keep_checking_routes())
+            tasks.create_task(self._keep_checking_replicas())
+            await asyncio.gather(*map(self._catch_up, self._group.streams))
             self.caught_up = True
             logger.info("caught up, and serving")
+            tasks.create_task(self._keep_guarding_newest_blocks())
+            # The ledger does not wait its turn behind hours of blobs.
             if self._group.ledger is not None:
-                tasks.create_task(self._keep_scrubbing_ledger(self._group.ledger))
-            await self._keep_scrubbing_blobs()
+                tasks.create_task(self._keep_scrubbing([self._group.ledger]))
+            await self._keep_scrubbing(self._group.shelves)
 
     def _own(self, stream: Stream) -> Link:
         return next(link for link in stream.links if link.name == self._name)
 
-    async def _catch_up(self) -> None:
-        """Returns once each replica holds a barrier that was committed after the server started."""
+    def _serving(self) -> list[Report]:
+        return [other for other in self._others() if other.is_serving]
 
-        async def catch_up(stream: Stream) -> None:
-            barrier = None
-            while True:
-                with contextlib.suppress(StoreError, NoAnswerError):
-                    if barrier is None:
-                        await self._create_if_new(stream)
-                        barrier = await stream.barrier()
-                    return await stream.wait_for(self._own(stream), barrier)
-                await asyncio.sleep(0.1)
-
-        await asyncio.gather(*map(catch_up, self._group.streams))
+    async def _catch_up(self, stream: Stream) -> None:
+        """Returns once the replica holds a barrier that was committed after the server started."""
+        barrier = None
+        while True:
+            with contextlib.suppress(StoreError, NoAnswerError):
+                if barrier is None:
+                    await self._create_if_new(stream)
+                    barrier = await stream.barrier()
+                return await stream.wait_for(self._own(stream), barrier)
+            await asyncio.sleep(0.1)
 
     async def _create_if_new(self, stream: Stream) -> None:
         """A stream that anyone has ever had is never made again: it would come back empty."""
-        is_known = stream.name in self.replicas or self._disk.has_had(stream.name)
+        is_known = stream.name in self.replicas or stream.name in self._disk.raft_groups
         if not is_known and not any(stream.name in other.positions for other in self._others()):
             await stream.manage("CREATE", stream_settings(stream.name), timeout_s=0.5)
 
     async def _keep_beaconing(self) -> None:
         while True:
-            try:
-                self.has_routes = await self._monitor.stores_in_reach() >= QUORUM
-                if self.in_touch and self._group.ledger is not None:
-                    await self._own(self._group.ledger).tell(BEACON)
-            except NoAnswerError:
-                self.has_routes = False
+            with contextlib.suppress(NoAnswerError):
+                if self.in_touch:
+                    await self._bus.tell(BEACON)
             await asyncio.sleep(BEACON_EVERY_S)
 
-    async def _keep_checking(self) -> None:
+    async def _keep_checking_routes(self) -> None:
+        while True:
+            try:
+                self._has_routes = await self._monitor.stores_in_reach() >= QUORUM
+            except NoAnswerError:
+                self._has_routes = False
+            await asyncio.sleep(CHECK_EVERY_S)
+
+    async def _keep_checking_replicas(self) -> None:
         while True:
             with contextlib.suppress(NoAnswerError):
                 self.replicas = await self._monitor.replicas()
-                self._disk.note_streams(
-                    {
-                        name: replica.raft_group
-                        for name, replica in self.replicas.items()
-                        if replica.last_sequence
-                    }
-                )
-            self._check_progress()
-            if self._group.ledger is not None and LEDGER in self.replicas:
-                await self._check_ledger(self._group.ledger, self.replicas[LEDGER])
-            await asyncio.sleep(BEACON_EVERY_S)
+            for name, replica in self.replicas.items():
+                if replica.raft_group and replica.last_sequence:
+                    self._disk.raft_groups[name] = replica.raft_group
+            if holed := ledger_with_holes(self.replicas):
+                # At once, quorum or none: if it led, it would pass its holes on (see `recovery`).
+                self._disk.note_dropped(holed)
+                raise StopServerError("it dropped damaged messages of the ledger")
+            self._require_progress()
+            await self._hand_over_damaged()
+            self._restart_in_turn()
+            await asyncio.sleep(CHECK_EVERY_S)
 
-    def _check_progress(self) -> None:
+    def _require_progress(self) -> None:
         """NATS answers a failed write or a bad file by freezing a stream until a restart."""
-        serving = [other for other in self._others() if other.state == "serving" and other.in_touch]
+        serving = self._serving()
         for stream in self._group.streams:
             replica = self.replicas.get(stream.name)
             position = replica.last_sequence if replica else 0
@@ -135,55 +153,66 @@ class Watch:
                 suspect = (stream.name if replica else EVERYTHING) if self.in_touch else None
                 raise StopServerError(f"its replica of {stream.name} is stuck", suspect)
 
-    async def _check_ledger(self, stream: Stream, replica: Replica) -> None:
-        if replica.messages != replica.last_sequence:
-            self._found_ledger_damaged(f"it has {replica.messages} of {replica.last_sequence}")
-        if self.ledger != "damaged":
-            return
-        serving = [other for other in self._others() if other.state == "serving" and other.in_touch]
-        whole = [other.name for other in serving if other.ledger == "whole"]
-        if not whole:
-            return
-        if replica.leads:
-            # The leader judges every compare-and-set, and is the source of every refill.
-            await stream.change_leader(to=whole[0])
-        is_next = all(self._name < other.name for other in serving if other.ledger == "damaged")
-        if is_next and len(serving) >= QUORUM:
-            raise StopServerError("its replica of the ledger is damaged", LEDGER, damaged=True)
+    @property
+    def reason_to_restart(self) -> str | None:
+        if refillable := [name for name in self._disk.damaged if self._sources(name)]:
+            return f"its replica of {refillable[0]} is damaged"
+        return "it holds damage in memory that is mended on disk" if self._cache_is_bad else None
 
-    def _found_ledger_damaged(self, detail: str) -> None:
-        if self.ledger != "damaged":
-            logger.error("the ledger's replica lacks messages: %s", detail)
-        self.ledger = "damaged"
+    def _sources(self, stream: str) -> list[str]:
+        return [other.name for other in self._serving() if stream not in other.damaged]
 
-    async def _keep_scrubbing_ledger(self, stream: Stream) -> None:
+    async def _hand_over_damaged(self) -> None:
+        """The leader judges every compare-and-set, and is the source of every refill."""
+        for stream in self._group.streams:
+            replica, sources = self.replicas.get(stream.name), self._sources(stream.name)
+            if stream.name in self._disk.damaged and replica and replica.leads and sources:
+                await stream.change_leader(to=sources[0])
+
+    def _restart_in_turn(self) -> None:
+        """One store at a time, and never one that the quorum needs."""
+        serving = self._serving()
+        is_next = all(self._name < other.name for other in serving if other.wants_restart)
+        is_calm = len(serving) == len(self._others())
+        if self.reason_to_restart and is_next and is_calm and len(serving) >= QUORUM:
+            raise StopServerError(self.reason_to_restart)
+
+    def _found_damaged(self, stream: str, evidence: str) -> None:
+        if stream not in self._disk.damaged:
+            logger.error("the replica of %s must be fetched afresh: %s", stream, evidence)
+            self._disk.damaged.add(stream)
+
+    async def _keep_guarding_newest_blocks(self) -> None:
+        with contextlib.ExitStack() as stack:
+            for files in self._files.values():
+                stack.callback(files.close)
+            while True:
+                for name, files in self._files.items():
+                    if await files.newest_has_changed():
+                        self._found_damaged(name, "its newest block has changed on the disk")
+                await asyncio.sleep(NEWEST_BLOCKS_EVERY_S)
+
+    async def _keep_scrubbing(self, streams: list[Stream]) -> None:
         while True:
-            scrub = Scrub(stream, self._own(stream))
-            lost = 0
-            try:
-                async for hole in scrub.gaps():
-                    self._found_ledger_damaged(f"{hole.start} to {hole.stop - 1}")
-                    lost = max(lost, await scrub.last_lost(hole))
-                    self.ledger_lost = max(self.ledger_lost, lost)
-            except (StoreError, NoAnswerError) as error:
-                logger.info("the scrub of the ledger was cut short: %s", error)
-                await asyncio.sleep(2)
-                continue
-            self.ledger_lost = lost
-            if self.ledger == "unchecked":
-                self.ledger = "whole"
-            # What is lost may be on a store that is about to return.
-            await asyncio.sleep(2 if lost else SCRUB_REST_S)
-
-    async def _keep_scrubbing_blobs(self) -> None:
-        while True:
-            is_clean = True
-            for shelf in self._group.shelves:
+            for stream in streams:
                 try:
-                    await Scrub(shelf, self._own(shelf)).mend_blobs()
-                except (StoreError, NoAnswerError) as error:
-                    logger.info("the scrub of %s was cut short: %s", shelf.name, error)
-                    is_clean = False
-            if is_clean and (self.ledger == "whole" or self._group.ledger is None):
+                    await self._scrub(stream)
+                except (StoreError, NoAnswerError, FileNotFoundError) as error:
+                    logger.info("the scrub of %s was cut short: %s", stream.name, error)
+            if len(self._scrubbed) == len(self._group.streams) and not self._disk.damaged:
                 await self._disk.drop_set_aside()
-            await asyncio.sleep(SCRUB_REST_S)
+            # What is lost may be on a store that is about to return.
+            await asyncio.sleep(SCRUB_REST_S / 10 if self.ledger_lost else SCRUB_REST_S)
+
+    async def _scrub(self, stream: Stream) -> None:
+        lost = 0
+        scrub = Scrub(stream, self._own(stream), self._files[stream.name])
+        async for findings in scrub.one_pass():
+            lost = max(lost, findings.lost)
+            self.ledger_lost = max(self.ledger_lost, lost)
+            self._cache_is_bad |= findings.cache_is_bad
+            if findings.beyond_mending and not self._cache_is_bad:
+                self._found_damaged(stream.name, "it lacks messages that others have")
+        if stream.name == LEDGER:
+            self.ledger_lost = lost
+        self._scrubbed.add(stream.name)

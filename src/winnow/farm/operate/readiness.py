@@ -33,10 +33,6 @@ async def calling_the_roll(access: Access) -> AsyncIterator[RollCall]:
         await asyncio.wait([calling])
 
 
-def is_serving(report: Report | None) -> bool:
-    return report is not None and report.state == "serving" and report.in_touch
-
-
 async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
     """A node that someone has paused is left so, and not waited for."""
     config = farm.config()
@@ -58,20 +54,20 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
             if dead := [node for node in nodes if not node.alive]:
                 _restart_or_give_up(farm, dead, first_pids)
                 continue
-            reports = roll_call.reports()
+            reports, serving = roll_call.reports(), roll_call.serving()
             awake = [node for node in nodes if not node.paused]
             late_stores = {
                 node.name: _describe(reports.get(node.name))
                 for node in awake
-                if node.role == "store" and not is_serving(reports.get(node.name))
+                if node.role == "store" and node.name not in serving
             }
             late_coordinators = {
                 node.name: complaint
                 for node in awake
                 if node.role == "coordinator" and (complaint := await _probe(http, urls[node.name]))
             }
-            first_group = [reports.get(store.name) for store in access.stores if store.group == 0]
-            if sum(map(is_serving, first_group)) >= QUORUM and not late_coordinators:
+            first_group = [store.name in serving for store in access.stores if store.group == 0]
+            if sum(first_group) >= QUORUM and not late_coordinators:
                 usable_since_s = usable_since_s or time.monotonic()
                 if not late_stores or time.monotonic() - usable_since_s > STRAGGLERS_S:
                     return

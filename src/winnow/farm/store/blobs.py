@@ -1,7 +1,7 @@
 """Blobs on real stores. Each piece is one message, whose subject ends in the hash of its data.
 
-A subject may hold several messages: a piece is mended by writing it again, and nothing stops a
-worker from writing rubbish. A reader takes any message that has the right hash.
+A subject may hold several messages: a put writes a damaged piece again, and nothing stops a worker
+from writing rubbish. A reader takes any message that has the right hash.
 """
 
 import asyncio
@@ -93,6 +93,8 @@ class ReplicatedBlobs:
         for group in self._groups:
             shelf = shelf_of(group, blob_id)
             await shelf.manage("PURGE", {"filter": f"{shelf.name}.{blob_id}.*"})
+            # Reads take any copy, so the blob is gone only once the followers have dropped it too.
+            await shelf.wait_for_all()
 
     def _in_order(self, blob_id: str) -> list[Group]:
         """Where a blob goes, and where next. A new group changes the first choice of few blobs."""

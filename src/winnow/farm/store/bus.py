@@ -55,7 +55,7 @@ class StoreBus:
         for store in itertools.cycle(stores):
             with contextlib.suppress(NotDeliveredError, TimeoutError, nats.errors.Error):
                 async with asyncio.timeout(SILENCE_S / 2):
-                    client = await dial(self._access, store, "ledger", ping_s=60)
+                    client = await dial(self._access, store, "bus", ping_s=60)
                 await self._listen(client)
             await asyncio.sleep(0.05)
 

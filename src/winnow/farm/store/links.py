@@ -19,9 +19,9 @@ from nats.aio.msg import Msg
 from winnow.farm.config import Access, StoreAddress
 
 # Each has its own connections and routes, so a flood of blobs cannot hold up the ledger.
-Account = Literal["ledger", "blobs", "system"]
+Account = Literal["ledger", "blobs", "bus", "system"]
 
-REDIAL_S = 0.5
+REDIAL_S = 0.3
 CONNECT_S = 3
 
 logger = logging.getLogger(__name__)

@@ -38,8 +38,13 @@ class Report(Struct, frozen=True):
     nearly_full: bool = False
     in_touch: bool = False  # its server has routes to enough others for a quorum
     positions: dict[str, int] = {}  # the last sequence number of each stream
-    ledger: Literal["unchecked", "whole", "damaged"] = "unchecked"
+    wants_restart: bool = False
+    damaged: tuple[str, ...] = ()  # the streams whose replicas are due to be fetched afresh
     ledger_lost: int = 0  # the last message of the ledger of which it could find no copy anywhere
+
+    @property
+    def is_serving(self) -> bool:
+        return self.state == "serving" and self.in_touch
 
 
 class _Datagram(Struct, frozen=True):
@@ -69,6 +74,9 @@ class RollCall(asyncio.DatagramProtocol):
         """From the stores that answered a recent call."""
         since_s = time.monotonic() - FRESH_S
         return {name: report for name, (at_s, report) in self._heard.items() if at_s > since_s}
+
+    def serving(self) -> dict[str, Report]:
+        return {name: report for name, report in self.reports().items() if report.is_serving}
 
     async def open(self, host: str | None = None, port: int = 0) -> None:
         is_ipv6 = ":" in (host or self._stores[0].host)

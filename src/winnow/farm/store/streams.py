@@ -23,6 +23,7 @@ from winnow.farm.store.links import (
     NoAnswerError,
     NotDeliveredError,
     by_promise,
+    first_answers,
     status_of,
 )
 
@@ -147,6 +148,11 @@ class Stream:
             await asyncio.sleep(pause_s)
             pause_s = min(pause_s * 2, RETRY_S)
 
+    async def wait_for_all(self) -> None:
+        """Returns once every replica that answers has applied all that is committed."""
+        barrier = await self.barrier()
+        await first_answers(self.links, lambda link: self.wait_for(link, barrier), REPLICAS, READ_S)
+
     async def message(self, link: Link, sequence: int) -> Stored | None:
         """None may mean damage or lag, here and below: NATS says "not found" for all three."""
         return await self._get_one(link, {"seq": sequence})
@@ -179,7 +185,7 @@ class Stream:
     async def manage(
         self, verb: str, request: Mapping[str, object], timeout_s: float = BARRIER_S
     ) -> dict[str, Any]:
-        """Calls JetStream's API about this stream: CREATE, PURGE, MSG.DELETE and the like."""
+        """Calls JetStream's API about this stream: CREATE, PURGE and the like."""
         reason = "no store can be reached"
         for link in by_promise(self.links)[:QUORUM]:
             try:
@@ -197,14 +203,6 @@ class Stream:
     async def change_leader(self, to: str | None = None) -> None:
         with contextlib.suppress(UnknownOutcomeError):
             await self.manage("LEADER.STEPDOWN", {"placement": {"preferred": to}} if to else {})
-
-    async def remove(self, sequence: int) -> None:
-        try:
-            await self.manage("MSG.DELETE", {"seq": sequence, "no_erase": True})
-        except UnknownOutcomeError:
-            # A leader cannot delete a message that it has lost itself.
-            await self.change_leader()
-            await self.manage("MSG.DELETE", {"seq": sequence, "no_erase": True})
 
 
 def _stored(reply: Msg) -> Stored:

@@ -14,6 +14,7 @@ from winnow.farm.config import QUORUM, REPLICAS, Access
 from winnow.farm.store.interface import DamagedError, Health, StoreHealth, UnavailableError
 from winnow.farm.store.memo import MemoFile
 from winnow.farm.store.roll_call import RollCall
+from winnow.farm.store.streams import LEDGER
 
 CALL_EVERY_S = 0.25
 
@@ -52,7 +53,7 @@ class Witness:
         self._memory.ledger_floor = max(self._memory.ledger_floor, sequence)
 
     def knows_of_damage(self) -> bool:
-        return any(report.ledger == "damaged" for report in self._roll_call.reports().values())
+        return any(LEDGER in report.damaged for report in self._roll_call.reports().values())
 
     def require_nothing_lost(self, after: int) -> None:
         for report in self._roll_call.reports().values():
@@ -75,12 +76,11 @@ class Witness:
 
     def unfitness(self, group: int) -> str | None:
         """Why this group should not be given new traces, if it should not."""
-        reports = self._roll_call.reports()
-        heard = [reports.get(store.name) for store in self._stores if store.group == group]
-        running = sum(report is not None and report.in_touch for report in heard)
-        if running < QUORUM:
+        serving = self._roll_call.serving()
+        count = sum(store.name in serving for store in self._stores if store.group == group)
+        if count < QUORUM:
             return self.lack_of_room(group) or (
-                f"no storage quorum: {running} of {REPLICAS} stores are in touch,"
+                f"no storage quorum: {count} of {REPLICAS} stores are serving,"
                 f" and {QUORUM} are needed"
             )
         return self.lack_of_room(group)

@@ -1,0 +1,1 @@
+"""Measurements of the stores alone, with no coordinators or workers."""
