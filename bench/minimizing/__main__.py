@@ -63,14 +63,15 @@ def main() -> None:
 
 def _print_ours(measured: Iterable[Measured]) -> None:
     print("bug, seed, surplus (* not the planted inputs), orderings, replays, wait s, command s,")
-    print("further hits, of those by this bug, violations when fixed, scenario hits, switches")
+    print("further hits, of those by this bug, violations when fixed / of those by another bug,")
+    print("scenario hits, switches")
     rows = []
     for row in measured:
         size = f"{row.surplus:+}{' ' if row.is_planted_cause else '*'} {row.orderings:2}"
         print(
             f"{row.bug:16} {row.seed:3} {size if row.is_certified else 'FAILED'} {row.replays:4} "
             f"{row.seconds:4.0f} {row.command_s:4.0f} {row.reproduced:3} {row.fired:2} "
-            f"{row.violations_without_the_bug} {row.triggered} {row.switches}",
+            f"{row.violations_without_the_bug}/{row.by_other_bugs} {row.triggered} {row.switches}",
             flush=True,
         )
         rows.append(row)

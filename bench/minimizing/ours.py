@@ -36,6 +36,7 @@ class Measured(msgspec.Struct, frozen=True):
     reproduced: int = 0  # of the further replays
     fired: int = 0  # of those, how many the controller put down to this very bug
     violations_without_the_bug: int = 0
+    by_other_bugs: int = 0  # of those, how many the controller put down to another planted bug
     triggered: int = 0  # of the runs of the exported scenario
     switches: int | None = None  # of the extra result
 
@@ -60,7 +61,10 @@ def measure(case: Case, jobs: int, folder: Path) -> Measured:
     scenario.write_bytes(subprocess.run(export, capture_output=True, check=True).stdout)
     with ProcessPoolExecutor(jobs) as pool:
         further = [pool.submit(_replay, out, case.bug, run) for run in range(FURTHER_REPLAYS)]
-        fixed = [pool.submit(_is_dirty, out, case.bug) for _ in range(REPLAYS_WITHOUT_THE_BUG)]
+        fixed = [
+            pool.submit(_replay_mended, out, case.bug, run)
+            for run in range(REPLAYS_WITHOUT_THE_BUG)
+        ]
         runs = [pool.submit(_triggers, out, scenario) for _ in range(SCENARIO_RUNS)]
     return msgspec.structs.replace(
         measured,
@@ -70,7 +74,8 @@ def measure(case: Case, jobs: int, folder: Path) -> Measured:
         orderings=certificate.orderings,
         reproduced=sum(each.result()[0] for each in further),
         fired=sum(all(each.result()) for each in further),
-        violations_without_the_bug=sum(each.result() for each in fixed),
+        violations_without_the_bug=sum(each.result()[0] for each in fixed),
+        by_other_bugs=sum(all(each.result()) for each in fixed),
         triggered=sum(each.result() for each in runs),
         switches=answer["small_topology"] and answer["small_topology"]["switches"],
     )
@@ -84,9 +89,12 @@ def _replay(result: Path, bug: str, run: int) -> tuple[bool, bool]:
     return attempt.outcome == "reproduced", has_fired
 
 
-def _is_dirty(result: Path, bug: str) -> bool:
-    trace = read_trace(result)
-    return Replayer(trace, without_bug(trace.header.target, bug)).attempt().violation is not None
+def _replay_mended(result: Path, bug: str, run: int) -> tuple[bool, bool]:
+    trace, notes = read_trace(result), result.with_suffix(f".mended-notes-{run}")
+    attempt = Replayer(trace, without_bug(trace.header.target, bug), noting(notes)).attempt()
+    is_another_bug = attempt.outcome != "reproduced" and bool(read_notes(notes))
+    notes.unlink(missing_ok=True)
+    return attempt.violation is not None, is_another_bug
 
 
 def _triggers(result: Path, scenario: Path) -> bool:

@@ -22,6 +22,7 @@ _EXPECTED = {(True, True): 1.5, (True, False): 0.2, (False, True): 1.0, (False, 
 # After so many replays, an ordering that is at all in doubt stays. After so many, all do.
 _REPLAYS_TO_SETTLE, _MOST_REPLAYS = 200, 280
 _IN_DOUBT_AT = 0.1
+_DEPENDABLE_RATE = 0.8
 
 
 class OrderingPass:
@@ -42,12 +43,18 @@ class OrderingPass:
         self._kept, self.lead = min(
             trusted, key=lambda pair: len(pair[0]), default=(self._all, full)
         )
+        self._fenced = self._with_fences()
+        self._is_final = bool(self._fenced and self._standard.trusts(self._fenced))
+        if self._fenced and self._is_final:
+            self._kept, self.lead = _orderings_of(self._fenced.subsequence), self._fenced
 
     def ask(self, agenda: Agenda) -> bool:
         """False once there is nothing more to try."""
         replays = sum(trial.tries for _, trial in self._trials)
-        if self.lead.orderings == 0 or replays >= _MOST_REPLAYS:
+        if self._is_final or replays >= _MOST_REPLAYS:
             return False
+        if self._fenced and agenda.want(self._fenced, self._standard.tries_to_trust(self._fenced)):
+            return True
         if self._ask_for_guesses(agenda):
             return True
         if not self._kept:
@@ -61,6 +68,15 @@ class OrderingPass:
         if replays >= _REPLAYS_TO_SETTLE:
             return cutting.ask_to_trust(agenda, _IN_DOUBT_AT)
         return cutting.ask(agenda)
+
+    def _with_fences(self) -> Trial | None:
+        """A lead that misses now and then may be winning its race by being quick. If it never
+        misses with its fences, which are few, then they stay."""
+        fences = {each for each in self._all if _kind_of(each) is Kind.FENCE}
+        if not self.lead.misses or fences <= self._kept or self._standard.rate < _DEPENDABLE_RATE:
+            return None
+        fenced = self._trial_of(self._kept | fences)
+        return None if fenced.misses else fenced
 
     def _ask_for_guesses(self, agenda: Agenda) -> bool:
         """Many bugs are no race at all, and most others need only what the inputs aimed at."""
@@ -110,7 +126,11 @@ def _rate_of(full: Trial, evidence: Evidence) -> float:
 
 def _is_aimed(ordering: Ordering) -> bool:
     """Whether it is a line's own `wait` or `after`, or a gap, and not derived from the run."""
-    return isinstance(ordering, Gap) or Kind(ordering % len(Kind)) in (Kind.PAUSE, Kind.TRIGGER)
+    return _kind_of(ordering) in (Kind.PAUSE, Kind.TRIGGER)
+
+
+def _kind_of(ordering: Ordering) -> Kind:
+    return Kind.PAUSE if isinstance(ordering, Gap) else Kind(ordering % len(Kind))
 
 
 def _orderings_of(subsequence: Subsequence) -> frozenset[Ordering]:
