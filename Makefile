@@ -3,7 +3,7 @@ BIN := .venv/bin
 # A test may run three controller replicas beside Winnow, so each gets four cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: install lint test lock demo
+.PHONY: chaos install lint test lock demo
 
 install: .venv/installed
 
@@ -25,6 +25,12 @@ test: lint
 # The main job from start to finish, on a farm on this machine, in under three minutes.
 demo: install
 	scripts/demo.sh
+
+# Breaks a farm under load, and checks every promise. Run it as root to get every fault.
+SEED ?= 1
+MINUTES ?= 20
+chaos: install
+	$(BIN)/python -m chaos --seed $(SEED) --minutes $(MINUTES)
 
 # After a change to the dependencies in pyproject.toml. Needs uv.
 lock:

@@ -1,0 +1,57 @@
+"""python -m chaos --seed N: breaks a farm on this machine, and checks its promises.
+
+Exits with 1 if one was broken. The history and the nodes' logs stay in the folder.
+"""
+
+import argparse
+import itertools
+import sys
+import time
+from pathlib import Path
+
+from chaos.history import FILE_NAME, History, read_events
+from chaos.lab import Lab, isolate
+from chaos.load import FULL, LIGHT
+from chaos.nemesis import random_rounds
+from chaos.run import run
+from chaos.verdict import judge
+
+
+def _arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m chaos", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--minutes", type=float, default=20, help="of random rounds")
+    parser.add_argument("--rounds", nargs="+", help="play these instead; see chaos/nemesis.py")
+    parser.add_argument("--light", action="store_true", help="for two cores; judges no deadline")
+    parser.add_argument("--folder", type=Path, help="by default, out/chaos/SEED-TIME")
+    parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only check an earlier run")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = _arguments()
+    if arguments.judge:
+        return 0 if _judge(arguments.judge, arguments.light) else 1
+    is_isolated = isolate()
+    default = Path("out/chaos", f"{arguments.seed}-{time.strftime('%H%M%S')}")
+    folder = (arguments.folder or default).resolve()
+    print(f"seed {arguments.seed}, in {folder}", flush=True)
+    ends_s = time.monotonic() + 60 * arguments.minutes
+    drawn = itertools.takewhile(lambda _: time.monotonic() < ends_s, random_rounds(arguments.seed))
+    mix = LIGHT if arguments.light else FULL
+    lab = Lab(folder, mix.workers, is_isolated)
+    run(lab, mix, arguments.seed, arguments.rounds or drawn)
+    if not _judge(folder, arguments.light):
+        print(f"\nThe machines' disks are kept, in {folder / 'disks'}")
+        return 1
+    for machine in lab.machines:
+        machine.disk.discard()
+    return 0
+
+
+def _judge(folder: Path, is_light: bool) -> bool:
+    return judge(History(read_events(folder / FILE_NAME)), with_deadlines=not is_light)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

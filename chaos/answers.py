@@ -1,0 +1,81 @@
+"""The farm's answers, as docs/farm.md describes them, and what a result file was found to hold."""
+
+from msgspec import Struct
+
+OPEN_STATES = ("queued", "running")
+
+
+class Status(Struct, frozen=True, omit_defaults=True):
+    job: str
+    kind: str
+    state: str
+    version: int
+    target: str
+    submitted_by: str
+    reason: str = ""
+    inputs: int | None = None
+    orderings: int | None = None
+    result: str | None = None
+    small_result: str | None = None
+    replays: int = 0
+    trace: str | None = None
+    found_job: str | None = None
+    owner: str | None = None
+    digest: str = ""  # of the whole answer, with the fields that are not kept here
+
+    @property
+    def is_open(self) -> bool:
+        return self.state in OPEN_STATES
+
+
+class AttemptRow(Struct, frozen=True, omit_defaults=True):
+    number: int
+    subsequence: str
+    position: int
+    in_batch: bool
+    outcome: str = "running"
+    run_id: str = ""
+    log: str | None = None
+    ended_unix_s: float | None = None
+
+
+class VerdictRow(Struct, frozen=True):
+    subsequence: str
+    verdict: str
+    position: int
+    unix_s: float
+
+
+class ReportRow(Struct, frozen=True):
+    subsequence: str
+    inputs: int
+    orderings: int
+    attempts: tuple[int, ...]
+    extra: bool
+    position: int
+    result: str | None = None
+
+
+class JobLog(Struct, frozen=True):
+    """What the API calls a job's history."""
+
+    attempts: tuple[AttemptRow, ...] = ()
+    verdicts: tuple[VerdictRow, ...] = ()
+    reports: tuple[ReportRow, ...] = ()
+
+
+class ReplayLog(Struct, frozen=True):
+    """Read from the log itself. The certificate's claims about it are not taken on trust."""
+
+    number: int
+    run_id: str
+    inputs: tuple[int, ...]
+    shows_the_violation: bool
+
+
+class Result(Struct, frozen=True):
+    sha256: str
+    inputs: tuple[int, ...] = ()  # that its certificate says are kept
+    logs: tuple[ReplayLog, ...] = ()  # of the batch
+    original_run_id: str = ""
+    flaw: str = ""  # why it could not be read

@@ -1,0 +1,115 @@
+"""Once the faults are over: waits for every job to end, and reads everything back."""
+
+import random
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from chaos.answers import Status
+from chaos.client import Access, Client
+from chaos.history import AUDITOR, ControllerStarts, Fetched, Recorder, ReplayStarted, Request
+
+# The farm is given up on only when no job has moved for this long, so a slow machine is no failure.
+_STALL_S = 90
+_PATIENCE_S = 60
+_HANDS = 6
+
+Answer = TypeVar("Answer", bound=Request)
+Item = TypeVar("Item")
+
+
+class Audit:
+    def __init__(self, access: Access, recorder: Recorder) -> None:
+        self._access = access
+        self._recorder = recorder
+        self._mine = threading.local()
+        self._has_given_up = False
+
+    def await_the_jobs(self) -> tuple[Status, ...]:
+        statuses: tuple[Status, ...] = ()
+        progress: set[tuple[str, str, int]] = set()
+        moved_s = time.monotonic()
+        while time.monotonic() - moved_s < _STALL_S:
+            listed = self._client().list_jobs()
+            if listed.is_complete:
+                statuses = listed.statuses
+                if not any(status.is_open for status in statuses):
+                    break
+                latest = {(status.job, status.state, status.replays) for status in statuses}
+                if latest != progress:
+                    progress, moved_s = latest, time.monotonic()
+            time.sleep(2)
+        return statuses
+
+    def read_back(self, statuses: tuple[Status, ...], traces: Iterable[str]) -> None:
+        found = {status.trace for status in statuses if status.trace}
+        self._for_each({*traces, *found}, self._fetch)
+        self._for_each([each for each in statuses if each.kind == "minimize"], self._read_job)
+
+    def read_logs(self, statuses: tuple[Status, ...]) -> None:
+        """Comes after the workers' notes are gathered: a job that has ended may still replay."""
+        jobs = [status.job for status in statuses if status.kind == "minimize"]
+        self._for_each(jobs, lambda job: self._insist(lambda: self._client().inspect(job)))
+
+    def _read_job(self, status: Status) -> None:
+        log = self._insist(lambda: self._client().inspect(status.job)).log
+        original = self._fetch(status.trace) if status.trace else None
+        if original is None or log is None:
+            return
+        results = {status.result, status.small_result, *(each.result for each in log.reports)}
+        for result in filter(None, results):
+            self._insist(partial(self._client().examine, status.job, original, result))
+
+    def _fetch(self, trace: str) -> bytes | None:
+        body = b""
+
+        def fetch() -> Fetched:
+            nonlocal body
+            answer, body = self._client().fetch(trace)
+            return answer
+
+        return body if self._insist(fetch).call.is_ok else None
+
+    def _insist(self, ask: Callable[[], Answer]) -> Answer:
+        deadline_s = time.monotonic() + _PATIENCE_S
+        while (answer := ask()).call.outcome in ("refused", "unknown"):
+            self._has_given_up |= time.monotonic() > deadline_s
+            if self._has_given_up:
+                break
+            time.sleep(0.5)
+        return answer
+
+    def _for_each(self, items: Iterable[Item], act: Callable[[Item], object]) -> None:
+        with ThreadPoolExecutor(_HANDS) as pool:
+            list(pool.map(act, items))
+
+    def _client(self) -> Client:
+        if not hasattr(self._mine, "client"):
+            self._mine.client = Client(AUDITOR, self._access, self._recorder, random.Random())
+        client: Client = self._mine.client
+        return client
+
+
+def replay_starts(lines: Iterable[bytes]) -> list[ReplayStarted]:
+    """From workers' replays.jsonl. A power cut or a full disk may have left part of a line."""
+    starts = []
+    for line in lines:
+        try:
+            fields = msgspec.json.decode(line[line.rfind(b"{") :])
+        except msgspec.DecodeError:
+            continue
+        if isinstance(fields, dict) and fields.pop("event", None) == "start":
+            starts.append(msgspec.convert(fields, ReplayStarted))
+    return starts
+
+
+def controller_starts(paths: Iterable[Path]) -> list[ControllerStarts]:
+    counts = Counter(label for path in paths for label in path.read_text().split())
+    return [ControllerStarts(label, count) for label, count in counts.items()]

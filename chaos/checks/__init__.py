@@ -1,0 +1,38 @@
+"""Each check reads a history, and yields a sentence for every way in which its promise was broken.
+
+An unknown outcome is never held against the farm: a check speaks only of what is certain.
+"""
+
+from collections.abc import Callable, Iterator
+
+from chaos.checks import admission, attempts, deadlines, endings, results, status, traces
+from chaos.history import History
+
+Check = Callable[[History], Iterator[str]]
+
+PROMISES: dict[str, Check] = {
+    "traces-survive": traces.acknowledged_traces_come_back,
+    "results-are-certified": results.results_have_five_fresh_logs,
+    "results-never-grow": results.results_never_grow,
+    "no-replay-after-verdict": attempts.nothing_starts_after_its_verdict,
+    "no-attempt-twice": attempts.no_attempt_runs_twice,
+    "records-never-change": attempts.records_never_change,
+    "status-moves-forward": status.status_moves_only_forward,
+    "no-work-without-quorum": admission.nothing_is_accepted_without_a_quorum,
+    "accepted-work-is-kept": admission.accepted_work_is_kept,
+    "requests-act-once": admission.a_request_acts_once_and_a_refused_one_never,
+    "jobs-end-right": endings.every_job_ends_with_the_right_answer,
+    "farm-recovers": endings.the_farm_recovers,
+    "answers-are-documented": endings.every_answer_is_a_documented_one,
+}
+
+# These depend on the speed of the machine, so the test suite leaves them out.
+DEADLINES: dict[str, Check] = {
+    "refusal-within-5-s": deadlines.refusals_come_within_five_seconds,
+    "resumption-within-30-s": deadlines.work_resumes_within_thirty_seconds,
+}
+
+
+def broken(history: History, checks: dict[str, Check]) -> dict[str, list[str]]:
+    findings = {name: list(check(history)) for name, check in checks.items()}
+    return {name: sentences for name, sentences in findings.items() if sentences}

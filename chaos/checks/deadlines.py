@@ -1,0 +1,85 @@
+"""The promises that name a time."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from chaos.checks.admission import writes
+from chaos.checks.attempts import true_starts
+from chaos.checks.order import clock, told
+from chaos.checks.status import sightings_by_job
+from chaos.history import Call, History, Spell
+
+REFUSAL_S = 5
+RESUMPTION_S = 30
+
+# A request that comes as the stores go may already have been sent on to them, and is then unknown.
+_NOTICE_S = 5
+
+
+class Standstill(NamedTuple):
+    seconds: float
+    what: str
+    spell: Spell
+
+
+def calls_to_refuse(history: History) -> list[Call]:
+    """Writes that reached a working coordinator, well inside a spell with no quorum or no room."""
+    spells = [spell for spell in history.of(Spell) if spell.kind != "two-lost"]
+    first_tries = {write.key: write.call for write in reversed(writes(history))}
+    return [
+        call
+        for call in first_tries.values()
+        for spell in spells
+        if spell.began_s + _NOTICE_S < call.sent_s < spell.ended_s - REFUSAL_S
+        and call.coordinator != "command"
+    ]
+
+
+def refusals_come_within_five_seconds(history: History) -> Iterator[str]:
+    for call in calls_to_refuse(history):
+        if call.code != "refused" or call.answered_s - call.sent_s > REFUSAL_S:
+            yield f"the answer was '{call.outcome} {call.code} {call.error}' ({told(call)})"
+
+
+def standstills(history: History) -> list[Standstill]:
+    """For each loss of two machines, the longest that any kind of work stood still."""
+    moments: dict[str, list[float]] = defaultdict(list)
+    moments["writes"] = [write.call.answered_s for write in writes(history) if write.call.is_ok]
+    for at_s, start in true_starts(history):
+        moments["replays"].append(at_s)
+        moments[start.job].append(at_s)
+    sightings = sightings_by_job(history)
+    moments["reads"] = [each.call.answered_s for seen in sightings.values() for each in seen]
+    longest = []
+    for spell in (each for each in history.of(Spell) if each.kind == "two-lost"):
+        ends_s = dict.fromkeys(("writes", "reads", "replays"), spell.ended_s)
+        for job, seen in sightings.items():
+            running_s = [
+                call.sent_s
+                for call, status in seen
+                if (status.kind, status.state) == ("minimize", "running") and status.replays
+            ]
+            if running_s and min(running_s) < spell.began_s < max(running_s):
+                ends_s[job] = min(max(running_s), spell.ended_s)
+        gaps = [
+            Standstill(_longest_gap_s(moments[what], spell.began_s, end_s), what, spell)
+            for what, end_s in ends_s.items()
+        ]
+        longest.append(max(gaps, key=lambda gap: gap.seconds))
+    return longest
+
+
+def _longest_gap_s(moments: list[float], began_s: float, ended_s: float) -> float:
+    inside = sorted(moment for moment in moments if began_s < moment < ended_s)
+    return max(end - start for start, end in itertools.pairwise([began_s, *inside, ended_s]))
+
+
+def work_resumes_within_thirty_seconds(history: History) -> Iterator[str]:
+    for seconds, what, spell in standstills(history):
+        if seconds > RESUMPTION_S:
+            yield (
+                f"{spell.machines} were lost at {clock(spell.began_s)}, "
+                f"and {what} stood still for {seconds:.1f} s"
+            )

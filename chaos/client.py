@@ -1,0 +1,207 @@
+"""A client that sends each request once, and writes down what came of it."""
+
+import hashlib
+import json
+import os
+import random
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+import httpx
+import msgspec
+from msgspec.structs import replace
+
+from chaos.answers import JobLog, ReplayLog, Result, Status
+from chaos.history import (
+    Call,
+    Event,
+    Examined,
+    Fetched,
+    Inspected,
+    Launched,
+    Listed,
+    Outcome,
+    Polled,
+    Recorder,
+    Submitted,
+)
+from winnow.minimize.certificate import log_name, read_certificate
+from winnow.replay.sameness import same_violation
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Input
+from winnow.trace.file import Cover, parse_cover, parse_trace
+
+WINNOW = (sys.executable, "-c", "from winnow.cli.main import main; main()")
+
+# Longer than any pause, so that a request which a frozen coordinator had taken gets its answer.
+_TIMEOUT = httpx.Timeout(25, connect=2)
+_LONGEST_LIST = 10_000
+_OUTCOMES: dict[int, Outcome] = {404: "not-found", 429: "refused", 503: "refused", 504: "unknown"}
+
+Recorded = TypeVar("Recorded", bound=Event)
+
+
+class Access(NamedTuple):
+    urls: tuple[str, ...]
+    token: str
+
+
+def read_access(config: Path) -> Access:
+    """From the folder that `winnow configure` made."""
+    settings = json.loads((config / "coordinator.json").read_text())
+    urls = tuple(f"http://{each['host']}:{each['port']}" for each in settings["coordinators"])
+    token = next(each["secret"] for each in settings["tokens"] if each["right"] == "submit")
+    return Access(urls, token)
+
+
+def sha256(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+class Client:
+    """Each request goes to a coordinator drawn at random, unless the client is tied to one."""
+
+    def __init__(self, name: str, access: Access, recorder: Recorder, rng: random.Random) -> None:
+        self.name = name
+        self.rng = rng
+        self._access = access
+        self._recorder = recorder
+        headers = {"Authorization": f"Bearer {access.token}"}
+        self._http = httpx.Client(headers=headers, timeout=_TIMEOUT, trust_env=False, verify=False)
+
+    def close(self) -> None:
+        self._http.close()
+
+    def submit(self, data: bytes, key: str, label: str | None) -> Submitted:
+        minimize = "false" if label is None else "true"
+        call, body = self._send("POST", f"/v1/traces?key={key}&minimize={minimize}", data)
+        receipt = json.loads(body) if call.is_ok else {}
+        trace, job = receipt.get("trace"), receipt.get("job")
+        return self._noted(Submitted(call, key, sha256(data), label, trace, job))
+
+    def submit_by_command(self, data: bytes, key: str, label: str) -> Submitted:
+        with tempfile.NamedTemporaryFile() as file:
+            file.write(data)
+            file.flush()
+            call, receipt = self._command("submit", file.name, "--key", key)
+        trace, job = (receipt["trace"], receipt["job"]) if call.is_ok else (None, None)
+        return self._noted(Submitted(call, key, sha256(data), label, trace, job))
+
+    def launch(self, request: bytes, key: str, label: str, count: int) -> Launched:
+        call, body = self._send("POST", f"/v1/campaigns?key={key}", request)
+        jobs = tuple(json.loads(body)["jobs"]) if call.is_ok else ()
+        return self._noted(Launched(call, key, label, count, jobs))
+
+    def poll(self, job: str) -> Polled:
+        call, body = self._send("GET", f"/v1/jobs/{job}")
+        return self._noted(Polled(call, job, _status(json.loads(body)) if call.is_ok else None))
+
+    def poll_by_command(self, job: str) -> Polled:
+        call, fields = self._command("status", job)
+        return self._noted(Polled(call, job, _status(fields) if call.is_ok else None))
+
+    def cancel(self, job: str) -> Polled:
+        call, body = self._send("POST", f"/v1/jobs/{job}/cancel")
+        status = _status(json.loads(body)) if call.is_ok else None
+        return self._noted(Polled(call, job, status, is_cancel=True))
+
+    def list_jobs(self, limit: int = _LONGEST_LIST) -> Listed:
+        call, body = self._send("GET", f"/v1/jobs?limit={limit}")
+        if not call.is_ok:
+            return self._noted(Listed(call))
+        page = json.loads(body)
+        statuses = tuple(_status(fields) for fields in page["jobs"])
+        return self._noted(Listed(call, statuses, is_complete=page["next"] is None))
+
+    def inspect(self, job: str) -> Inspected:
+        call, body = self._send("GET", f"/v1/jobs/{job}/history")
+        log = msgspec.json.decode(body, type=JobLog) if call.is_ok else None
+        return self._noted(Inspected(call, job, log))
+
+    def fetch(self, trace: str) -> tuple[Fetched, bytes]:
+        call, body = self._send("GET", f"/v1/traces/{trace}")
+        return self._noted(Fetched(call, trace, sha256(body) if call.is_ok else "")), body
+
+    def examine(self, job: str, original: bytes, result_id: str | None = None) -> Examined:
+        path = f"/v1/traces/{result_id}" if result_id else f"/v1/jobs/{job}/result"
+        call, body = self._send("GET", path)
+        result = _read_result(body, parse_cover(original)) if call.is_ok else None
+        return self._noted(Examined(call, job, result_id, result))
+
+    def _noted(self, event: Recorded) -> Recorded:
+        self._recorder.add(event)
+        return event
+
+    def _send(self, method: str, path: str, content: bytes | None = None) -> tuple[Call, bytes]:
+        url = self.rng.choice(self._access.urls)
+        sent_s = time.time()
+        try:
+            response = self._http.request(method, url + path, content=content)
+        except httpx.TransportError as error:
+            was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+            outcome: Outcome = "unknown" if was_sent else "refused"
+            return Call(self.name, url, sent_s, time.time(), outcome, "no-answer", repr(error)), b""
+        call = Call(self.name, url, sent_s, time.time(), "ok")
+        return (call if response.is_success else _failed(call, response)), response.content
+
+    def _command(self, *arguments: str) -> tuple[Call, dict[str, Any]]:
+        farm = {"WINNOW_URL": ",".join(self._access.urls), "WINNOW_TOKEN": self._access.token}
+        sent_s = time.time()
+        done = subprocess.run(
+            [*WINNOW, *arguments, "--json"], env=os.environ | farm, capture_output=True
+        )
+        call = Call(self.name, "command", sent_s, time.time(), "ok")
+        printed = json.loads(done.stdout or "{}")
+        if done.returncode == 0:
+            return call, printed
+        outcome: Outcome = "broken"
+        if done.returncode == 3:
+            outcome = "unknown" if printed.get("outcome") == "unknown" else "refused"
+        error = printed.get("error", done.stderr.decode()[-500:])
+        return replace(call, outcome=outcome, code=f"exit {done.returncode}", error=error), printed
+
+
+def _failed(call: Call, response: httpx.Response) -> Call:
+    try:
+        problem = response.json()
+        code, error = problem["code"], problem["error"]
+    except (ValueError, KeyError):
+        return replace(call, outcome="broken", error=f"{response.status_code} {response.text}")
+    otherwise: Outcome = "rejected" if response.is_client_error else "broken"
+    outcome = _OUTCOMES.get(response.status_code, otherwise)
+    return replace(call, outcome=outcome, code=code, error=error)
+
+
+def _status(fields: dict[str, Any]) -> Status:
+    digest = sha256(msgspec.json.encode(fields, order="sorted"))[:12]
+    return msgspec.convert(fields | {"digest": digest}, Status)
+
+
+def _read_result(data: bytes, original: Cover) -> Result:
+    try:
+        attachments = parse_cover(data).attachments
+        certificate = read_certificate(attachments)
+        if certificate is None:
+            return Result(sha256(data), flaw="it has no certificate")
+        numbers = [each.number for each in certificate.attempts]
+        logs = tuple(
+            _read_log(number, attachments[log_name(number)], original)
+            for number in numbers
+            if log_name(number) in attachments
+        )
+    except BadInputError as error:
+        return Result(sha256(data), flaw=str(error))
+    return Result(sha256(data), certificate.subsequence.inputs, logs, original.header.run_id)
+
+
+def _read_log(number: int, data: bytes, original: Cover) -> ReplayLog:
+    log = parse_trace(data)
+    recorded, seen = original.summary.violation, log.summary.violation
+    is_same = recorded is not None and seen is not None and same_violation(recorded, seen)
+    inputs = tuple(record.number for record in log.records if isinstance(record, Input))
+    is_of_this_target = log.header.target == original.header.target
+    return ReplayLog(number, log.header.run_id, inputs, is_same and is_of_this_target)

@@ -1,0 +1,137 @@
+"""A machine's disk: a plain folder, or an ext4 image that can also fill, stall and lose power."""
+
+import contextlib
+import fcntl
+import os
+import random
+import shutil
+import struct
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+_IMAGE_BYTES = 6 * 2**30
+_FREEZE, _THAW, _SHUT_DOWN = 0xC0045877, 0xC0045878, 0x8004587D
+_WITHOUT_FLUSHING = struct.pack("I", 2)
+
+
+class Disk:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.folder = root / "node"  # what the node is given
+        self.backup = root.with_name(f"{root.name}.backup")
+
+    def prepare(self) -> None:
+        self.folder.mkdir(parents=True)
+
+    def wipe(self) -> None:
+        shutil.rmtree(self.folder)
+        self.folder.mkdir()
+
+    def back_up(self) -> None:
+        """The node must be paused or stopped."""
+        shutil.rmtree(self.backup, ignore_errors=True)
+        # The kernel may still be removing a file for a process that has just been paused.
+        subprocess.run(["cp", "-a", self.folder, self.backup], stderr=subprocess.DEVNULL)
+
+    def restore(self) -> None:
+        shutil.rmtree(self.folder)
+        subprocess.run(["cp", "-a", self.backup, self.folder], check=True)
+        subprocess.run(["sync", "--file-system", self.folder], check=True)
+
+    def flip_a_bit(self, rng: random.Random) -> str:
+        """Half the time every byte is as likely, and half the time every file. Says which bit."""
+        sizes = {}
+        for folder, _, names in os.walk(self.folder):
+            for path in (Path(folder, name) for name in names if "replays" not in name):
+                with contextlib.suppress(OSError):
+                    sizes[path] = path.stat().st_size if path.is_file() else 0
+        paths = sorted(path for path, size_bytes in sizes.items() if size_bytes)
+        if not paths:
+            return "no file"
+        weights = rng.choice(([sizes[path] for path in paths], None))
+        [path] = rng.choices(paths, weights)
+        offset = rng.randrange(sizes[path])
+        with contextlib.suppress(OSError, IndexError), path.open("r+b", buffering=0) as file:
+            byte = os.pread(file.fileno(), 1, offset)[0]
+            os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)
+            os.fsync(file.fileno())
+        return f"{path.relative_to(self.folder)} at {offset}"
+
+    def discard(self) -> None:
+        shutil.rmtree(self.backup, ignore_errors=True)
+        shutil.rmtree(self.root, ignore_errors=True)
+
+
+class ImageDisk(Disk):
+    def __init__(self, root: Path) -> None:
+        super().__init__(root)
+        self._image = root.with_name(f"{root.name}.ext4")
+        self._ballast = root / "ballast"
+
+    def prepare(self) -> None:
+        self.root.mkdir(parents=True)
+        with self._image.open("wb") as image:
+            image.truncate(_IMAGE_BYTES)
+        options = "lazy_itable_init=1,lazy_journal_init=1"
+        subprocess.run(["mkfs.ext4", "-q", "-m0", "-E", options, self._image], check=True)
+        self._mount()
+        super().prepare()
+        subprocess.run(["sync", "--file-system", self.root], check=True)
+
+    def lose_power(self) -> None:
+        """From this moment nothing reaches the image, so all that was not synced is gone."""
+        with self._opened() as descriptor:
+            fcntl.ioctl(descriptor, _SHUT_DOWN, _WITHOUT_FLUSHING)
+
+    def regain_power(self) -> None:
+        self._unmount()
+        self._mount()
+
+    def stall(self, seconds: float) -> None:
+        """Every write waits."""
+        with self._opened() as descriptor:
+            fcntl.ioctl(descriptor, _FREEZE)
+            try:
+                time.sleep(seconds)
+            finally:
+                fcntl.ioctl(descriptor, _THAW)
+
+    def fill(self, leaving_bytes: int) -> None:
+        with self._ballast.open("wb", buffering=0) as ballast:
+            size_bytes = 0
+            for step_bytes in (2**power for power in range(32, 11, -1)):
+                with contextlib.suppress(OSError):
+                    while shutil.disk_usage(self.root).free - step_bytes >= leaving_bytes:
+                        os.posix_fallocate(ballast.fileno(), size_bytes, step_bytes)
+                        size_bytes += step_bytes
+
+    def make_room(self) -> None:
+        self._ballast.unlink()
+
+    def discard(self) -> None:
+        subprocess.run(["umount", "--lazy", self.root], check=False)
+        self._image.unlink(missing_ok=True)
+        super().discard()
+
+    @contextlib.contextmanager
+    def _opened(self) -> Iterator[int]:
+        descriptor = os.open(self.root, os.O_RDONLY)
+        try:
+            yield descriptor
+        finally:
+            os.close(descriptor)
+
+    def _mount(self) -> None:
+        options = "loop,discard,noinit_itable"
+        subprocess.run(["mount", "-o", options, self._image, self.root], check=True)
+
+    def _unmount(self) -> None:
+        subprocess.run(["umount", "--lazy", self.root], check=True)
+        # While any process holds the old file system, a new mount would get that dead one back.
+        deadline_s = time.monotonic() + 120
+        while subprocess.run(["losetup", "-j", self._image], capture_output=True).stdout:
+            if time.monotonic() > deadline_s:
+                raise RuntimeError(f"something still holds {self._image}")
+            time.sleep(0.1)

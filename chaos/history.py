@@ -1,0 +1,214 @@
+"""The record of a run: every request with its answer, every fault, and every replay that began.
+
+Times are the checker's own, but for those that say `unix_s`: they are by some node's clock.
+"""
+
+import io
+import threading
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import BinaryIO, Literal, TypeVar
+
+import msgspec
+import zstandard
+from msgspec import Struct
+
+from chaos.answers import JobLog, Result, Status
+
+FILE_NAME = "history.jsonl.zst"
+
+# The client that reads everything back once the faults are over.
+AUDITOR = "auditor"
+
+# Clocks are only ever skewed by whole hours, so that the true time can be worked out afterwards.
+SKEW_STEP_S = 3600
+
+Outcome = Literal["ok", "refused", "unknown", "not-found", "rejected", "broken"]
+
+
+class Call(Struct, frozen=True, omit_defaults=True):
+    """One request. If it was `refused` it has changed nothing; if `unknown`, it may have."""
+
+    client: str
+    coordinator: str
+    sent_s: float
+    answered_s: float
+    outcome: Outcome
+    code: str = ""  # the API's word for a failure, or "no-answer"
+    error: str = ""
+
+    @property
+    def is_ok(self) -> bool:
+        return self.outcome == "ok"
+
+
+class _Event(Struct, frozen=True, tag=True, tag_field="event", omit_defaults=True):
+    pass
+
+
+class Submitted(_Event, frozen=True):
+    call: Call
+    key: str
+    sha256: str
+    label: str | None  # the name of its target; None if it asks for no job
+    trace: str | None = None
+    job: str | None = None
+
+
+class Launched(_Event, frozen=True):
+    """A campaign was asked for."""
+
+    call: Call
+    key: str
+    label: str
+    count: int
+    jobs: tuple[str, ...] = ()
+
+
+class Polled(_Event, frozen=True):
+    call: Call
+    job: str
+    status: Status | None = None
+    is_cancel: bool = False
+
+
+class Listed(_Event, frozen=True):
+    call: Call
+    statuses: tuple[Status, ...] = ()
+    is_complete: bool = False
+
+
+class Fetched(_Event, frozen=True):
+    call: Call
+    trace: str
+    sha256: str = ""
+
+
+class Inspected(_Event, frozen=True):
+    call: Call
+    job: str
+    log: JobLog | None = None
+
+
+class Examined(_Event, frozen=True):
+    """A result was fetched: by its id, or else as the job's best."""
+
+    call: Call
+    job: str
+    result_id: str | None = None
+    result: Result | None = None
+
+
+class Planted(_Event, frozen=True):
+    label: str
+    cause: tuple[int, ...]
+    is_certain: bool
+
+
+class ReplayStarted(_Event, frozen=True):
+    """A line of a worker's replays.jsonl."""
+
+    worker: str
+    job: str
+    attempt: int
+    subsequence: str
+    unix_s: float
+
+
+class ControllerStarts(_Event, frozen=True):
+    """How often a tripwire was started, by its own count."""
+
+    label: str
+    count: int
+
+
+class Struck(_Event, frozen=True):
+    fault: str
+    machines: tuple[str, ...]
+    at_s: float
+    detail: str = ""
+
+
+class Spell(_Event, frozen=True):
+    """A stretch of time, through all of which something was certainly so."""
+
+    kind: Literal["no-quorum", "no-room", "two-lost"]
+    began_s: float
+    ended_s: float
+    machines: tuple[str, ...] = ()
+
+
+class Exited(_Event, frozen=True):
+    """A node ended by itself, and was started again as systemd would."""
+
+    machine: str
+    status: int
+    at_s: float
+
+
+class Stuck(_Event, frozen=True):
+    """With no fault in force, the farm did not get back to health."""
+
+    what: str
+    at_s: float
+
+
+Request = Submitted | Launched | Polled | Listed | Fetched | Inspected | Examined
+Event = Request | Planted | ReplayStarted | ControllerStarts | Struck | Spell | Exited | Stuck
+
+Kind = TypeVar("Kind", bound=_Event)
+
+
+class Recorder:
+    """Appends events to a file, from any thread."""
+
+    def __init__(self, path: Path) -> None:
+        self._lock = threading.Lock()
+        self._stream: BinaryIO = zstandard.ZstdCompressor().stream_writer(path.open("ab"))
+
+    def add(self, event: Event) -> None:
+        line = msgspec.json.encode(event) + b"\n"
+        with self._lock:
+            self._stream.write(line)
+
+    def close(self) -> None:
+        with self._lock:
+            self._stream.close()
+
+
+class History:
+    def __init__(self, events: Iterable[Event]) -> None:
+        self.events = list(events)
+        self._by_kind: dict[type, list[Event]] = defaultdict(list)
+        for event in self.events:
+            self._by_kind[type(event)].append(event)
+
+    def of(self, kind: type[Kind]) -> list[Kind]:
+        return [event for event in self._by_kind[kind] if isinstance(event, kind)]
+
+    def calls(self) -> list[Call]:
+        return [event.call for event in self.events if isinstance(event, Request)]
+
+    def final_statuses(self) -> dict[str, Status]:
+        """From the auditor's last full list of the jobs."""
+        lists = [each for each in self.of(Listed) if each.is_complete]
+        audited = [each.statuses for each in lists if each.call.client == AUDITOR]
+        return {status.job: status for status in audited[-1]} if audited else {}
+
+    def final_logs(self) -> dict[str, JobLog]:
+        audited = [each for each in self.of(Inspected) if each.call.client == AUDITOR]
+        return {each.job: each.log for each in audited if each.log is not None}
+
+
+def read_events(path: Path) -> Iterator[Event]:
+    decoder: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
+    with path.open("rb") as packed:
+        stream = zstandard.ZstdDecompressor().stream_reader(packed, read_across_frames=True)
+        for line in io.BufferedReader(stream):
+            yield decoder.decode(line)
+
+
+def unskewed(unix_s: float, near_s: float) -> float:
+    """The true time of a node's clock reading, given one within half an hour of it."""
+    return unix_s - round((unix_s - near_s) / SKEW_STEP_S) * SKEW_STEP_S

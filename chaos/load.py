@@ -1,0 +1,222 @@
+"""The clients of a run: those who submit jobs, campaigns and bulk traces, and those who read."""
+
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from chaos import material
+from chaos.client import Access, Client
+from chaos.history import Call, Planted, Recorder, Submitted
+from chaos.material import Specimen
+
+_RETRY_S = 0.3
+_RECENT = 60
+
+
+class Mix(NamedTuple):
+    jobs: int  # open at any time
+    readers: int
+    uploaders: int
+    uploads_per_s: float  # on average, while the farm takes them
+    campaign_gap_s: float
+    has_kestrel: bool
+    workers: int  # that it takes to keep up
+
+
+FULL = Mix(
+    jobs=40,
+    readers=50,
+    uploaders=8,
+    uploads_per_s=25,
+    campaign_gap_s=5,
+    has_kestrel=True,
+    workers=12,
+)
+LIGHT = Mix(
+    jobs=3, readers=6, uploaders=2, uploads_per_s=6, campaign_gap_s=8, has_kestrel=False, workers=3
+)
+
+
+class Load:
+    def __init__(
+        self, access: Access, recorder: Recorder, mix: Mix, seed: int, starts: Path
+    ) -> None:
+        self._access = access
+        self._recorder = recorder
+        self._mix = mix
+        self._seed = seed
+        self._starts = starts
+        self._specimens = _specimens(seed, mix.has_kestrel)
+        self._is_over = threading.Event()
+        self._acknowledged = threading.Condition()
+        self._last_acknowledgement: Call | None = None
+        self._clients: list[Future[None]] = []
+        self.traces: list[str] = []
+        self.jobs: list[str] = []
+
+    def start(self) -> None:
+        mix = self._mix
+        roles: list[tuple[str, Callable[[Client], None], int]] = [
+            ("author", self._submit_jobs, mix.jobs - 1),
+            ("script", self._submit_jobs_by_command, 1),
+            ("uploader", self._upload, mix.uploaders),
+            ("campaigner", self._launch_campaigns, 1),
+            ("reader", self._read, mix.readers),
+        ]
+        pool = ThreadPoolExecutor(sum(count for _, _, count in roles))
+        for name, role, count in roles:
+            for number in range(count):
+                self._clients.append(pool.submit(self._act, f"{name}{number}", role))
+        pool.shutdown(wait=False)
+
+    def stop(self) -> None:
+        self._is_over.set()
+        for client in self._clients:
+            client.result()
+
+    def await_acknowledgement(self) -> Call | None:
+        """Returns the moment that a client is told that its trace or campaign is saved."""
+        with self._acknowledged:
+            return self._last_acknowledgement if self._acknowledged.wait(10) else None
+
+    def _act(self, name: str, role: Callable[[Client], None]) -> None:
+        client = Client(name, self._access, self._recorder, random.Random(f"{self._seed} {name}"))
+        try:
+            role(client)
+        finally:
+            client.close()
+
+    def _keys(self, client: Client) -> Iterator[str]:
+        for number in itertools.count():
+            if self._is_over.is_set():
+                return
+            yield f"{client.name}-{self._seed}-{number}"
+
+    def _insist(self, client: Client, send: Callable[[], Call]) -> None:
+        """Repeats a request until it is done. Half of those that are refused are given up."""
+        is_in_doubt = False
+        while not self._is_over.is_set():
+            call = send()
+            if call.is_ok:
+                with self._acknowledged:
+                    self._last_acknowledgement = call
+                    self._acknowledged.notify_all()
+                if client.rng.random() < 0.95:
+                    return
+            is_in_doubt |= call.outcome != "refused"
+            self._is_over.wait(_RETRY_S)
+            if not is_in_doubt and client.rng.random() < 0.5:
+                return
+
+    def _submit(self, client: Client, send: Callable[[], Submitted]) -> Submitted | None:
+        receipts: list[Submitted] = []
+
+        def send_and_keep() -> Call:
+            answer = send()
+            if answer.trace and not receipts:
+                receipts.append(answer)
+                self.traces.append(answer.trace)
+                self.jobs += [answer.job] if answer.job else []
+            return answer.call
+
+        self._insist(client, send_and_keep)
+        return receipts[0] if receipts else None
+
+    def _plant(self, client: Client, label: str) -> bytes:
+        specimen = client.rng.choice(self._specimens)
+        self._recorder.add(Planted(label, specimen.cause, specimen.is_certain))
+        return specimen.labelled(label, self._starts)
+
+    def _submit_jobs(self, client: Client) -> None:
+        for key in self._keys(client):
+            data = self._plant(client, key)
+            receipt = self._submit(client, partial(client.submit, data, key, key))
+            if receipt and receipt.job:
+                self._follow(client, receipt.job, data)
+
+    def _follow(self, client: Client, job: str, original: bytes) -> None:
+        cancel_at_s = time.time() + client.rng.uniform(0, 30) if client.rng.random() < 0.06 else 0
+        examined = None
+        while not self._is_over.wait(client.rng.uniform(0.5, 2.5)):
+            is_due = 0 < cancel_at_s < time.time()
+            status = (client.cancel(job) if is_due else client.poll(job)).status
+            if status is None:
+                continue
+            if status.result != examined:
+                examined = status.result
+                client.examine(job, original)
+            if client.rng.random() < 0.3:
+                client.inspect(job)
+            if not status.is_open:
+                return
+
+    def _submit_jobs_by_command(self, client: Client) -> None:
+        for key in self._keys(client):
+            data = self._plant(client, key)
+            receipt = self._submit(client, partial(client.submit_by_command, data, key, key))
+            while receipt and receipt.job and not self._is_over.wait(5):
+                status = client.poll_by_command(receipt.job).status
+                if status and not status.is_open:
+                    break
+
+    def _upload(self, client: Client) -> None:
+        """In bursts, with long lulls between them."""
+        mean_gap_s = self._mix.uploaders / self._mix.uploads_per_s
+        for key in self._keys(client):
+            data = material.bulk_trace(self._specimens[0], client.rng)
+            self._submit(client, partial(client.submit, data, key, None))
+            if client.rng.random() < 0.1:
+                self._is_over.wait(client.rng.expovariate(0.1 / mean_gap_s))
+
+    def _launch_campaigns(self, client: Client) -> None:
+        for key in self._keys(client):
+            request, count = material.campaign_request(key, client.rng)
+            self._insist(client, partial(self._launch, client, request, key, count))
+            self._is_over.wait(client.rng.expovariate(1 / self._mix.campaign_gap_s))
+
+    def _launch(self, client: Client, request: bytes, key: str, count: int) -> Call:
+        answer = client.launch(request, key, key, count)
+        self.jobs += answer.jobs
+        return answer.call
+
+    def _read(self, client: Client) -> None:
+        """Readers differ thirtyfold in pace, and crowd around the newest jobs and traces."""
+        rng = client.rng
+        mean_gap_s = rng.choice((0.1, 0.5, 1.0, 1.0, 3.0))
+        while not self._is_over.wait(rng.expovariate(1 / mean_gap_s)):
+            choice = rng.random()
+            if not self.jobs or not self.traces or choice < 0.02:
+                client.list_jobs(limit=_RECENT)
+            elif choice < 0.12:
+                client.fetch(_recent(self.traces, rng))
+            elif choice < 0.15:
+                client.inspect(_recent(self.jobs, rng))
+            else:
+                client.poll(_recent(self.jobs, rng))
+
+
+def _recent(ids: list[str], rng: random.Random) -> str:
+    if rng.random() < 0.1:
+        return rng.choice(ids)
+    return ids[-1 - int(min(len(ids), _RECENT) * rng.random() ** 2)]
+
+
+def _specimens(seed: int, has_kestrel: bool) -> list[Specimen]:
+    rng = random.Random(seed)
+    specimens = [
+        material.tripwire_specimen(rng, wires=1, flaps=3),
+        material.tripwire_specimen(rng, wires=2, flaps=8),
+        material.tripwire_specimen(rng, wires=3, flaps=15),
+        material.tripwire_specimen(rng, wires=2, flaps=5, chance=0.75),
+    ]
+    if not has_kestrel:
+        return specimens
+    specimens.append(material.tripwire_specimen(rng, wires=6, flaps=60))
+    # A replay of Kestrel costs some ten times as much, so it gets one job in sixteen.
+    return specimens * 6 + [material.kestrel_specimen(bug, seed) for bug in material.KESTREL_BUGS]

@@ -1,0 +1,100 @@
+"""One machine of the farm: its node's process, its disk and its clock."""
+
+import contextlib
+import os
+import signal
+import struct
+import subprocess
+import threading
+from pathlib import Path
+from typing import Literal
+
+from chaos.client import WINNOW
+from chaos.disks import Disk
+
+Role = Literal["store", "coordinator", "worker"]
+
+_SKEW = Path(__file__).with_name("skew")
+
+
+class Machine:
+    def __init__(
+        self, name: str, role: Role, address: str, inside: tuple[str, ...], disk: Disk, lab: Path
+    ) -> None:
+        self.name = name
+        self.role = role
+        self.address = address
+        self.disk = disk
+        self.log = lab / "logs" / f"{name}.log"
+        self.replay_lines: set[bytes] = set()
+        config = lab / "config" / f"{role}.json"
+        self._command = [*inside, *WINNOW, role, "--name", name]
+        self._command += ["--config", str(config), "--dir", str(disk.folder)]
+        self._clock = lab / "clocks" / name
+        self._clock.write_bytes(struct.pack("q", 0))
+        self._lock = threading.RLock()
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        path = os.pathsep.join(filter(None, (str(_SKEW), os.environ.get("PYTHONPATH"))))
+        env = os.environ | {"PYTHONPATH": path, "CHAOS_CLOCK": str(self._clock)}
+        with self._lock, self.log.open("ab") as log:
+            self._process = self._process or subprocess.Popen(
+                self._command,
+                env=env,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
+
+    def revive(self) -> int | None:
+        """If the node has ended by itself, starts it again and gives its exit status."""
+        with self._lock:
+            status = self._process.poll() if self._process else None
+            if status is not None:
+                self.kill()
+                self.start()
+            return status
+
+    def pause(self) -> None:
+        self._signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self._signal(signal.SIGCONT)
+
+    def kill(self) -> None:
+        with self._lock:
+            self._signal(signal.SIGKILL)
+            if self._process:
+                self._process.wait()
+            self._process = None
+
+    def skew_clock(self, offset_s: int) -> None:
+        with self._clock.open("r+b") as clock:
+            clock.write(struct.pack("q", offset_s))
+
+    def keep_replay_lines(self) -> None:
+        """To be called before anything that could take them from the disk."""
+        for path in self.disk.folder.glob("replays*.jsonl"):
+            self.replay_lines.update(path.read_bytes().splitlines())
+
+    def _signal(self, number: signal.Signals) -> None:
+        with self._lock:
+            if self._process is None:
+                return
+            # A worker's sandbox and its controllers have process groups of their own.
+            family = _descendants(self._process.pid)
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self._process.pid, number)
+            for pid in {*family, *_descendants(self._process.pid)}:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, number)
+
+
+def _descendants(pid: int) -> list[int]:
+    children: list[int] = []
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            children += map(int, (thread / "children").read_text().split())
+    return [each for child in children for each in (child, *_descendants(child))]

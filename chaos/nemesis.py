@@ -1,0 +1,114 @@
+"""Plays rounds of faults, one after another.
+
+A round is the name of a plot, such as `blackout`; or faults for different roles, which overlap,
+such as `old-disk:store+pause:coordinator+kill:worker`.
+"""
+
+import random
+import time
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from chaos.checks.order import clock
+from chaos.faults import FAULTS
+from chaos.history import Recorder, Stuck
+from chaos.lab import Lab
+from chaos.load import Load
+from chaos.machine import Machine
+from chaos.plots import PLOTS
+from chaos.stage import Stage
+
+ROLES = ("store", "coordinator", "worker")
+
+_HEALING_S = 180
+# What a coordinator says of the stores may be two seconds old.
+_STALENESS_S = 2.5
+
+
+def random_rounds(seed: int) -> Iterator[str]:
+    """Every fault comes up for every role, and every plot, before any comes up again."""
+    rng = random.Random(seed)
+    while True:
+        lanes = [
+            [f"{name}:{role}" for name in rng.sample([*FAULTS], len(FAULTS))] for role in ROLES
+        ]
+        rounds = ["+".join(together) for together in zip(*lanes, strict=True)] + [*PLOTS]
+        yield from rng.sample(rounds, len(rounds))
+
+
+class Nemesis:
+    def __init__(self, lab: Lab, load: Load, recorder: Recorder, seed: int) -> None:
+        self._lab = lab
+        self._load = load
+        self._recorder = recorder
+        self._seed = seed
+
+    def play(self, rounds: Iterable[str]) -> None:
+        """Leaves the farm whole, or else writes down why not."""
+        for number, name in enumerate(rounds):
+            if _needs_a_whole_farm(name) and not self.await_health():
+                return
+            print(f"{clock(time.time())} {name}", flush=True)
+            if name not in PLOTS:
+                with ThreadPoolExecutor() as pool:
+                    parts = name.split("+")
+                    list(pool.map(self._strike, parts, [number] * len(parts)))
+            elif self._can_do(name, PLOTS[name].needs_root):
+                PLOTS[name].play(self._stage(number, name))
+            self._stage(number, "lull").wait(0, 6)
+        self.await_health()
+
+    def await_health(self) -> bool:
+        deadline_s = time.monotonic() + _HEALING_S
+        well_since_s = time.monotonic()
+        while True:
+            ailment = self._lab.ailment()
+            if ailment is None and time.monotonic() - well_since_s > _STALENESS_S:
+                return True
+            if ailment and time.monotonic() > deadline_s:
+                what = f"after {_HEALING_S} s without a fault, {ailment}"
+                self._recorder.add(Stuck(what, time.time()))
+                return False
+            time.sleep(0.5)
+            if ailment:
+                well_since_s = time.monotonic()
+
+    def _strike(self, part: str, number: int) -> None:
+        name, role = part.split(":")
+        if not self._can_do(name, FAULTS[name].needs_root):
+            return
+        stage = self._stage(number, part)
+        victims = self._victims(role, stage.rng)
+        stage.wait(0, 3)
+        if stage.rng.random() < 0.5:
+            stage.await_acknowledgement()
+        FAULTS[name].strike(stage, victims)
+
+    def _victims(self, role: str, rng: random.Random) -> list[Machine]:
+        lab = self._lab
+        if role == "worker":
+            return rng.sample(lab.workers, max(1, len(lab.workers) // 3))
+        count = rng.choice((1, 2))
+        if role == "coordinator":
+            return rng.sample(lab.coordinators, count)
+        stores = rng.sample(lab.stores, len(lab.stores))
+        if aim := rng.choice(("ledger", "ledger", "blobs", None)):
+            stores.insert(0, stores.pop(stores.index(lab.leader(aim))))
+        return stores[:count]
+
+    def _can_do(self, name: str, needs_root: bool) -> bool:
+        if needs_root and not self._lab.is_isolated:
+            print(f"  left out, as it needs root: {name}", flush=True)
+            return False
+        return True
+
+    def _stage(self, number: int, part: str) -> Stage:
+        rng = random.Random(f"{self._seed} {number} {part}")
+        return Stage(self._lab, self._recorder, self._load.await_acknowledgement, rng)
+
+
+def _needs_a_whole_farm(name: str) -> bool:
+    if name in PLOTS:
+        return True
+    parts = [part.split(":") for part in name.split("+")]
+    return any(role == "store" and FAULTS[fault].harms_disks for fault, role in parts)

@@ -1,0 +1,66 @@
+"""A network namespace for each machine, joined by a router that can lose packets silently.
+
+The router is the namespace in which the check itself runs, so clients reach every machine, also
+one that is cut off from all the others.
+"""
+
+import subprocess
+from collections.abc import Iterable
+from pathlib import Path
+
+# In a namespace of our own, so it clashes with nothing.
+_PREFIX = "10.201"
+
+Flow = tuple[str, str]  # from one address to another
+
+
+def address_of(number: int) -> str:
+    return f"{_PREFIX}.{number}.2"
+
+
+def build_router() -> None:
+    _ip(["link set lo up"])
+    settings = Path("/proc/sys/net/ipv4")
+    (settings / "ip_forward").write_text("1")
+    # The reverse-path filter would turn a one-way cut into a two-way one.
+    (settings / "conf/all/rp_filter").write_text("0")
+    (settings / "conf/default/rp_filter").write_text("0")
+
+
+def plug_in(number: int, namespace: Path) -> tuple[str, ...]:
+    """Makes a machine's namespace. Gives the prefix that runs a command in it."""
+    namespace.touch()
+    subprocess.run(["unshare", f"--net={namespace}", "true"], check=True)
+    cable, gateway = f"cable{number}", f"{_PREFIX}.{number}.1"
+    _ip(
+        [
+            f"link add name {cable} type veth peer name eth0 netns {namespace}",
+            f"address add {gateway}/24 dev {cable}",
+            f"link set dev {cable} up",
+        ]
+    )
+    inside = ("nsenter", f"--net={namespace}")
+    _ip(
+        [
+            "link set lo up",
+            f"address add {address_of(number)}/24 dev eth0",
+            "link set dev eth0 up",
+            f"route add default via {gateway}",
+        ],
+        inside,
+    )
+    return inside
+
+
+def cut(flows: Iterable[Flow], cut_number: int) -> None:
+    """Cuts may overlap. Each is mended by its own number."""
+    _ip(f"rule add from {source} to {dest} blackhole pref {cut_number}" for source, dest in flows)
+
+
+def mend(flows: Iterable[Flow], cut_number: int) -> None:
+    _ip(f"rule del from {source} to {dest} blackhole pref {cut_number}" for source, dest in flows)
+
+
+def _ip(commands: Iterable[str], inside: tuple[str, ...] = ()) -> None:
+    script = "".join(f"{command}\n" for command in commands)
+    subprocess.run([*inside, "ip", "-batch", "-"], input=script, text=True, check=True)

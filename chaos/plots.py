@@ -1,0 +1,170 @@
+"""Faults that take the whole farm, most of them aimed at a promise's weakest moment."""
+
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from typing import NamedTuple
+
+from chaos.lab import RESERVE_BYTES
+from chaos.machine import Machine
+from chaos.stage import Machines, Stage, image_of
+
+_REFUSING_S = 14
+# Long enough to tell a standstill of 30 s from one that lasts.
+_TWO_LOST_S = 36
+
+
+class Plot(NamedTuple):
+    """Each begins on a farm that is whole."""
+
+    play: Callable[[Stage], None]
+    needs_root: bool = False
+
+
+def _stores_led_by_the_leader(stage: Stage) -> list[Machine]:
+    leader = stage.lab.leader("ledger")
+    followers = [store for store in stage.lab.stores if store is not leader]
+    return [leader, *stage.rng.sample(followers, len(followers))]
+
+
+def _out_of_reach(stage: Stage, machines: Machines) -> AbstractContextManager[None]:
+    ways = [stage.killed(machines), stage.paused(machines)]
+    if stage.lab.is_isolated:
+        ways += [stage.powerless(machines), stage.partitioned(machines, stage.others(machines))]
+    return ways[int(stage.rng.random() * len(ways))]
+
+
+def _spoil(stage: Stage, victims: Machines) -> None:
+    """Gives each stopped machine its old disk, or an empty one."""
+    for victim in victims:
+        if stage.rng.random() < 0.5:
+            victim.disk.wipe()
+            stage.note("empty-disk", [victim])
+        else:
+            victim.disk.restore()
+            stage.note("old-disk", [victim])
+
+
+def _blackout(stage: Stage) -> None:
+    stage.await_acknowledgement()
+    with stage.powerless(stage.lab.machines):
+        stage.wait(0, 1)
+
+
+def _cold_start_on_bad_disks(stage: Stage) -> None:
+    """Two stores with bad disks are up before any other, and the one that knows most is last."""
+    stores = _stores_led_by_the_leader(stage)
+    victims, last = stores[:2], stores[2:3]
+    stage.back_up(victims)
+    stage.wait(2, 4)
+    stage.await_acknowledgement()
+    with stage.killed(last):
+        with stage.killed(stage.others(last)):
+            _spoil(stage, victims)
+        stage.wait(4, 10)
+
+
+def _destroy_the_holders(stage: Stage) -> None:
+    """Only three stores hold the latest traces. Two of them lose their disks, and one is away.
+
+    The four that are then running know nothing of those traces, and must not act as a quorum.
+    """
+    stores = _stores_led_by_the_leader(stage)
+    doomed, witness, laggards = stores[:2], stores[2:3], stores[3:]
+    stage.back_up(doomed)
+    with _out_of_reach(stage, laggards):
+        stage.wait(6, 9)
+        stage.await_acknowledgement()
+        witness[0].pause()
+        with stage.killed(doomed):
+            witness[0].kill()
+            stage.note("kill", witness)
+            _spoil(stage, doomed)
+            # Coordinators and workers may remember how far the stores had got. Make them forget.
+            if stage.rng.random() < 0.5:
+                with stage.killed(stage.lab.coordinators, "empty-disk"):
+                    for coordinator in stage.lab.coordinators:
+                        coordinator.disk.wipe()
+    stage.wait(12, 16)
+    witness[0].start()
+
+
+def _kill_the_sources(stage: Stage) -> None:
+    """A wiped store is part way through catching up when those that it copies from die."""
+    stores = _stores_led_by_the_leader(stage)
+    with stage.killed(stores[-1:], "empty-disk"):
+        stores[-1].disk.wipe()
+    stage.wait(1, 5)
+    sources = stores[: stage.rng.choice((1, 2, 2, 4))]
+    with stage.killed(sources):
+        if stage.rng.random() < 0.5:
+            sources[0].disk.wipe()
+            stage.note("empty-disk", sources[:1])
+        stage.wait(5, 12)
+
+
+def _lose_the_quorum(stage: Stage) -> None:
+    """Half the time, the leader is among those that are left."""
+    stores = _stores_led_by_the_leader(stage)
+    count = stage.rng.choice((3, 3, 3, 4, 5))
+    lost = stage.rng.choice((stores[:count], stores[-count:]))
+    with _out_of_reach(stage, lost):
+        stage.hold_a_spell("no-quorum", lost, _REFUSING_S)
+
+
+def _run_out_of_room(stage: Stage) -> None:
+    for store in stage.lab.stores:
+        image_of(store).fill(leaving_bytes=RESERVE_BYTES // 2)
+    stage.note("full-disk", stage.lab.stores, "nearly")
+    stage.hold_a_spell("no-room", stage.lab.stores, _REFUSING_S)
+    for store in stage.lab.stores:
+        image_of(store).make_room()
+
+
+def _lose_two(stage: Stage) -> None:
+    leader, follower, *_ = _stores_led_by_the_leader(stage)
+    one, other = stage.rng.sample(stage.lab.coordinators, 2)
+    lost = stage.rng.choice(([leader, follower], [leader, one], [leader, one], [one, other]))
+    # Jobs that an earlier round has left without an owner would be blamed on this one.
+    stage.wait(10, 10)
+    stage.await_acknowledgement()
+    with _out_of_reach(stage, lost):
+        stage.hold_a_spell("two-lost", lost, _TWO_LOST_S)
+
+
+def _kill_whoever_acknowledged(stage: Stage) -> None:
+    leaders = {stage.lab.leader("ledger"), stage.lab.leader("blobs")}
+    stage.await_acknowledgement()
+    with stage.killed([*stage.lab.coordinators, *leaders]):
+        stage.wait(0, 5)
+
+
+def _split(stage: Stage) -> None:
+    """The old leader is left in a minority, with coordinators and workers that still trust it."""
+    lab, rng = stage.lab, stage.rng
+    minority = _stores_led_by_the_leader(stage)[:2]
+    minority += rng.sample(lab.coordinators, rng.choice((1, 2)))
+    minority += rng.sample(lab.workers, len(lab.workers) // 2)
+    sides = rng.sample([minority, stage.others(minority)], 2)
+    with stage.partitioned(sides[0], sides[1], is_one_way=rng.random() < 0.4):
+        stage.wait(10, 22)
+
+
+def _bridge(stage: Stage) -> None:
+    """Two pairs of stores cannot reach each other, and both reach the fifth."""
+    stores = stage.rng.sample(stage.lab.stores, 5)
+    with stage.partitioned(stores[:2], stores[3:]):
+        stage.wait(10, 20)
+
+
+PLOTS = {
+    "blackout": Plot(_blackout, needs_root=True),
+    "cold-start-on-bad-disks": Plot(_cold_start_on_bad_disks),
+    "destroy-the-holders": Plot(_destroy_the_holders),
+    "kill-the-sources": Plot(_kill_the_sources),
+    "lose-the-quorum": Plot(_lose_the_quorum),
+    "run-out-of-room": Plot(_run_out_of_room, needs_root=True),
+    "lose-two": Plot(_lose_two),
+    "kill-whoever-acknowledged": Plot(_kill_whoever_acknowledged),
+    "split": Plot(_split, needs_root=True),
+    "bridge": Plot(_bridge, needs_root=True),
+}

@@ -1,0 +1,65 @@
+"""One run, from an empty folder to a history."""
+
+import tempfile
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+from chaos.audit import Audit, controller_starts, replay_starts
+from chaos.history import FILE_NAME, Event, Recorder, Stuck
+from chaos.lab import Lab
+from chaos.load import Load, Mix
+from chaos.nemesis import Nemesis
+
+_OUTBOX_PATIENCE_S = 60
+
+
+def run(lab: Lab, mix: Mix, seed: int, rounds: Iterable[str]) -> None:
+    recorder = Recorder(lab.folder / FILE_NAME)
+    # Of all that the sandbox lets a controller write to, only /tmp outlasts it.
+    with tempfile.NamedTemporaryFile(dir="/tmp", prefix="tripwire-starts-") as starts_file:
+        starts = Path(starts_file.name)
+        starts.chmod(0o666)
+        load = Load(lab.access, recorder, mix, seed, starts)
+        try:
+            with lab.running(recorder):
+                _strike_under_load(Nemesis(lab, load, recorder, seed), load, rounds)
+                _audit(lab, load, recorder, starts)
+        finally:
+            recorder.close()
+
+
+def _strike_under_load(nemesis: Nemesis, load: Load, rounds: Iterable[str]) -> None:
+    if not nemesis.await_health():
+        return
+    load.start()
+    try:
+        load.await_acknowledgement()
+        nemesis.play(rounds)
+    finally:
+        load.stop()
+
+
+def _audit(lab: Lab, load: Load, recorder: Recorder, starts: Path) -> None:
+    print("the faults are over; waiting for the jobs to end, and reading all back", flush=True)
+    audit = Audit(lab.access, recorder)
+    audit.await_the_jobs()
+    _await_empty_outboxes(lab, recorder)
+    statuses = audit.await_the_jobs()
+    audit.read_back(statuses, load.traces)
+    notes: list[Event] = [*controller_starts([starts])]
+    for worker in lab.workers:
+        worker.keep_replay_lines()
+        notes += replay_starts(worker.replay_lines)
+    for note in notes:
+        recorder.add(note)
+    audit.read_logs(statuses)
+
+
+def _await_empty_outboxes(lab: Lab, recorder: Recorder) -> None:
+    deadline_s = time.monotonic() + _OUTBOX_PATIENCE_S
+    while left := [path for each in lab.workers for path in each.disk.folder.glob("outbox/*")]:
+        if time.monotonic() > deadline_s:
+            recorder.add(Stuck(f"a worker has not handed in {left[0]}", time.time()))
+            return
+        time.sleep(0.5)
