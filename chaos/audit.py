@@ -19,6 +19,8 @@ from chaos.history import AUDITOR, ControllerStarts, Fetched, Recorder, ReplaySt
 # The farm is given up on only when no job has moved for this long, so a slow machine is no failure.
 _STALL_S = 90
 _PATIENCE_S = 60
+_IDLE_PATIENCE_S = 600
+_IDLE_LOOKS = 10
 _HANDS = 6
 
 Answer = TypeVar("Answer", bound=Request)
@@ -47,6 +49,13 @@ class Audit:
                     progress, moved_s = latest, time.monotonic()
             time.sleep(2)
         return statuses
+
+    def await_idle_workers(self) -> None:
+        """A job that has ended may go on replaying, for its result on a smaller topology."""
+        deadline_s, idle_looks = time.monotonic() + _IDLE_PATIENCE_S, 0
+        while idle_looks < _IDLE_LOOKS and time.monotonic() < deadline_s:
+            idle_looks = idle_looks + 1 if self._client().sees_only_idle_workers() else 0
+            time.sleep(1)
 
     def read_back(self, statuses: tuple[Status, ...], traces: Iterable[str]) -> None:
         found = {status.trace for status in statuses if status.trace}

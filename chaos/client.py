@@ -63,7 +63,7 @@ def sha256(data: bytes) -> str:
 
 
 class Client:
-    """Each request goes to a coordinator drawn at random, unless the client is tied to one."""
+    """Each request goes to a coordinator drawn at random."""
 
     def __init__(self, name: str, access: Access, recorder: Recorder, rng: random.Random) -> None:
         self.name = name
@@ -131,6 +131,11 @@ class Client:
         call, body = self._send("GET", path)
         result = _read_result(body, parse_cover(original)) if call.is_ok else None
         return self._noted(Examined(call, job, result_id, result))
+
+    def sees_only_idle_workers(self) -> bool:
+        call, body = self._send("GET", "/v1/farm")
+        view = json.loads(body) if call.is_ok else None
+        return view is not None and view["idle_workers"] == view["workers"]
 
     def _noted(self, event: Recorded) -> Recorded:
         self._recorder.add(event)

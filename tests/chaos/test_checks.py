@@ -1,0 +1,188 @@
+"""Each check passes a good history, and fails it once it is doctored in the matching way."""
+
+from collections.abc import Callable
+
+import pytest
+from msgspec.structs import replace
+
+from chaos import checks
+from chaos.answers import AttemptRow, JobLog, ReplayLog, ReportRow, Result, Status, VerdictRow
+from chaos.history import (
+    AUDITOR,
+    SKEW_STEP_S,
+    Call,
+    ControllerStarts,
+    Event,
+    Examined,
+    Fetched,
+    History,
+    Inspected,
+    Launched,
+    Listed,
+    Outcome,
+    Planted,
+    Polled,
+    ReplayStarted,
+    Spell,
+    Struck,
+    Stuck,
+    Submitted,
+)
+
+Events = dict[str, Event]
+
+RUNNING = Status("job", "minimize", "running", 2, "label", "someone", trace="trace", replays=1)
+DONE = replace(RUNNING, state="done", version=9, inputs=2, orderings=0, result="result", replays=5)
+LOGS = tuple(ReplayLog(number, f"run{number}", (3, 7), number < 3) for number in range(5))
+RESULT = Result("hash", (3, 7), LOGS, "original")
+ATTEMPTS = tuple(
+    AttemptRow(number, "kept", number, True, "reproduced", f"run{number}", ended_unix_s=12)
+    for number in range(5)
+)
+VERDICT = VerdictRow("kept", "certified", position=10, unix_s=13)
+REPORT = ReportRow("kept", 2, 0, (0, 1, 2, 3, 4), extra=False, position=11, result="result")
+LOG = JobLog(ATTEMPTS, (VERDICT,), (REPORT,))
+START = ReplayStarted("worker", "job", 0, "kept", unix_s=11)
+NO_QUORUM = Spell("no-quorum", 20, 40)
+
+
+def call(sent_s: float, outcome: Outcome = "ok", took_s: float = 1) -> Call:
+    code = "" if outcome == "ok" else outcome
+    return Call("client", "coordinator", sent_s, sent_s + took_s, outcome, code)
+
+
+AUDIT = replace(call(100), client=AUDITOR)
+
+GOOD: Events = {
+    "planted": Planted("label", (3, 7), is_certain=True),
+    "submitted": Submitted(call(1), "key", "bytes", "label", "trace", "job"),
+    "running": Polled(call(5), "job", RUNNING),
+    "start": START,
+    "counted": ControllerStarts("label", 5),
+    "inspected": Inspected(call(14), "job", LOG),
+    "done": Polled(call(15), "job", DONE),
+    "spell": NO_QUORUM,
+    "refused": Launched(call(30, "refused"), "other key", "campaign", 1),
+    "listed": Listed(AUDIT, (DONE,), is_complete=True),
+    "fetched": Fetched(AUDIT, "trace", "bytes"),
+    "examined": Examined(AUDIT, "job", "result", RESULT),
+    "log": Inspected(AUDIT, "job", LOG),
+}
+
+
+def broken_by(changes: Events) -> set[str]:
+    history = History((GOOD | changes).values())
+    return set(checks.broken(history, checks.PROMISES | checks.DEADLINES))
+
+
+def result_with(*logs: ReplayLog) -> Events:
+    return {"examined": Examined(AUDIT, "job", "result", replace(RESULT, logs=logs))}
+
+
+def log_with(change: Callable[[JobLog], JobLog]) -> Events:
+    return {"log": Inspected(AUDIT, "job", change(LOG))}
+
+
+def one_more_attempt(log: JobLog, position: int, number: int = 5) -> JobLog:
+    row = AttemptRow(number, "kept", position, True, "missed", "run5")
+    return replace(log, attempts=(*log.attempts, row))
+
+
+def ending(*statuses: Status) -> Events:
+    return {"listed": Listed(AUDIT, statuses, is_complete=True)}
+
+
+def seen(status: Status, sent_s: float = 50) -> Events:
+    return {"seen": Polled(call(sent_s), "job", status)}
+
+
+DOCTORED: dict[str, list[Events]] = {
+    "traces-survive": [
+        {"fetched": Fetched(AUDIT, "trace", "other bytes")},
+        {"fetched": Fetched(replace(AUDIT, outcome="refused"), "trace")},
+        {"for a while": Fetched(call(3, "not-found"), "trace")},
+    ],
+    "results-are-certified": [
+        result_with(*LOGS[:4]),
+        result_with(*LOGS[:4], LOGS[0]),
+        result_with(replace(LOGS[0], shows_the_violation=False), *LOGS[1:]),
+        result_with(replace(LOGS[0], inputs=(3, 4, 7)), *LOGS[1:]),
+        log_with(lambda log: one_more_attempt(log, position=5)),
+        {"examined": Examined(AUDIT, "job", "result", replace(RESULT, original_run_id="run0"))},
+        {"examined": Examined(replace(AUDIT, outcome="not-found"), "job", "result")},
+    ],
+    "results-never-grow": [
+        seen(replace(RUNNING, version=5, inputs=1), sent_s=8),
+        log_with(lambda log: replace(log, reports=(replace(REPORT, inputs=1), REPORT))),
+        {
+            "first": Examined(call(16), "job", None, RESULT),
+            "second": Examined(call(18), "job", None, replace(RESULT, inputs=(3, 4, 7))),
+        },
+    ],
+    "no-replay-after-verdict": [
+        {"start": replace(START, unix_s=14)},
+        {"start": replace(START, unix_s=14 - SKEW_STEP_S)},
+        {"start": replace(START, unix_s=12.5)},
+        log_with(lambda log: one_more_attempt(log, position=20)),
+    ],
+    "no-attempt-twice": [
+        {"again": replace(START, worker="another")},
+        {"unrecorded": replace(START, attempt=9)},
+        {"counted": ControllerStarts("label", 6)},
+        log_with(lambda log: one_more_attempt(log, position=5, number=0)),
+    ],
+    "records-never-change": [
+        log_with(lambda log: replace(log, verdicts=(replace(VERDICT, verdict="flaky"),))),
+        log_with(lambda log: replace(log, verdicts=(VERDICT, VERDICT))),
+        {"forgetful": Inspected(call(50), "job", replace(LOG, attempts=ATTEMPTS[1:]))},
+    ],
+    "status-moves-forward": [
+        seen(RUNNING),
+        seen(replace(DONE, digest="different")),
+        seen(replace(RUNNING, version=10), sent_s=200),
+        seen(replace(RUNNING, version=3, state="queued"), sent_s=8),
+        {"gone": Polled(call(3, "not-found"), "job")},
+        {"left out": Listed(call(3), (), is_complete=True)},
+    ],
+    "no-work-without-quorum": [{"refused": Launched(call(21), "other key", "campaign", 0)}],
+    "accepted-work-is-kept": [{"lost": Launched(call(50), "third", "lost", 1, ("lost job",))}],
+    "requests-act-once": [
+        ending(DONE, replace(DONE, job="twin")),
+        ending(DONE, replace(DONE, job="ghost", target="campaign")),
+        {"repeat": Submitted(call(3), "key", "bytes", "label", "trace", "another job")},
+    ],
+    "jobs-end-right": [
+        ending(RUNNING),
+        ending(replace(DONE, state="failed")),
+        ending(replace(DONE, state="cancelled")),
+        {"planted": Planted("label", (3,), is_certain=True)},
+        {"planted": Planted("label", (3, 4), is_certain=False)},
+    ],
+    "farm-recovers": [{"stuck": Stuck("a store is down", 90)}],
+    "answers-are-documented": [{"crash": Polled(call(50, "broken"), "job")}],
+    "refusal-within-5-s": [
+        {"refused": Launched(call(30, "refused", took_s=6), "other key", "campaign", 1)},
+        {"refused": Launched(call(30, "unknown"), "other key", "campaign", 1)},
+    ],
+    "resumption-within-30-s": [{"lost": Spell("two-lost", 50, 86)}],
+}
+
+HARMLESS: list[Events] = [
+    {"fault": Struck("kill", ("store1",), 3)},
+    {"overlapping": Polled(call(14.5), "job", RUNNING)},
+    {"before the receipt": Fetched(call(1.5, "not-found"), "trace")},
+    {"start": replace(START, unix_s=11 + SKEW_STEP_S)},
+    {"in doubt": Launched(call(50, "unknown"), "third", "maybe", 1)},
+    {"repeat": Submitted(call(21), "key", "bytes", "label", "trace", "job")},
+]
+
+
+@pytest.mark.parametrize("changes", HARMLESS, ids=lambda changes: next(iter(changes)))
+def test_what_the_promises_allow_is_not_held_against_the_farm(changes: Events) -> None:
+    assert broken_by(changes) == set()
+
+
+@pytest.mark.parametrize("promise", [*checks.PROMISES, *checks.DEADLINES])
+def test_each_way_of_breaking_a_promise_is_caught(promise: str) -> None:
+    for changes in DOCTORED[promise]:
+        assert promise in broken_by(changes), changes
