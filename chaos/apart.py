@@ -13,6 +13,7 @@ import random
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -20,12 +21,12 @@ import msgspec
 from chaos.audit import Audit, controller_starts, replay_starts
 from chaos.client import WINNOW, read_access
 from chaos.disks import Disk
-from chaos.history import FILE_NAME, History, Recorder, Spell, Struck, read_events
+from chaos.history import FILE_NAME, Event, History, Recorder, Spell, Struck, read_events
 from chaos.load import FULL, Load
 from chaos.verdict import judge
 
 _STARTS = Path("/tmp/tripwire-starts")
-_HARMS = {
+_HARMS: dict[str, Callable[[Disk], None]] = {
     "back-up": Disk.back_up,
     "restore": Disk.restore,
     "wipe": Disk.wipe,
@@ -77,9 +78,10 @@ def merged_history(folder: Path, faults: Path) -> History:
     lines = {line for log in logs for line in log.read_bytes().splitlines()}
     # The workers of one machine all have copies of one count.
     counts = {path.parent: path for path in folder.glob(f"*/*.{_STARTS.name}")}
-    struck = msgspec.json.Decoder(Struck | Spell).decode_lines(faults.read_bytes())
-    notes = [*replay_starts(lines), *controller_starts(counts.values())]
-    return History([*read_events(path), *notes, *struck])
+    events: list[Event] = [*read_events(path), *replay_starts(lines)]
+    events += controller_starts(counts.values())
+    events += msgspec.json.Decoder(Struck | Spell).decode_lines(faults.read_bytes())
+    return History(events)
 
 
 def _arguments() -> argparse.Namespace:

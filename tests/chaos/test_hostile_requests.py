@@ -100,7 +100,7 @@ def test_requests_made_from_the_openapi_description_get_the_answers_that_it_desc
         checks.response_schema_conformance,
     ]
 
-    def try_out(case: schemathesis.Case) -> None:
+    def try_out(case: schemathesis.Case[Any]) -> None:
         headers = {"Authorization": farm.http.headers["Authorization"]}
         answer = case.call(headers=headers, timeout=120)
         assert answer.status_code < 500 or answer.status_code in (503, 504), answer.text
