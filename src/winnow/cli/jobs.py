@@ -12,7 +12,14 @@ import msgspec
 import typer
 
 from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
-from winnow.cli.runs import EnvOption, TargetArgument, TopologyOption, load_target_with
+from winnow.cli.runs import (
+    EnvOption,
+    TargetArgument,
+    TopologyOption,
+    WeightOption,
+    load_target_with,
+    with_weights,
+)
 from winnow.farm.jobs import OPEN_STATES, Job, State
 from winnow.trace.errors import BadInputError
 
@@ -86,6 +93,7 @@ def campaign(
     count: Annotated[
         int, typer.Option(min=1, metavar="N", help="How many runs, each with the next seed.")
     ] = 1,
+    weight: WeightOption = None,
     env: EnvOption = None,
     key: KeyOption = None,
     as_json: JsonFlag = False,
@@ -100,7 +108,8 @@ def campaign(
     key = key or uuid.uuid4().hex
     if seed is None:
         seed = random.Random(key).randrange(10**9)  # the same, when the key is used to try again
-    target, topology = load_target_with(target_path, env), load_topology(topology_spec)
+    target = with_weights(load_target_with(target_path, env), weight)
+    topology = load_topology(topology_spec)
     with _farm(as_json, key) as client:
         jobs = client.start_campaign(CampaignRequest(target, topology, seed, events, count), key)
     text = f"{counted(count, 'run')} from seed {seed}:\n" + "\n".join(jobs)

@@ -40,6 +40,14 @@ EnvOption = Annotated[
     ),
 ]
 
+WeightOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        metavar="KIND=WEIGHT",
+        help="How often to choose a kind of fault; 0 switches it off. May be repeated.",
+    ),
+]
+
 
 @app.command(
     epilog=example("winnow record target.toml --topology ring:8 --scenario cut.jsonl -o cut.trace")
@@ -91,13 +99,7 @@ def fuzz(
         int, typer.Option(min=0, metavar="N", help="Stop after about this many events.")
     ] = 200_000,
     out: OutOption = None,
-    weight: Annotated[
-        list[str] | None,
-        typer.Option(
-            metavar="KIND=WEIGHT",
-            help="How often to choose a kind of fault; 0 switches it off. May be repeated.",
-        ),
-    ] = None,
+    weight: WeightOption = None,
     env: EnvOption = None,
     switch_processes: SwitchProcessesOption = "shared",
     as_json: JsonFlag = False,
@@ -113,8 +115,7 @@ def fuzz(
     from winnow.testbed.options import Options
     from winnow.trace.topology_file import load_topology
 
-    target = load_target_with(target_path, env)
-    target = replace(target, fuzz_weights=target.fuzz_weights | parse_weights(weight or []))
+    target = with_weights(load_target_with(target_path, env), weight)
     topology = load_topology(topology_spec)
     if seed is None:
         seed = secrets.randbelow(10**9)
@@ -126,12 +127,12 @@ def fuzz(
     _finish_run(summary, out, as_json, seed=seed)
 
 
-def parse_weights(settings: list[str]) -> dict[str, float]:
+def with_weights(target: Target, settings: list[str] | None) -> Target:
     from winnow.trace.flaws import FlawError
     from winnow.trace.target_file import check_weights
 
     weights = {}
-    for setting in settings:
+    for setting in settings or ():
         kind, _, number = setting.partition("=")
         try:
             weights[kind] = float(number)
@@ -140,7 +141,7 @@ def parse_weights(settings: list[str]) -> dict[str, float]:
             raise BadInputError(f"--weight {setting}: write it like link-down=10") from error
         except FlawError as flaw:
             raise BadInputError(f"--weight {setting}: {flaw}") from flaw
-    return weights
+    return replace(target, fuzz_weights=target.fuzz_weights | weights)
 
 
 def load_target_with(path: Path, settings: list[str] | None) -> Target:

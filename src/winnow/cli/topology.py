@@ -9,7 +9,7 @@ from winnow.cli.output import JsonFlag, counted, example, note
 app = typer.Typer()
 
 TOPOLOGY_HELP = (
-    "A topology file, or fat-tree:N, leaf-spine:N, ring:N or mesh:N for N switches. "
+    "A topology file, or fat-tree:N, leaf-spine:N, tree:N, ring:N or mesh:N for N switches. "
     'Add ",hosts=H" to choose the count of hosts.'
 )
 

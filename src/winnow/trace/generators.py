@@ -39,6 +39,11 @@ def _mesh(size: int) -> _Wiring:
     return _Wiring(list(itertools.combinations(switches, 2)), switches)
 
 
+def _tree(size: int) -> _Wiring:
+    """A binary tree: with no cycle, it suits a controller that floods."""
+    return _Wiring([(child // 2, child) for child in range(2, size + 1)], range(size // 2 + 1, size + 1))
+
+
 def _leaf_spine(size: int) -> _Wiring:
     spine_count = min(size // 2, 2 if size <= 40 else _MOST_UPLINKS)
     leaves = range(spine_count + 1, size + 1)
@@ -76,6 +81,7 @@ GENERATORS: dict[str, Callable[[int], _Wiring]] = {
     "leaf-spine": _leaf_spine,
     "ring": _ring,
     "mesh": _mesh,
+    "tree": _tree,
 }
 
 
