@@ -22,27 +22,29 @@ NO_TELNET = [
 ]
 
 
-def configuration(topology: Table, vlan_per_tenant: bool, settings: Table) -> Table:
+def configuration(topology: Table, options: argparse.Namespace) -> Table:
     datapaths: Table = {
-        f"s{switch}": {"dp_id": switch, "hardware": "Open vSwitch", "interfaces": {}, **settings}
+        f"s{switch}": {"dp_id": switch, "hardware": "Open vSwitch", "interfaces": {}}
+        | options.settings
         for switch in topology["switches"]
     }
 
     def add_port(switch: int, port: int, interface: Table) -> None:
         datapaths[f"s{switch}"]["interfaces"][str(port)] = interface
 
-    for link in topology["links"]:
-        for near, far in ("ab", "ba"):
-            peer = {"dp": f"s{link[far]}", "port": link[f"{far}_port"]}
-            add_port(link[near], link[f"{near}_port"], {"stack": peer})
     # A port is in one VLAN, so with a VLAN for each tenant no host is free to move.
-    edges = topology["hosts"] + ([] if vlan_per_tenant else topology["spare_ports"])
+    edges = topology["hosts"] + ([] if options.vlan_per_tenant else topology["spare_ports"])
     vlans: Table = {}
     for edge in edges:
-        vlan = edge["tenant"] if vlan_per_tenant else "office"
+        vlan = edge["tenant"] if options.vlan_per_tenant else "office"
         vlans.setdefault(vlan, {"vid": FIRST_VID + len(vlans)})
         add_port(edge["switch"], edge["port"], {"native_vlan": vlan})
-    if topology["links"]:
+    for link in topology["links"]:
+        for near, far in ("ab", "ba"):
+            stacked = {"stack": {"dp": f"s{link[far]}", "port": link[f"{far}_port"]}}
+            trunk = {"tagged_vlans": list(vlans)}
+            add_port(link[near], link[f"{near}_port"], trunk if options.trunks else stacked)
+    if topology["links"] and not options.trunks:
         for priority, switch in enumerate(_roots(topology), start=1):
             datapaths[f"s{switch}"]["stack"] = {"priority": priority}
     return {"vlans": vlans, "acls": {"no-telnet": NO_TELNET}, "dps": datapaths}
@@ -81,6 +83,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--topology", type=Path)
     parser.add_argument("--vlan-per-tenant", action="store_true")
+    parser.add_argument("--trunks", action="store_true", help="join switches with no stack")
     parser.add_argument("--settings", type=json.loads, default={}, help="for every switch")
     parser.add_argument("--toggle", choices=("port", "acl"))
     parser.add_argument("--pid", default="none")
@@ -90,7 +93,7 @@ def main() -> None:
         toggle(config, options.toggle)
     else:
         topology = json.loads(options.topology.read_text())
-        config = configuration(topology, options.vlan_per_tenant, options.settings)
+        config = configuration(topology, options)
     save(config, options.folder)
     if options.pid.isdigit():
         os.kill(int(options.pid), signal.SIGHUP)

@@ -9,6 +9,7 @@ from tests.fabric.messages import apply, flow_mod, match, output
 from tests.fabric.rig import EDGE, LIMITS, MACS, SPARE, TOPOLOGY, Rig
 from winnow.fabric.invariants import Checker
 from winnow.fabric.network import MAX_STORM_COPIES, MAX_WARNINGS, Network
+from winnow.fabric.storms import MAX_PASSES, STORM_WARNING
 from winnow.fabric.switch import Switch, SwitchLike
 from winnow.trace.target import Switches
 from winnow.trace.topology_file import load_topology
@@ -89,6 +90,30 @@ def test_a_broadcast_storm_ends_after_every_port_has_seen_it(rig: Rig) -> None:
         rig.send(flow_mod(instructions=apply(output(of.FLOOD))), switch=switch)
     rig.network.host_send("red1", "red2", 0.0)
     assert rig.network.frames_received == {"red1": 2, "red2": 2, "blue3": 2}
+
+
+def test_a_storm_through_the_controller_ends_with_a_warning(rig: Rig) -> None:
+    for switch in TOPOLOGY.switches:
+        rig.send(TO_CONTROLLER, switch=switch)
+    rig.network.host_send("red1", "red2", 0.0)
+    frame = rig.network.outbox[0][2][-60:]
+    heard = []
+    for _ in range(2 * MAX_PASSES):
+        rig.network.outbox.clear()
+        rig.send(of.packet_out(frame, output(2)))
+        heard += rig.heard()
+    assert len(heard) == MAX_PASSES
+    assert list(rig.network.warnings) == [STORM_WARNING]
+
+
+def test_flow_timeouts_follow_a_faster_clock() -> None:
+    network = Network(TOPOLOGY, 1, LIMITS, speed=10)
+    network.connect(1, 0)
+    network.receive(1, 0, of.HELLO, 5.0)
+    network.receive(1, 0, flow_mod(hard_s=20), 5.0)
+    assert network.next_expiry_s == 7.0
+    network.expire(7.0)
+    assert not network.switches[1].rules()
 
 
 def test_a_storm_whose_headers_keep_changing_ends_too() -> None:

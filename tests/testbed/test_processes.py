@@ -64,3 +64,12 @@ def test_runs_side_by_side_never_get_the_same_port() -> None:
     with closing(Ports()) as one, closing(Ports()) as other, ThreadPoolExecutor(2) as threads:
         taken = threads.map(lambda ports: [ports.reserve() for _ in range(400)], (one, other))
         assert len({port for ports in taken for port in ports}) == 800
+
+
+def test_a_command_can_signal_a_replica_but_not_a_dead_one(tmp_path: Path) -> None:
+    signalling = {"do": "run", "replica": 0, "command": ["sh", "-c", "kill -USR1 {pid}"]}
+    violation = run(tmp_path, toy(), signalling).summary.violation
+    assert violation and violation.witnesses[0].kind == "signal 10"
+    crash = {"do": "controller-crash", "replica": 0}
+    summary = run(tmp_path, toy(), crash, signalling).summary
+    assert summary.violation is None and "kill -USR1" in summary.warnings[0]

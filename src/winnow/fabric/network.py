@@ -6,6 +6,7 @@ from math import inf
 from winnow.fabric.datapath import Effects
 from winnow.fabric.frame import Frame
 from winnow.fabric.paths import Paths
+from winnow.fabric.storms import STORM_WARNING, Storms
 from winnow.fabric.switch import MakeSwitch, Switch
 from winnow.fabric.walk import Arrival
 from winnow.fabric.wiring import LinkEnds, Wiring
@@ -47,6 +48,7 @@ class Network:
         self.warnings: dict[str, None] = {}
         self.masterless = set(topology.switches)  # live ones only
         self.frames_received: Counter[str] = Counter()  # by host
+        self._storms = Storms()
         self._masters: dict[int, int | None] = dict.fromkeys(topology.switches)
         self._mastered_counts = [0] * replicas
         self._expiries_s = dict.fromkeys(topology.switches, inf)
@@ -78,7 +80,11 @@ class Network:
         effects = self.switches[switch].receive(replica, message, now_s * self._speed)
         self._absorb(switch, effects)
         if effects.frames:
-            self._carry(deque(self._cross_links(switch, effects.frames)), now_s)
+            arrivals = self._cross_links(switch, effects.frames)
+            admitted = deque(filter(self._storms.admits, arrivals))
+            if len(admitted) < len(arrivals):
+                self._warn(STORM_WARNING)
+            self._carry(admitted, now_s)
 
     def set_link(self, a: int, b: int, up: bool, now_s: float) -> bool:
         if not self.wiring.set_link(a, b, up):
@@ -117,7 +123,7 @@ class Network:
         self.paths.note_port(switch, port)
         if self.is_up(switch):
             self._absorb(switch, self.switches[switch].set_port(port, True))
-            self._carry(deque([(switch, port, self.wiring.announcement_of(host))]), now_s)
+            self._enter((switch, port, self.wiring.announcement_of(host)), now_s)
         return True
 
     def host_send(self, host: str, to: str, now_s: float) -> bool:
@@ -125,7 +131,7 @@ class Network:
         if sender is None or to not in self.wiring.hosts or not self.is_up(sender.switch):
             return False
         frame = self.wiring.frame_between(host, to)
-        self._carry(deque([(sender.switch, sender.port, frame)]), now_s)
+        self._enter((sender.switch, sender.port, frame), now_s)
         return True
 
     def expire(self, now_s: float) -> None:
@@ -194,6 +200,10 @@ class Network:
                 if (answer := self.wiring.answer_of(host.name, frame)) is not None:
                     arrivals.append((switch, port, answer))
         return arrivals
+
+    def _enter(self, arrival: Arrival, now_s: float) -> None:
+        self._storms.note_sent(arrival[2])
+        self._carry(deque([arrival]), now_s)
 
     def _carry(self, pending: deque[Arrival], now_s: float) -> None:
         """Forward real frames until none is left. A port takes the same frame only once."""

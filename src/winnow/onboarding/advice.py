@@ -75,7 +75,7 @@ def _messages(checkup: Checkup) -> Iterator[Remark]:
     sent = _listing([f"{count:,} {name}" for name, count in counts])
     if checkup.warnings:
         yield Remark("ok", "messages", sent)
-        yield Remark("note", "unsupported", "\n".join(checkup.warnings[:_WARNINGS_SHOWN]))
+        yield Remark("note", "warnings", "\n".join(checkup.warnings[:_WARNINGS_SHOWN]))
     else:
         yield Remark("ok", "messages", f"{sent}\nThe switches supported all of them.")
 
@@ -109,10 +109,12 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
         yield Remark("note", "invariants", 'it asks for the master role, so add "one-master"')
     if checkup.violation_after_faults:
         advice = "That is either your first bug, or `grace` is too short for this controller."
-        text = f"after a link or a switch failed, {_described(checkup.violation_after_faults)}"
+        text = f"after some mild faults, {_described(checkup.violation_after_faults)}"
         yield Remark("note", "faults", f"{text}\n{advice}")
     else:
-        yield Remark("ok", "faults", "they also hold after a link fails and a switch reboots")
+        yield Remark(
+            "ok", "faults", "they also hold after a link failure, a reboot and a host's move"
+        )
 
 
 def _described(violation: Violation) -> str:

@@ -1,7 +1,7 @@
 """Tries a target out, and notes what works.
 
 The run has two parts. The first has no faults, and only that one decides whether the target is
-fit to be fuzzed. The second has two mild ones, since fields only show as volatile in messages
+fit to be fuzzed. The second has a few mild ones, since fields only show as volatile in messages
 that are sent more than once.
 """
 
@@ -99,6 +99,16 @@ class _Scenario:
         switch = self._topology.switches[-1]
         yield from (Line("switch-down", switch=switch), Line("switch-up", switch=switch), SETTLE)
         yield from self._traffic()
+        yield from self._broadcast()
+
+    def _broadcast(self) -> Iterator[Line]:
+        """A host that moves is the only one to broadcast. Next door is the mildest of moves."""
+        for host in self._topology.hosts[:1]:
+            spare_ports = sorted(
+                self._topology.spare_ports, key=lambda at: at.switch != host.switch
+            )
+            for spare in spare_ports[:1]:
+                yield Line("host-move", host=host.name, switch=spare.switch, port=spare.port)
 
     def _traffic(self) -> Iterator[Line]:
         hosts = self._topology.hosts

@@ -41,7 +41,9 @@ def _mesh(size: int) -> _Wiring:
 
 def _tree(size: int) -> _Wiring:
     """A binary tree: with no cycle, it suits a controller that floods."""
-    return _Wiring([(child // 2, child) for child in range(2, size + 1)], range(size // 2 + 1, size + 1))
+    return _Wiring(
+        [(child // 2, child) for child in range(2, size + 1)], range(size // 2 + 1, size + 1)
+    )
 
 
 def _leaf_spine(size: int) -> _Wiring:

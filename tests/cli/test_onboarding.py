@@ -1,0 +1,58 @@
+"""`winnow init` and `winnow check`, as a controller's author meets them."""
+
+import re
+from pathlib import Path
+
+from tests.cli.test_commands import KESTREL, MUTE_CONTROLLER, as_json, winnow, write_target
+from winnow.trace.target_file import load_target
+
+
+def test_a_sound_controller_is_ok_and_its_habits_are_told() -> None:
+    result = as_json("check", KESTREL, "--topology", "leaf-spine:6")
+    assert result["ok"] is True
+    assert [replica["switches"] for replica in result["replicas"]] == [6, 6, 6]
+    assert result["peer_messages"] and result["states"]["leader"]
+    assert result["volatile"] and any("heartbeat" in name for name in result["periodic"])
+
+
+def test_a_controller_that_does_not_start_is_not_ok_and_its_log_is_shown(tmp_path: Path) -> None:
+    target = write_target(tmp_path, "import no_such_library")
+    result = as_json("check", target, "--topology", "ring:3", status=2)
+    assert result["ok"] is False and "no_such_library" in result["error"]
+
+
+def test_a_controller_that_speaks_no_openflow_is_not_ok(tmp_path: Path) -> None:
+    done = winnow("check", write_target(tmp_path, MUTE_CONTROLLER))
+    assert done.returncode == 2
+    assert re.search(r"FAIL +connections +replica 0 shook hands with 0 of 3", done.stdout)
+    assert 'take "one-master" out' in done.stdout
+
+
+def test_an_invariant_that_fails_with_no_faults_is_not_ok(tmp_path: Path) -> None:
+    for path in KESTREL.iterdir():
+        if path.name != "target.toml":
+            (tmp_path / path.name).symlink_to(path)
+    (tmp_path / "rules.py").write_text("def never(network):\n    return 'wrong from the start'\n")
+    text = (KESTREL / "target.toml").read_text()
+    text = re.sub(r"invariants = .*", 'invariants = ["rules.py:never"]\nstartup = 5', text)
+    (tmp_path / "target.toml").write_text(text)
+    result = as_json("check", tmp_path, status=1)
+    assert (result["ok"], result["violation"]["invariant"]) == (False, "rules.py:never")
+
+
+def test_init_writes_a_target_that_loads_and_overwrites_none(tmp_path: Path) -> None:
+    command = ("my-controller", '--name="é"', "--port", "{openflow_port}")
+    assert winnow("init", tmp_path / "mine", "--replicas", "3", "--", *command).returncode == 0
+    target = load_target(tmp_path / "mine")
+    assert (target.name, target.command, target.replicas) == ("mine", command, 3)
+    assert winnow("init", tmp_path / "mine").returncode == 2
+
+
+def test_every_setting_that_init_leaves_as_a_comment_works(tmp_path: Path) -> None:
+    as_json("init", tmp_path)
+    path = tmp_path / "target.toml"
+    path.write_text(re.sub(r'(?m)^# (?=\w+ = |\[\[| +"-r")', "", path.read_text()))
+    (tmp_path / "src").mkdir()
+    (tmp_path / "src" / "main.py").touch()
+    target = load_target(path)
+    assert all((target.install, target.prepare, target.logs, target.states, target.fuzz_commands))

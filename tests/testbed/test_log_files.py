@@ -1,0 +1,40 @@
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tests.testbed.toys import LINK_DOWN, all_of, run, toy
+from winnow.testbed.log_files import LogFile
+from winnow.trace.events import StateChange
+from winnow.trace.target import Target
+
+
+def test_a_log_is_followed_through_half_lines_rotation_and_truncation(tmp_path: Path) -> None:
+    path, lines = tmp_path / "log", list[str]()
+    log = LogFile(path, lines.append)
+    log.read()
+    path.write_text("first\nsec")
+    log.read()
+    with path.open("a") as stream:
+        stream.write("ond\n")
+    path.rename(tmp_path / "log.1")
+    path.write_text("after the rotation\n")
+    log.read()
+    path.write_text("anew\n")
+    log.read()
+    log.close()
+    assert lines == ["first", "second", "after the rotation", "anew"]
+
+
+def logging_to_a_file(target: Target) -> Target:
+    command = ("sh", "-c", '"$@" >> {state_dir}/log 2>&1; exit $?', "sh", *target.command)
+    return replace(target, command=command, logs=("{state_dir}/log",))
+
+
+def test_a_line_in_a_log_file_is_a_state_change(tmp_path: Path) -> None:
+    trace = run(tmp_path, logging_to_a_file(toy()), LINK_DOWN)
+    assert [change.name for change in all_of(trace, StateChange)] == ["rerouted"] * 2
+
+
+def test_a_crash_is_known_by_the_error_in_its_log_file(tmp_path: Path) -> None:
+    violation = run(tmp_path, logging_to_a_file(toy(MODE="crash")), LINK_DOWN).summary.violation
+    assert violation and violation.witnesses[0].place == "ValueError: no port #"
