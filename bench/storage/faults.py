@@ -118,7 +118,7 @@ async def run(folder: Path, seed: int, rounds: int, faults: list[str]) -> bool:
             print(*await inflict(rig, fault, victims, chance), end=" ", flush=True)
             ended_s = time.monotonic()
             await rig.wait_for(
-                lambda report: report.is_serving and not report.damaged,
+                lambda report: report.is_whole,
                 *STORES,
                 timeout_s=240,
             )

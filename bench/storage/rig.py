@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
+from winnow.farm.operate import configure
 from winnow.farm.operate.local import LocalFarm, Node
 from winnow.farm.operate.readiness import bring_up, calling_the_roll
 from winnow.farm.store.client import ReplicatedStorage, connect
@@ -28,6 +29,11 @@ class Rig:
 
     async def up(self) -> None:
         await bring_up(self.farm, [node for node in self.farm.plan(0) if node.role == "store"])
+
+    async def add_group(self) -> None:
+        grown = configure.with_more_stores(self.farm.config(), [configure.LOOPBACK] * len(STORES))
+        configure.save_farm(grown, self.farm.config_folder)
+        await self.up()
 
     def client(
         self, name: str = "client"

@@ -21,6 +21,7 @@ from winnow.trace.errors import BadInputError
 
 if TYPE_CHECKING:
     from winnow.farm.operate.local import LocalFarm
+    from winnow.farm.store.roll_call import Report
 
 app = typer.Typer()
 
@@ -166,6 +167,56 @@ def store(
     from winnow.farm.launcher.store import run_store
 
     run_store(config, name, folder)
+
+
+@app.command(
+    epilog=example("winnow stores --dir farm", "winnow stores --config store.json --wait 600")
+)
+def stores(
+    folder: Annotated[
+        Path | None, typer.Option("--dir", metavar="DIR", help="A folder of `winnow up`.")
+    ] = None,
+    config: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="The stores' file, or the coordinators'.")
+    ] = None,
+    wait_s: Annotated[
+        float, typer.Option("--wait", min=0, metavar="SECONDS", help="Until all are whole.")
+    ] = 0,
+    as_json: JsonFlag = False,
+) -> None:
+    """Ask each store how it is. This needs no quorum. Exits with 3 unless all are whole."""
+    import asyncio
+
+    from winnow.farm.config import AnyConfig, load_config
+    from winnow.farm.operate.local import LocalFarm
+    from winnow.farm.operate.readiness import all_whole, hear_from_stores
+
+    if folder is not None and config is None:
+        access = LocalFarm(folder).config().store.access
+    elif config is not None and folder is None:
+        access = load_config(config, AnyConfig).access
+    else:
+        raise BadInputError("say which farm, with either --dir or --config")
+    if not access.roll_call_secret:
+        raise BadInputError(f"{config}: a worker may not ask; use the stores' file")
+    reports = asyncio.run(hear_from_stores(access, wait_s))
+    rows = [_store_row(store.name, reports.get(store.name)) for store in access.stores]
+    whole = all_whole(access, reports)
+    result = {"whole": whole, "stores": [row for _, row in rows]}
+    status = Status.DONE if whole else Status.REFUSED
+    finish("\n".join(line for line, _ in rows), result, as_json, status)
+
+
+def _store_row(name: str, report: "Report | None") -> tuple[str, dict[str, object]]:
+    if report is None:
+        return f"{name:8} unreachable", {"name": name, "state": "unreachable", "whole": False}
+    remarks = [f"leads {', '.join(report.leads)}"] if report.leads else []
+    remarks += ["NEARLY FULL"] if report.nearly_full else []
+    remarks += [report.detail] if report.detail else []
+    line = f"{name:8} {report.state:11} {report.free_bytes / 2**30:7.1f} GiB free  "
+    fields = ("name", "state", "detail", "free_bytes", "nearly_full", "leads", "positions")
+    row = {field: getattr(report, field) for field in fields} | {"whole": report.is_whole}
+    return (line + "; ".join(remarks)).rstrip(), row
 
 
 def _hosts(text: str) -> list[str]:

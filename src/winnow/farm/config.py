@@ -87,6 +87,12 @@ class WorkerConfig(Section, frozen=True):
     may_install: bool = False
 
 
+class AnyConfig(Struct, frozen=True):
+    """What the three files have in common."""
+
+    access: Access
+
+
 Config = TypeVar("Config", bound=Struct)
 
 

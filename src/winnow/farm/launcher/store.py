@@ -104,10 +104,11 @@ class Store:
         return structs.replace(
             report,
             state="serving" if watch.caught_up else "catching-up",
-            detail=f"damaged: {', '.join(report.damaged)}" if report.damaged else "",
+            detail=watch.complaint(),
             in_touch=watch.in_touch,
             positions={name: replica.last_sequence for name, replica in watch.replicas.items()},
             wants_restart=watch.reason_to_restart is not None,
+            leads=tuple(name for name, replica in watch.replicas.items() if replica.leads),
             ledger_lost=watch.ledger_lost,
         )
 

@@ -70,6 +70,15 @@ class Watch:
     def in_touch(self) -> bool:
         return self._has_routes and len(self._others()) >= QUORUM - 1
 
+    def complaint(self) -> str:
+        if not self.in_touch:
+            return "it is in touch with too few other stores"
+        if self.ledger_lost:
+            return f"no store has a good copy of message {self.ledger_lost} of the ledger"
+        if self._disk.damaged:
+            return f"to be fetched afresh, being damaged: {', '.join(sorted(self._disk.damaged))}"
+        return self.reason_to_restart or ""
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_beaconing())

@@ -4,13 +4,13 @@ import asyncio
 import contextlib
 import ssl
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 
 import httpx
 
 from winnow.farm.config import QUORUM, Access
 from winnow.farm.operate.local import LocalFarm, Node
-from winnow.farm.store.roll_call import Report, RollCall
+from winnow.farm.store.roll_call import FRESH_S, Report, RollCall
 
 READY_S = 60.0
 # Once there is a quorum, how long to wait for the other stores. A refill may take much longer.
@@ -31,6 +31,19 @@ async def calling_the_roll(access: Access) -> AsyncIterator[RollCall]:
     finally:
         calling.cancel()
         await asyncio.wait([calling])
+
+
+async def hear_from_stores(access: Access, wait_s: float) -> dict[str, Report]:
+    """The reports of those that answer, as soon as all are whole or the time is up."""
+    deadline_s = time.monotonic() + max(wait_s, FRESH_S / 2)
+    async with calling_the_roll(access) as roll_call:
+        while not all_whole(access, roll_call.reports()) and time.monotonic() < deadline_s:
+            await asyncio.sleep(0.05)
+        return roll_call.reports()
+
+
+def all_whole(access: Access, reports: Mapping[str, Report]) -> bool:
+    return sum(report.is_whole for report in reports.values()) == len(access.stores)
 
 
 async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:

@@ -36,6 +36,14 @@ class NotDeliveredError(NoAnswerError):
     """The request certainly reached nobody."""
 
 
+class _Client(Client):
+    async def _close(self, status: int, do_cbs: bool = True) -> None:
+        # nats-py flushes even a connection that is lost, and then never gets to its cleaning up.
+        if not self.is_connected:
+            self._pending, self._pending_data_size = [], 0
+        await super()._close(status, do_cbs)
+
+
 def host_and_port(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
@@ -48,7 +56,7 @@ async def dial(access: Access, store: StoreAddress, account: Account, ping_s: in
         logger.log(logging.WARNING if refused else logging.DEBUG, "%s: %r", store.name, error)
 
     tls = ssl.create_default_context(cadata=access.authority) if access.authority else None
-    client = Client()
+    client = _Client()
     try:
         await client.connect(
             f"nats://{host_and_port(store.host, store.client_port)}",

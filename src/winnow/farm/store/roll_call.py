@@ -38,6 +38,7 @@ class Report(Struct, frozen=True):
     nearly_full: bool = False
     in_touch: bool = False  # its server has routes to enough others for a quorum
     positions: dict[str, int] = {}  # the last sequence number of each stream
+    leads: tuple[str, ...] = ()
     wants_restart: bool = False
     damaged: tuple[str, ...] = ()  # the streams whose replicas are due to be fetched afresh
     ledger_lost: int = 0  # the last message of the ledger of which it could find no copy anywhere
@@ -45,6 +46,10 @@ class Report(Struct, frozen=True):
     @property
     def is_serving(self) -> bool:
         return self.state == "serving" and self.in_touch
+
+    @property
+    def is_whole(self) -> bool:
+        return self.is_serving and not (self.damaged or self.wants_restart or self.ledger_lost)
 
 
 class _Datagram(Struct, frozen=True):

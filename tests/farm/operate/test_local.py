@@ -1,0 +1,66 @@
+"""`winnow up` and `winnow down`, as a script sees them."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from winnow.farm.operate.local import LocalFarm
+
+WINNOW = str(Path(sys.executable).with_name("winnow"))
+
+
+def winnow(*arguments: object, status: int = 0) -> dict[str, Any]:
+    ended = subprocess.run([WINNOW, *map(str, arguments), "--json"], capture_output=True, text=True)
+    assert ended.returncode == status, ended.stderr
+    result: dict[str, Any] = json.loads(ended.stdout)
+    return result
+
+
+@pytest.fixture
+def folder(tmp_path: Path) -> Iterator[Path]:
+    yield tmp_path
+    LocalFarm(tmp_path).stop()
+
+
+def test_up_restarts_just_the_nodes_that_were_killed_at_the_same_url(folder: Path) -> None:
+    first = winnow("up", "--dir", folder, "--workers", 2, "--detach")
+    nodes = {node["name"]: node for node in first["nodes"]}
+    assert [node["role"] for node in first["nodes"]] == ["store"] * 5 + ["coordinator"] * 3 + [
+        "worker"
+    ] * 2
+    assert all(os.getpgid(node["pid"]) == node["pid"] for node in first["nodes"])
+
+    killed = {"store1", "store4", "coordinator2", "worker1"}
+    for name in killed:
+        os.killpg(nodes[name]["pid"], signal.SIGKILL)
+    shutil.rmtree(nodes["store4"]["dir"], ignore_errors=True)
+    second = winnow("up", "--dir", folder, "--detach")
+    assert (second["url"], second["token"]) == (first["url"], first["token"])
+    assert {node["name"] for node in second["nodes"] if node != nodes[node["name"]]} == killed
+    assert winnow("stores", "--dir", folder, "--wait", 120)["whole"]
+
+    os.killpg(nodes["store2"]["pid"], signal.SIGSTOP)
+    assert winnow("down", "--dir", folder)["url"] == first["url"]
+    assert not any(node.alive for node in LocalFarm(folder).nodes())
+    assert not winnow("stores", "--dir", folder, status=3)["whole"]
+
+
+def test_a_farm_in_the_foreground_stops_with_its_command(folder: Path) -> None:
+    command = [WINNOW, "up", "--dir", str(folder), "--workers", "0", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as foreground:
+        assert foreground.stdout is not None
+        assert len(json.loads(foreground.stdout.readline())["nodes"]) == 8
+        foreground.terminate()
+    assert not any(node.alive for node in LocalFarm(folder).nodes())
+
+
+def test_down_on_a_folder_without_a_farm_is_bad_input(folder: Path) -> None:
+    assert "holds no farm" in winnow("down", "--dir", folder, status=2)["error"]
