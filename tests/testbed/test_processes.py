@@ -73,3 +73,10 @@ def test_a_command_can_signal_a_replica_but_not_a_dead_one(tmp_path: Path) -> No
     crash = {"do": "controller-crash", "replica": 0}
     summary = run(tmp_path, toy(), crash, signalling).summary
     assert summary.violation is None and "kill -USR1" in summary.warnings[0]
+
+
+def test_no_signal_reaches_a_replica_that_is_still_starting(tmp_path: Path) -> None:
+    restart = [{"do": f"controller-{what}", "replica": 0} for what in ("crash", "start", "pause")]
+    signalling = {"do": "run", "replica": 0, "command": ["sh", "-c", "kill -USR1 {pid}"]}
+    resume = {"do": "controller-resume", "replica": 0}
+    assert run(tmp_path, toy(), *restart, signalling, resume).summary.violation is None

@@ -69,19 +69,15 @@ class Process:
 
     def first_pid(self) -> int | None:
         """Of the command itself, while it lives."""
-        self._await_command()
         return next(iter(self.pids()), None)
 
     def is_idle(self) -> bool:
         return not self._is_watched or self._probe.is_idle()
 
     def send_signal(self, number: signal.Signals) -> None:
-        self._await_command()
-        keeper.send_signal(self.pids(), number)
-
-    def _await_command(self) -> None:
         if not self._news and self._is_watched:
             self._serve_lifeline()  # waits until the keeper has made the process
+        keeper.send_signal(self.pids(), number)
 
     def kill(self) -> None:
         """Returns at once. The keeper finishes the work, and `wait` waits for that."""

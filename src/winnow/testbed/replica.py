@@ -66,15 +66,17 @@ class Replica:
         return "\n".join(self.process.tail) if self.process else ""
 
     def run(
-        self, command: Sequence[str], on_line: Callable[[str], None] = lambda line: None
+        self,
+        command: Sequence[str],
+        on_line: Callable[[str], None] = lambda line: None,
+        pid: int | None = None,
     ) -> Process:
         """Runs any command with this replica's placeholders and environment."""
         added = self._target.env | self._options.env
         # A state change that sat in an output buffer would be seen late, or never.
         env = {"PYTHONUNBUFFERED": "1", **os.environ}
         env |= {name: expand(value, self._values) for name, value in added.items()}
-        pid = self.process.first_pid() if self.process and self.is_alive else None
-        # For a dead replica it is no number, so that a signal can reach nobody else.
+        # A word and no number, so that a signal for a dead replica can reach nobody else.
         values = self._values | {"pid": str(pid or "none")}
         words = [expand(word, values) for word in (*self._options.wrapper, *command)]
         return Process(words, env, self._workspace.here, self._poller, on_line)

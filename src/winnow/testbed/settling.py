@@ -70,7 +70,8 @@ def settle(
     testbed: Testbed, quiet_s: float, *, grace_s: float, awaits_takeover: bool = False
 ) -> Settled:
     """With `awaits_takeover`, the master has just been cut off, and an election is to come."""
-    _await_starting_replicas(testbed)
+    for replica in testbed.replicas:
+        testbed.await_listening(replica.number)
     clock = _GraceClock(testbed, grace_s)
     violation, looked_at = None, None
     violated_since_s = sound_since_s = 0.0
@@ -98,15 +99,6 @@ def settle(
         if clock.is_exhausted():
             return Settled(violation, was_starved=True)
     return Settled(testbed.crash)
-
-
-def _await_starting_replicas(testbed: Testbed) -> None:
-    """A replica that was started again gets as long to listen as it got the first time."""
-    for replica, port in zip(testbed.replicas, testbed.control_ports, strict=True):
-        while replica.is_running and not port.has_been_reached and not testbed.crash:
-            if testbed.now_s > replica.started_s + testbed.target.check.startup_s:
-                break
-            testbed.turn()
 
 
 def is_violated(testbed: Testbed) -> bool:

@@ -206,9 +206,22 @@ class Testbed:
         else:
             self.recording.warn(violation.witnesses[0].text)
 
+    def await_listening(self, number: int) -> bool:
+        """A replica that was started again gets as long to listen as it got the first time."""
+        replica, port = self.replicas[number], self.control_ports[number]
+        while replica.is_running and not port.has_been_reached and not self.crash:
+            if self.now_s > replica.started_s + self.target.check.startup_s:
+                break
+            self.turn()
+        return port.has_been_reached
+
     def run_command(self, number: int, command: tuple[str, ...]) -> Process:
         """Returns once the command has ended, or has had as long as a start-up may take."""
-        process = self.replicas[number].run(command)
+        replica, pid = self.replicas[number], None
+        # A signal that came before the program had its handlers would kill it, by our fault.
+        if any("{pid}" in word for word in command) and self.await_listening(number):
+            pid = replica.process.first_pid() if replica.process else None
+        process = replica.run(command, pid=pid)
         try:
             self.turn_until(lambda: process.exit_status is not None, self.target.check.startup_s)
         finally:
