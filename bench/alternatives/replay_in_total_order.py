@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from bench.alternatives.replay_by_timing import finish
 from winnow.replay.attempt import Subsequence
 from winnow.replay.bursts import Event, Reader, Step
-from winnow.replay.fingerprints import Printer, Typer
+from winnow.replay.fingerprints import Printer, Sorter
 from winnow.replay.parts import Parts
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Channel, Moment
@@ -40,7 +40,8 @@ class OutOfTimeError(Exception):
 class _Buffer:
     def __init__(self, reader: Reader) -> None:
         self._printer = Printer(reader.lore)
-        self._typer = Typer(reader.lore, self._printer)
+        self._sorter = Sorter(reader.lore, self._printer, reader.quiet_s)
+        self._now_s = 0.0
         self._queues = Queues()
         self._buffered: dict[Hashable, deque[int]] = defaultdict(deque)
         self.orders = self._queues.orders
@@ -48,7 +49,7 @@ class _Buffer:
 
     def sent(self, position: int, channel: Channel, data: bytes) -> Fate:
         source, dest = channel.source, channel.dest
-        name, is_chatter = self._typer.of_message(source, dest, data)
+        name, is_chatter, _ = self._sorter.of_message(source, dest, data, self._now_s)
         if is_chatter or self.parts is None:
             return self._queues.admit(position, channel)
         ends = self.parts.recorded_node(source), self.parts.recorded_node(dest)
@@ -77,7 +78,7 @@ class _Buffer:
         """Not waited for, which can only spare it timeouts."""
 
     def tick(self, moment: Moment) -> None:
-        """It knows nothing of idleness."""
+        self._now_s = moment.now_s
 
 
 def replay_in_total_order(
@@ -90,7 +91,7 @@ def replay_in_total_order(
         buffer.parts = parts = Parts(header.target.replicas, run.testbed.network.leading_replica)
         last_us = int(1e6 * trace.summary.startup_s)
         for burst in reader.bursts:
-            events = [each for each in burst.events if not each.is_chatter]
+            events = [each for each in burst.events if not each.sort.is_chatter]
             items: list[Step | Event] = [*burst.steps, *events]
             for item in sorted(items, key=lambda each: each.position):
                 if run.is_over:
@@ -115,7 +116,7 @@ def _await(run: Run, buffer: _Buffer, reader: Reader, event: Event, gap_s: float
     message = event.record
     if not isinstance(message, Message):
         return
-    fingerprint = (message.source, message.dest), event.type, reader.print_of(message).masked
+    fingerprint = (message.source, message.dest), event.sort.type, reader.print_of(message).masked
     is_lost = message.fate is Fate.LOST
     if not run.testbed.turn_until(lambda: buffer.take(fingerprint, is_lost), gap_s + _PATIENCE_S):
         buffer.let_all_go()

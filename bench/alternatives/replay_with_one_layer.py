@@ -29,7 +29,7 @@ class ExactReplayer(Replayer):
 
     def _replay_of(self, plan: Plan) -> Replay:
         def exact(known: Known) -> Known:
-            return _ExactlyKnown(known.type, known.is_chatter, known.exact, known.masked)
+            return _ExactlyKnown(known.sort, known.exact, known.masked)
 
         stages = tuple(
             replace(
@@ -68,4 +68,4 @@ def _loose_victim(victim: Victim) -> Victim:
 
 
 def _loose(known: Known) -> Known:
-    return Known(known.type, known.is_chatter, frozenset(), frozenset())
+    return Known(known.sort._replace(is_masters=None), frozenset(), frozenset())

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import pytest
 
 from tests.replay.stage import TOPOLOGY
-from winnow.replay.fingerprints import Printer, Typer
+from winnow.replay.fingerprints import Printer, Sorter
 from winnow.replay.learning import learn
 from winnow.trace.events import NO_CAUSE, Fate, Header, Input, Message, Record, Summary, Trace
 from winnow.trace.lines import Line
@@ -52,9 +52,9 @@ def _trace(dialect: Dialect) -> Trace:
 @pytest.mark.parametrize("dialect", [as_json, as_words, as_binary])
 def test_heartbeats_are_chatter_and_news_is_not(dialect: Dialect) -> None:
     lore = learn(_trace(dialect), Fingerprints())
-    typer = Typer(lore, Printer(lore))
-    assert typer.of_message(~2, ~0, dialect(999, 5, None))[1]
-    assert not typer.of_message(~2, ~0, dialect(999, 5, 4))[1]
+    sorter = Sorter(lore, Printer(lore), 0.02)
+    assert sorter.of_message(~2, ~0, dialect(999, 5, None), 0.0).is_chatter
+    assert not sorter.of_message(~2, ~0, dialect(999, 5, 4), 0.0).is_chatter
 
 
 @pytest.mark.parametrize("dialect", [as_json, as_words, as_binary])

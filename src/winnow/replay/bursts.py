@@ -8,23 +8,32 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from winnow.replay.fingerprints import Lore, Print, Printer, Typer
+from winnow.replay.fingerprints import Lore, Print, Printer, Sort, Sorter
 from winnow.replay.learning import WAVE_US
 from winnow.replay.plan import Known
-from winnow.trace.events import Caught, Fate, Input, Message, Record, Settle, StateChange
+from winnow.trace.events import (
+    Caught,
+    Connection,
+    Fate,
+    Input,
+    Message,
+    Record,
+    Settle,
+    StateChange,
+)
 from winnow.trace.lines import Line, Selector
 from winnow.trace.selecting import selects
 
 _MAX_PRINTS = 256
+_PROMPTS = (Input, Connection)
 
 
 @dataclass(slots=True)
 class Event:
     position: int
     record: Message | StateChange
-    type: str
-    is_chatter: bool
-    is_reflex: bool  # a switch's report of an input, which comes at once in every run
+    sort: Sort
+    is_reflex: bool  # a switch's report of an input, or its HELLO, which comes at once in every run
     wave: list["Event"] = field(repr=False)  # those of its type that came without a break
 
     @property
@@ -33,7 +42,7 @@ class Event:
 
     @property
     def is_work(self) -> bool:
-        return not (self.is_chatter or self.is_reflex)
+        return not (self.sort.is_chatter or self.is_reflex)
 
 
 @dataclass(slots=True)
@@ -71,7 +80,8 @@ class Burst:
 
     @cached_property
     def events(self) -> list[Event]:
-        return list(self._reader.events(self.steps[0].window_start, self._end))
+        first = self.steps[0]
+        return list(self._reader.events(first.window_start, self._end, first.master_before))
 
     @cached_property
     def _positions(self) -> list[int]:
@@ -86,17 +96,16 @@ class Burst:
     def event_at(self, position: int) -> Event:
         """A trigger may lie before the burst, in the settle that ended the last one."""
         found = self.between(position, position + 1)
-        return found[0] if found else next(self._reader.events(position, position + 1))
+        return found[0] if found else next(self._reader.events(position, position + 1, None))
 
     def known(self, event: Event, *, alone: bool = False, with_others: bool = False) -> Known:
         prints = self.prints([event] if alone else event.wave)
         others: list[Event] = []
         if with_others:
-            same_type = (each for each in self.events if each.type == event.type)
+            same_type = (each for each in self.events if each.sort == event.sort)
             others = [each for each in same_type if each.wave is not event.wave]
         return Known(
-            event.type,
-            event.is_chatter,
+            event.sort,
             exact=frozenset(each.exact for each in prints),
             masked=frozenset(each.masked for each in prints),
             others=frozenset(each.masked for each in self.prints(others)),
@@ -107,7 +116,8 @@ class Burst:
 
 
 class Reader:
-    def __init__(self, records: list[Record], lore: Lore) -> None:
+    def __init__(self, records: list[Record], lore: Lore, quiet_s: float) -> None:
+        self.quiet_s = quiet_s
         self.records = records
         self.lore = lore
         self.printer = Printer(lore)
@@ -166,22 +176,25 @@ class Reader:
                 return position
         return None
 
-    def events(self, start: int, end: int) -> Iterator[Event]:
-        typer = Typer(self.lore, self.printer)
-        waves: dict[str, list[Event]] = {}
+    def events(self, start: int, end: int, master: int | None) -> Iterator[Event]:
+        sorter = Sorter(self.lore, self.printer, self.quiet_s)
+        sorter.master = master
+        waves: dict[Sort, list[Event]] = {}
         for position in range(start, end):
             record = self.records[position]
             if type(record) is Message:
-                name, is_chatter = typer.of_message(record.source, record.dest, record.data)
-                is_reflex = record.source >= 0 and type(self.records[record.cause]) is Input
+                time_s = record.time_us / 1e6
+                sort = sorter.of_message(record.source, record.dest, record.data, time_s)
+                is_reflex = record.source >= 0 and type(self.records[record.cause]) in _PROMPTS
             elif type(record) is StateChange:
-                (name, is_chatter), is_reflex = typer.of_state(record), False
+                sort, is_reflex = sorter.of_state(record), False
             else:
+                sorter.master = record.master if type(record) is Input else sorter.master
                 continue
-            wave = waves.get(name)
+            wave = waves.get(sort)
             if wave is None or record.time_us - wave[-1].time_us > WAVE_US:
-                wave = waves[name] = []
-            wave.append(Event(position, record, name, is_chatter, is_reflex, wave))
+                wave = waves[sort] = []
+            wave.append(Event(position, record, sort, is_reflex, wave))
             yield wave[-1]
 
     def print_of(self, record: Message | StateChange) -> Print:

@@ -15,7 +15,7 @@ from winnow.replay.bursts import Burst, Event, Reader, Step, went_freely
 from winnow.replay.learning import WAVE_US
 from winnow.replay.plan import Await, Fence, Pause, Race, Victim
 from winnow.trace.events import Input, Message, Node, StateChange
-from winnow.trace.lines import Direction, Selector
+from winnow.trace.lines import Direction, ReplicaName, Selector
 from winnow.trace.openflow_types import type_of
 from winnow.trace.selecting import selects
 from winnow.trace.shapes import body_of, is_text, words_of
@@ -70,7 +70,7 @@ class Causality:
             return None
         event = burst.event_at(step.trigger)
         recorded_s = self._waited_s(step, event)
-        if (event.is_chatter and is_kept) or (
+        if (event.sort.is_chatter and is_kept) or (
             causes.is_sure and isinstance(event.record, StateChange)
         ):
             timeout_s = self._grace_s
@@ -80,7 +80,7 @@ class Causality:
             timeout_s = recorded_s
         return Await(
             ordering_id(step.position, Kind.TRIGGER),
-            burst.known(event, with_others=not event.is_chatter),
+            burst.known(event, with_others=not event.sort.is_chatter),
             step.line.after,
             is_trigger=True,
             is_sure=causes.is_sure,
@@ -93,12 +93,12 @@ class Causality:
         """For each type of event that began anew before the input, the last wave of it."""
         window = burst.between(step.window_start, step.position)
         starts = [event for event in window if event.wave[0] is event and event.is_work]
-        counts = Counter(event.type for event in starts)
-        earlier = {event.type for event in burst.between(0, step.window_start)}
-        latest = sorted({event.type: event for event in starts}.values(), key=_position)
+        counts = Counter(event.sort for event in starts)
+        earlier = {event.sort for event in burst.between(0, step.window_start)}
+        latest = sorted({event.sort: event for event in starts}.values(), key=_position)
         awaits = []
         for event in latest:
-            if step.trigger is not None and event.type == burst.event_at(step.trigger).type:
+            if step.trigger is not None and event.sort.is_like(burst.event_at(step.trigger).sort):
                 continue
             # Which switches are told, and whether any is, depends on the paths that were chosen.
             is_sure = causes.is_sure and (causes.kept == 1 or not _is_openflow(event))
@@ -109,13 +109,13 @@ class Causality:
                 Await(
                     ordering_id(event.position, Kind.AWAIT),
                     burst.known(event),
-                    self.selector_for(event),
+                    self._selector_for(event, step.master_before),
                     is_trigger=False,
                     is_sure=is_sure,
                     recorded_s=recorded_s,
                     timeout_s=1.5 * recorded_s + self._quiet_s if is_sure else recorded_s,
-                    waves=1 if step.line.after else counts[event.type],
-                    is_first=event.type not in earlier and counts[event.type] == 1,
+                    waves=1 if step.line.after else counts[event.sort],
+                    is_first=event.sort not in earlier and counts[event.sort] == 1,
                     then_s=then_s if is_anchor and then_s <= self._quiet_s else 0.0,
                 )
             )
@@ -126,26 +126,27 @@ class Causality:
         return max(waited_s - (step.line.wait_s if step.line.after else 0.0), 0.0)
 
     def fence(self, burst: Burst, step: Step, causes: Causes) -> Fence:
-        passing = {event.type for event in burst.between(causes.first_kept_at, step.position)}
+        passing = {event.sort for event in burst.between(causes.first_kept_at, step.position)}
         fence_id = ordering_id(step.position, Kind.FENCE)
         for event in burst.following(step.position):
             record = event.record
             is_from_replica = isinstance(record, Message) and record.source < 0
-            if is_from_replica and event.is_work and event.type not in passing:
+            if is_from_replica and event.is_work and event.sort not in passing:
                 if event.time_us - step.due_us > 1e6 * self._quiet_s:
                     break
                 channels = min(len({_ends(each) for each in event.wave}), _MAX_FENCED_CHANNELS)
-                return Fence(fence_id, frozenset(passing), self.selector_for(event), channels)
+                next_up = self._selector_for(event, "master")
+                return Fence(fence_id, frozenset(passing), next_up, channels)
         return Fence(fence_id, frozenset(passing))
 
     def races(self, burst: Burst, step: Step, end: int) -> Iterator[Race]:
         """At each receiver, the order of the first message of each type from each sender."""
         arrivals: dict[Node, dict[tuple[Node, str], Event]] = {}
         for event in burst.between(step.position, end):
-            is_plain = not event.is_chatter and went_freely(event)
+            is_plain = not event.sort.is_chatter and went_freely(event)
             if is_plain and not (event.is_reflex or _is_in_a_crowd(event)):
                 source, dest = _ends(event)
-                arrivals.setdefault(dest, {}).setdefault((source, event.type), event)
+                arrivals.setdefault(dest, {}).setdefault((source, event.sort.type), event)
         for dest, firsts in arrivals.items():
             for ((first_source, _), first), ((source, _), second) in pairwise(firsts.items()):
                 apart_us = second.time_us - first.time_us
@@ -153,7 +154,13 @@ class Causality:
                     is_timed = first_source < 0 and apart_us > WAVE_US
                     race_id = ordering_id(second.position, Kind.RACE)
                     yield Race(
-                        race_id, dest, source, second.type, first_source, first.type, is_timed
+                        race_id,
+                        dest,
+                        source,
+                        second.sort.type,
+                        first_source,
+                        first.sort.type,
+                        is_timed,
                     )
 
     def victim(self, burst: Burst, step: Step) -> Victim | None:
@@ -164,28 +171,28 @@ class Causality:
         event = burst.event_at(position)
         selector = step.line.selector or Selector()
         rivals = [each for each in event.wave if selects(selector, each.record)]
-        known = burst.known(event, alone=True, with_others=not event.is_chatter)
+        known = burst.known(event, alone=True, with_others=not event.sort.is_chatter)
         return Victim(known, *_ends(event), has_rivals=len(rivals) > 1)
 
-    def selector_for(self, event: Event) -> Selector:
-        """Names events of this type, as well as a scenario can."""
+    def _selector_for(self, event: Event, master: ReplicaName | None) -> Selector:
+        """Names events of this sort, as well as a scenario can."""
         record = event.record
+        replica = master if event.sort.is_masters else None
         if isinstance(record, StateChange):
-            return Selector(state=record.name)
+            return Selector(state=record.name, replica=replica)
         if _is_openflow(event):
             direction: Direction = "to-switch" if record.source < 0 else "to-controller"
-            return Selector(direction=direction, type=type_of(record.data))
-        return self._peer_selector(record)
+            return Selector(direction=direction, type=type_of(record.data), replica=replica)
+        return self._peer_selector(record, replica)
 
-    def _peer_selector(self, message: Message) -> Selector:
+    def _peer_selector(self, message: Message, sender: ReplicaName | None) -> Selector:
         body = body_of(message.data)
         words = [word for word in words_of(body)[0] if word not in self._reader.lore.dull_words]
         if not words:
-            return Selector(sender=~message.source, receiver=~message.dest)
+            return Selector(sender=~message.source if sender is None else sender)
         quoted = b'"' + words[0] + b'"'
-        return Selector(
-            contains=(quoted if is_text(body) and quoted in body else words[0]).decode()
-        )
+        word = quoted if is_text(body) and quoted in body else words[0]
+        return Selector(sender=sender, contains=word.decode())
 
 
 def _position(event: Event) -> int:
@@ -200,7 +207,7 @@ def _ends(event: Event) -> tuple[Node, Node]:
 def _replica_behind(event: Event) -> int | None:
     if isinstance(event.record, StateChange):
         return event.record.replica
-    return ~event.record.source if event.record.source < 0 and not event.is_chatter else None
+    return ~event.record.source if event.record.source < 0 and not event.sort.is_chatter else None
 
 
 def _is_openflow(event: Event) -> bool:

@@ -8,6 +8,7 @@ The type is cheap, and is worked out for every event. The other two are worked o
 few events that the gate is looking for.
 """
 
+from typing import NamedTuple
 from zlib import crc32
 
 from msgspec import Struct
@@ -79,34 +80,62 @@ class Printer:
         return crc32(b"\0".join(value for _, value in stable), crc32(rest))
 
 
-class Typer:
-    """Gives each event of one run its type, and says whether it is chatter.
+class Sort(NamedTuple):
+    """All that is known of an event without a look at its fields."""
 
-    The answer to a real message often looks just like the answer to a heartbeat, so the first
-    message back after a real one is no chatter, whatever its form.
+    type: str
+    is_chatter: bool
+    # Whether the replica that sent it, or to which a switch did, was master. None if none was.
+    is_masters: bool | None
+
+    def is_like(self, other: "Sort") -> bool:
+        return self[:2] == other[:2] and self.has_part_of(other)
+
+    def has_part_of(self, other: "Sort") -> bool:
+        parts = (self.is_masters, other.is_masters)
+        return None in parts or self.is_masters == other.is_masters
+
+
+class Sorter:
+    """Sorts the events of one run, in their order.
+
+    The answer to a real message often looks just like chatter: an acknowledgement like that of a
+    heartbeat, a handshake's question like a poll. So the first message back after a real one is no
+    chatter, whatever its type, and neither is a switch's answer to that.
     """
 
-    def __init__(self, lore: Lore, printer: Printer) -> None:
+    def __init__(self, lore: Lore, printer: Printer, quiet_s: float) -> None:
         self._periodic = lore.periodic
         self._printer = printer
-        self._unanswered: set[tuple[Node, Node]] = set()
+        self._quiet_s = quiet_s
+        self._answer_due_s: dict[tuple[Node, Node], float] = {}
+        self.master: int | None = None
 
-    def of_message(self, source: Node, dest: Node, data: bytes) -> tuple[str, bool]:
+    def of_message(self, source: Node, dest: Node, data: bytes, time_s: float) -> Sort:
+        is_answer = self._answer_due_s.pop((source, dest), -1.0) >= time_s
         if source >= 0 or dest >= 0:
-            name = openflow_type(data)
-            return name, name in self._periodic
-        kind, form = self._printer.kind_and_form(data)
-        is_answer = (source, dest) in self._unanswered
-        self._unanswered.discard((source, dest))
-        if form in self._periodic and not is_answer:
-            return f"periodic {kind}", True
-        if not is_answer:
-            self._unanswered.add((dest, source))
-        return f"peer {kind}", False
+            name = form = openflow_type(data)
+        else:
+            kind, form = self._printer.kind_and_form(data)
+            name = f"peer {kind}"
+        is_periodic = form in self._periodic
+        if source >= 0:
+            is_question = not is_periodic
+        elif dest >= 0:
+            is_question = is_periodic and is_answer
+        else:
+            is_question = not (is_periodic or is_answer)
+        if is_question:
+            self._answer_due_s[dest, source] = time_s + self._quiet_s
+        replica = source if source < 0 else dest
+        return Sort(name, is_periodic and not is_answer, self._is_master(replica))
 
-    def of_state(self, change: StateChange) -> tuple[str, bool]:
-        name = f"state {change.name}"
-        return name, name in self._periodic
+    def of_state(self, change: StateChange) -> Sort:
+        name, node = f"state {change.name}", ~change.replica
+        return Sort(name, name in self._periodic, self._is_master(node))
+
+    def _is_master(self, replica: Node) -> bool | None:
+        return None if self.master is None else self.master == ~replica
 
     def forget(self) -> None:
-        self._unanswered.clear()
+        self._answer_due_s.clear()

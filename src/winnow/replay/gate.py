@@ -20,7 +20,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from winnow.replay.attempt import Tally
-from winnow.replay.fingerprints import Printer, Typer
+from winnow.replay.fingerprints import Printer, Sorter
 from winnow.replay.live import Live, count_match
 from winnow.replay.parts import Parts
 from winnow.replay.plan import Await, Fence, Layer, Plan, Stage
@@ -59,7 +59,7 @@ class Gate:
         self._plan = plan
         self._parts = parts
         self._printer = Printer(plan.lore)
-        self._typer = Typer(plan.lore, self._printer)
+        self._sorter = Sorter(plan.lore, self._printer, plan.quiet_s)
         self.tally = Tally()
         self._queues = Queues(on_freed=lambda position: self._races.went(position))
         self._races = Races(self._queues, plan.quiet_s, self.tally)
@@ -96,17 +96,17 @@ class Gate:
         if not self._is_listening:
             return self._queues.admit(position, channel)
         source, dest = channel.source, channel.dest
-        name, is_chatter = self._typer.of_message(source, dest, data)
-        event = Live(position, source, dest, data, name, is_chatter, self._moment.now_s)
+        sort = self._sorter.of_message(source, dest, data, self._moment.now_s)
+        event = Live(position, source, dest, data, sort, self._moment.now_s)
         self._events.append(event)
         if self.snares.armed and (fate := self.snares.sent(event, channel)) is not None:
             return fate
         if self._aim and self._is_early(event, self._aim):
             self._early_since = self._early_since or self._moment
             return self._queues.admit(position, channel, _EARLY)
-        if is_chatter:
+        if sort.is_chatter:
             return self._queues.admit(position, channel)
-        if self._fence and source < 0 and name not in self._fence.passing:
+        if self._fence and source < 0 and sort not in self._fence.passing:
             self._fenced_since = self._fenced_since if self._fenced else self._moment
             self._fenced.append(event)
             self._binding_ids.add(self._fence.id)
@@ -114,7 +114,8 @@ class Gate:
         if not self._races.is_on:
             return self._queues.admit(position, channel)
         recorded = self._parts.recorded_node
-        race = self._races.sent(position, (recorded(dest), recorded(source), name), self._moment)
+        arrival = recorded(dest), recorded(source), sort.type
+        race = self._races.sent(position, arrival, self._moment)
         is_free = race is None and not self._queues.is_blocked(channel)
         fate = self._queues.admit(position, channel, race)
         if is_free:
@@ -122,17 +123,13 @@ class Gate:
         return fate
 
     def _is_early(self, event: Live, aim: Watch) -> bool:
-        is_aimed_at = event.type == aim.awaited.event.type and event.fits(aim.selector)
-        return (
-            is_aimed_at and not event.is_chatter and any(each is not aim for each in self._watches)
-        )
+        is_aimed_at = event.sort.is_like(aim.awaited.event.sort) and event.fits(aim.selector)
+        has_more_to_wait_for = any(each is not aim for each in self._watches)
+        return is_aimed_at and has_more_to_wait_for and not event.sort.is_chatter
 
     def state_changed(self, position: int, change: StateChange) -> None:
-        name, is_chatter = self._typer.of_state(change)
-        node = ~change.replica
-        self._events.append(
-            Live(position, node, node, change, name, is_chatter, self._moment.now_s)
-        )
+        node, sort = ~change.replica, self._sorter.of_state(change)
+        self._events.append(Live(position, node, node, change, sort, self._moment.now_s))
 
     def closed(self, channel: Channel) -> None:
         self._queues.closed(channel)
@@ -190,11 +187,12 @@ class Gate:
         """The settle's own events stay, because the next line's `after` may name one."""
         del self._events[: self._mark]
         self._mark, self._burst_start = 0, len(self._events)
-        self._typer.forget()
+        self._sorter.forget()
 
     def _begin(self, stage: Stage) -> None:
         self._began, self._waits_began = self._moment, None
         self._parts.follow_master(stage.master_before)
+        self._sorter.master = self._parts.live_replica(stage.master_before)
         is_new_line = self._plan.stages[self._next_stage - 1].line or not self._next_stage
         if is_new_line:
             self._fence = stage.fence
@@ -313,6 +311,7 @@ class Gate:
             self._last_number = stage.number
             self._races.begin(stage.races)
             self._parts.follow_master(stage.master)
+            self._sorter.master = self._parts.live_replica(stage.master)
         if stage.victim and stage.number is not None:
             self.snares.arm(stage.number, recorded, stage.victim)
         elif recorded.do == "release":

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from winnow.replay.attempt import Tally
-from winnow.replay.fingerprints import Print, Printer
+from winnow.replay.fingerprints import Print, Printer, Sort
 from winnow.replay.plan import Layer
 from winnow.trace.events import Node, StateChange
 from winnow.trace.lines import Selector
@@ -16,8 +16,7 @@ class Live:
     source: Node
     dest: Node  # of a state change, the same as its source
     content: bytes | StateChange
-    type: str
-    is_chatter: bool
+    sort: Sort
     time_s: float
 
     def print_by(self, printer: Printer) -> Print:

@@ -25,6 +25,9 @@ class Parts:
     def recorded_node(self, live: Node) -> Node:
         return live if live >= 0 else ~self._recorded[~live]
 
+    def live_replica(self, recorded: int | None) -> int | None:
+        return None if recorded is None else self._live[recorded]
+
     def live_selector(self, selector: Selector) -> Selector:
         return renamed_selector(selector, self._live_number)
 

@@ -14,7 +14,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from winnow.replay.fingerprints import Lore, Print
+from winnow.replay.fingerprints import Lore, Print, Sort
 from winnow.trace.events import Node
 from winnow.trace.lines import Line, Selector
 from winnow.trace.violation import Violation
@@ -28,8 +28,7 @@ Layer = Literal["exact", "masked", "by_type"]
 class Known(Struct, frozen=True):
     """A recorded event, with the rest of its wave, since controllers shuffle within one."""
 
-    type: str
-    is_chatter: bool
+    sort: Sort
     exact: frozenset[int]
     masked: frozenset[int]
     # The masked prints of that type's other waves nearby: events that are known not to be it.
@@ -66,7 +65,7 @@ class Await(Struct, frozen=True):
 
 class Fence(Struct, frozen=True):
     id: int
-    passing: frozenset[str]  # the types that had been seen when the input went in
+    passing: frozenset[Sort]  # the sorts of event that had been seen when the input went in
     # What came next in the recording, if anything did, and on how many channels.
     next_up: Selector | None = None
     channels: int = 1

@@ -48,8 +48,8 @@ Ordering = TypeVar("Ordering", Pause, Await, Fence, Race)
 class Planner:
     def __init__(self, trace: Trace, overrides: Fingerprints) -> None:
         self.trace = trace
-        self.reader = Reader(trace.records, learn(trace, overrides))
         self.quiet_s = trace.summary.quiet_s
+        self.reader = Reader(trace.records, learn(trace, overrides), self.quiet_s)
         self.grace_s = trace.header.target.check.grace_s
         self.causality = Causality(self.reader, self.quiet_s, self.grace_s)
         self.steps = [step for burst in self.reader.bursts for step in burst.steps]
@@ -192,7 +192,7 @@ class _Draft:
             event = burst.event_at(step.trigger)
             # With no input before it in its burst, a timer from an earlier one may have sent it.
             is_left_over = not causes.pruned and self._follows_kept
-            is_expected = causes.kept or is_left_over or event.is_chatter
+            is_expected = causes.kept or is_left_over or event.sort.is_chatter
             if is_expected and not self._is_due_to_pruned(burst, step, event):
                 awaits += self._in_force([causality.trigger(burst, step, causes, is_own)])
         if causes.kept and step.number is not None and not causes.was_delayed:
@@ -220,7 +220,7 @@ class _Draft:
             and each.line.do in _CONNECTING
             and each.line.switch in (None, switch)
         ]
-        return event.type in _HANDSHAKE and bool(openers) and self._kept.isdisjoint(openers)
+        return event.sort.type in _HANDSHAKE and bool(openers) and self._kept.isdisjoint(openers)
 
     def _kept_line(
         self, burst: Burst, step: Step, causes: Causes, passed_over: list[Stage], waiting: Stage
@@ -250,7 +250,7 @@ class _Draft:
                 awaits=tuple(each for each in stage.awaits if each.is_trigger or each.is_sure),
             )
         # A pruned line's events matter only to tell an earlier wave from the one that was meant.
-        alike = (each for each in stage.awaits if each.event.type == trigger.event.type)
+        alike = (each for each in stage.awaits if each.event.sort == trigger.event.sort)
         return replace(self._for_timers_only(stage), awaits=tuple(alike))
 
     def _for_timers_only(self, stage: Stage) -> Stage:

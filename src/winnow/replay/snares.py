@@ -7,7 +7,7 @@ message had rivals, the live ones are parked until their sender is done, and the
 from dataclasses import dataclass, field
 
 from winnow.replay.attempt import Tally
-from winnow.replay.fingerprints import Printer
+from winnow.replay.fingerprints import Printer, Sort
 from winnow.replay.live import Live, count_match
 from winnow.replay.parts import Parts
 from winnow.replay.plan import Layer, Victim
@@ -15,7 +15,7 @@ from winnow.testbed.policy import Channel
 from winnow.testbed.queues import Queues
 from winnow.trace.events import Fate
 from winnow.trace.lines import Line, Selector
-from winnow.trace.selecting import contradict
+from winnow.trace.selecting import contradict, replica_of
 
 
 @dataclass(frozen=True, order=True)
@@ -71,9 +71,11 @@ class Snares:
         victim = snare.victim
         if not event.fits(snare.live_selector):
             return None
-        is_other_type = event.type != victim.event.type
-        if is_other_type and not _is_akin(event, victim):
+        recorded = victim.event.sort
+        is_named = replica_of(snare.line) is not None
+        if not (_is_akin(event, recorded) and (is_named or event.sort.has_part_of(recorded))):
             return None
+        is_other_type = event.sort[:2] != recorded[:2]
         layer = victim.event.layer_of(event.print_by(self._printer))
         if layer is None:
             return None
@@ -122,11 +124,10 @@ class Snares:
         self.armed = [each for each in self.armed if each not in snares]
 
 
-def _is_akin(event: Live, victim: Victim) -> bool:
-    """A FLOW_MOD that deletes may stand in for one that adds, and one heartbeat for another."""
+def _is_akin(event: Live, recorded: Sort) -> bool:
+    """A FLOW_MOD that deletes may stand in for one that adds, but no heartbeat for an update."""
     if event.source < 0 and event.dest < 0:
-        is_same_kind = event.type.split()[-1] == victim.event.type.split()[-1]
-        return (is_same_kind or event.is_chatter) and (
-            victim.event.is_chatter or not event.is_chatter
+        return recorded.is_chatter or (
+            event.sort.type == recorded.type and not event.sort.is_chatter
         )
-    return event.type.split()[0] == victim.event.type.split()[0]
+    return event.sort.type.split()[0] == recorded.type.split()[0]

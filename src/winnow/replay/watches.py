@@ -7,7 +7,8 @@ from winnow.replay.learning import WAVE_US
 from winnow.replay.live import Live
 from winnow.replay.plan import Await, Layer
 from winnow.testbed.policy import Moment
-from winnow.trace.lines import Selector
+from winnow.trace.lines import Line, Selector
+from winnow.trace.selecting import replica_of
 
 # A controller that is never idle stops the idle clock, so real time sets a bound too.
 _BUSY_SLACK_S = 1.0
@@ -31,18 +32,26 @@ class Watch:
         known = self.awaited.event
         for index in range(start, len(events)):
             event = events[index]
-            is_same_type = event.type == known.type
+            is_alike = event.sort.is_like(known.sort)
             if not self.awaited.is_trigger:
-                layer = self._as_predecessor(event, printer) if is_same_type else None
+                layer = self._as_predecessor(event, printer) if is_alike else None
             else:
                 is_named = event.fits(self.selector)
-                is_likely = is_named and (is_same_type or known.is_chatter)
+                is_same_type = event.sort.type == known.sort.type
+                # A poll that was asked for is hard to tell from one that was due anyway.
+                is_poll = is_same_type and max(event.source, event.dest) >= 0
+                is_near = is_alike or known.sort.is_chatter or (is_poll and self.selector.switch)
+                is_likely = is_named and is_near and self._has_the_part(event)
                 layer = known.layer_of(event.print_by(printer)) if is_likely else None
-                if index >= burst_start and (is_same_type or (is_named and not event.is_chatter)):
+                if index >= burst_start and (is_alike or (is_named and not event.sort.is_chatter)):
                     self.offer_stand_in(index, moment.idle_s)
             if layer:
                 self.found = index, layer
                 return
+
+    def _has_the_part(self, event: Live) -> bool:
+        is_spelled_out = replica_of(Line("settle", selector=self.selector)) is not None
+        return is_spelled_out or event.sort.has_part_of(self.awaited.event.sort)
 
     def _as_predecessor(self, event: Live, printer: Printer) -> Layer | None:
         self._waves += event.time_s - self._last_s > WAVE_US / 1e6
