@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import random
 
@@ -96,9 +97,15 @@ async def test_a_replica_that_a_crash_has_cut_short_never_leads_the_others_to_de
     contents = [b"trace number %03d" % number for number in range(40)]
     async with rig.client() as storage:
         blob_ids = [await storage.blobs.put(data) for data in contents]
-        await until(lambda: all(rig.holds("store1", data) for data in contents))
+        # A clean stop takes a snapshot. Before that, NATS would mend the blocks from its Raft log.
+        await stop_once_all_hold(rig, *contents)
+        await rig.up()
+        for shelf in storage.groups[0].shelves:
+            await patiently(shelf.wait_for_all)
         await rig.kill("store4", "store5")
-        await save_verdicts(storage)
+        for data in contents:
+            later = functools.partial(storage.blobs.put, data + b" again")
+            await patiently(later)
         await rig.kill(*STORES)
         rig.corrupt("store1", contents[0])
         rig.wipe("store2")

@@ -92,6 +92,23 @@ async def test_three_stores_come_back_from_a_power_cut_without_the_other_two(rig
         await assert_saved(storage, blob_id)
 
 
+async def test_what_a_power_cut_does_to_unsynced_blocks_is_not_taken_for_damage(rig: Rig) -> None:
+    """NATS syncs its Raft logs at every write, but its streams only at a snapshot."""
+    await rig.stop(*STORES)
+    synced_bytes = {block: block.stat().st_size for name in STORES for block in rig.blocks(name)}
+    await rig.up()
+    async with rig.client() as storage:
+        blob_id = await save_things(storage)
+        await rig.kill(*STORES)
+        for block, size_bytes in synced_bytes.items():
+            with block.open("r+b") as stream:
+                stream.seek(size_bytes)
+                stream.write(bytes(min(block.stat().st_size - size_bytes, 40)))
+        await rig.up()
+        await assert_saved(storage, blob_id)
+    assert not any("damaged" in rig.farm.log_of(name).read_text() for name in STORES)
+
+
 async def test_a_wiped_store_waits_for_a_quorum_and_outlives_its_sources(rig: Rig) -> None:
     async with rig.client() as storage:
         await rig.kill("store4", "store5")

@@ -7,6 +7,7 @@ a checksum (8). NATS's checksum is ignored: the data carries one of our own.
 
 import bisect
 import os
+import re
 import struct
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -129,6 +130,31 @@ def is_one_torn_message(tail: bytes) -> bool:
         if abs(int.from_bytes(tail[offset : offset + 8], "little") - time_ns) < 3600 * 10**9:
             return False
     return True
+
+
+def highest_sequence(path: Path) -> int:
+    content = path.read_bytes()
+    highest = offset = 0
+    while found := _locate(content, offset, path):
+        highest, offset = max(highest, found.sequence & ~_DELETED), found.end
+    return highest
+
+
+def snapshot_sequence(raft_folder: Path) -> int:
+    """The stream's last sequence number in its newest snapshot, or 0 if there is none.
+
+    A snapshot is a term and an index (8 bytes each), the peers' length (4), the peers, two bytes of
+    version, and then varints: messages, bytes, first sequence number, last sequence number.
+    """
+    highest = 0
+    for path in raft_folder.glob("snapshots/snap.*"):
+        content = path.read_bytes()
+        start = 20 + int.from_bytes(content[16:20], "little") + 2
+        varints = re.findall(rb"[\x80-\xff]*[\x00-\x7f]", content[start : start + 40])
+        for last in varints[3:4]:
+            number = sum((byte & 0x7F) << 7 * place for place, byte in enumerate(last))
+            highest = max(highest, number)
+    return highest
 
 
 def _first_sequence(path: Path) -> int:

@@ -70,9 +70,7 @@ class Disk:
         for name, stamp in [*saved.stamps.items(), (saved.store, saved.stamp)]:
             self.stamps[name] = max(stamp, self.stamps.get(name, 0))
         self.has_forgotten = saved.has_forgotten
-        self.note_dropped(
-            {name for path, name in self.block_folders().items() if not path.is_dir()}
-        )
+        self.note_dropped({name for path, name in self._owners().items() if not path.is_dir()})
 
     def note_dropped(self, streams: set[str]) -> None:
         self.damaged |= streams
@@ -85,13 +83,10 @@ class Disk:
         account = "ledger" if stream == LEDGER else "blobs"
         return self.folder / "jetstream" / account / "streams" / stream
 
-    def block_folders(self) -> Mapping[Path, str]:
-        """Each known stream's messages and Raft log, by the stream's name."""
-        raft = self.folder / "jetstream" / "system" / "_js_"
-        folders = {raft / SETTINGS: SETTINGS} if self.raft_groups else {}
-        for stream, group in self.raft_groups.items():
-            folders |= {raft / group: stream, self.stream_folder(stream): stream}
-        return folders
+    def raft_folders(self) -> dict[str, Path]:
+        groups = self.raft_groups | {SETTINGS: SETTINGS} if self.raft_groups else {}
+        parent = self.folder / "jetstream" / "system" / "_js_"
+        return {name: parent / group for name, group in groups.items()}
 
     async def remember(self) -> None:
         """Saves what has been learnt, and leaves the stamp as it is."""
@@ -113,7 +108,7 @@ class Disk:
 
     def set_aside_damaged(self) -> None:
         """Takes those replicas from NATS, which will fetch them afresh."""
-        folders = self.block_folders()
+        folders = self._owners()
         if self.damaged <= set(folders.values()):
             doomed = [path for path, name in folders.items() if name in self.damaged]
         else:
@@ -133,6 +128,11 @@ class Disk:
     async def drop_set_aside(self) -> None:
         if (self.folder / "set-aside").exists():
             await asyncio.to_thread(shutil.rmtree, self.folder / "set-aside", ignore_errors=True)
+
+    def _owners(self) -> Mapping[Path, str]:
+        """The folders that this disk should have, and the stream that each belongs to."""
+        streams = {self.stream_folder(name): name for name in self.raft_groups}
+        return {path: name for name, path in self.raft_folders().items()} | streams
 
     def _highest_stamp(self) -> int:
         return self.stamps.get(self._saved.store, 0)

@@ -158,31 +158,31 @@ async def server_in_farm(
 @contextlib.asynccontextmanager
 async def server_on_its_own(
     config: StoreConfig, store: StoreAddress, folder: Path
-) -> AsyncIterator[Process]:
-    """It reads its disk as usual, but can neither vote nor lead.
+) -> AsyncIterator[tuple[Process, contextlib.AbstractAsyncContextManager[Process]]]:
+    """It reads its streams as usual, but can neither vote nor lead.
 
-    NATS opens its Raft logs only once it has a route, so it is given an empty server for company.
+    NATS opens its Raft logs only once it has a route. So this also gives an empty server, not yet
+    started, to keep it company.
     """
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"
     secret = {"user": "route", "password": f"x{secrets.token_hex(16)}"}
-    cluster: dict[str, object] = {
-        "authorization": secret,
-        "routes": [f"nats://route:{secret['password']}@{address}"],
-    }
     with _MemoryFiles() as files:
         settings = _settings(config, store, folder, files)
-        cluster["name"] = settings["cluster"]["name"]
-        settings["cluster"] = cluster | {"listen": "127.0.0.1:-1"}
+        cluster = {"name": settings["cluster"]["name"], "authorization": secret}
+        # A server with no record of the cluster's size takes it from the number of its routes.
+        dead_ends = [f"nats://127.0.0.1:{port}" for port in range(1, REPLICAS)]
+        settings["cluster"] = cluster | {"listen": address, "routes": dead_ends}
+        route = f"nats://route:{secret['password']}@{address}"
         company = {
             "listen": "127.0.0.1:-1",
             "accounts": {"system": {"users": [secret]}},
             "system_account": "system",
-            "cluster": cluster | {"listen": address, "routes": []},
+            "cluster": cluster | {"listen": "127.0.0.1:-1", "routes": [route]},
             "log_file": os.devnull,
         }
-        async with _running(config, company, files), _running(config, settings, files) as server:
-            yield server
+        async with _running(config, settings, files) as server:
+            yield server, _running(config, company, files)
 
 
 class _MemoryFiles(contextlib.ExitStack):

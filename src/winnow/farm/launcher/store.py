@@ -40,8 +40,8 @@ STAMP_EVERY_S = 0.1
 LAST_SHARE_OF_RESERVE = 1 / 8
 # A replica that fails twice within this time is fetched afresh.
 FORGIVE_S = 600.0
-# How long a server on its own may take to open its Raft logs. It cannot always tell which.
-RAFT_LOGS_S = 2.0
+# How long a server on its own may take to open its Raft logs. A damaged one never opens.
+RAFT_LOGS_S = 5.0
 
 logger = logging.getLogger(__name__)
 Failure = TypeVar("Failure", bound=BaseException)
@@ -187,30 +187,39 @@ class Store:
         if not disk.raft_groups:
             return
         self._wait_for("its server is reading its disk")
-        recovery = await asyncio.to_thread(Recovery, disk.block_folders(), disk.folder / "recovery")
+        recovery = await asyncio.to_thread(Recovery, disk)
+        alone = server_on_its_own(self._config, self._address, disk.folder)
         try:
-            async with server_on_its_own(self._config, self._address, disk.folder) as server:
-                replicas = await self._once_loaded(server)
-                disk.note_dropped(await asyncio.to_thread(recovery.cut_short))
-                disk.note_dropped(ledger_with_holes(replicas))
+            async with alone as (server, company):
+                await self._replicas_once_listening(server)
+                disk.note_dropped(await asyncio.to_thread(recovery.streams_with_losses))
+                await disk.remember()
+                async with company:
+                    disk.note_dropped(ledger_with_holes(await self._replicas_once_settled(server)))
+                    disk.note_dropped(await asyncio.to_thread(recovery.raft_logs_with_losses))
+                    await disk.remember()
         finally:
-            await disk.remember()
+            await asyncio.to_thread(recovery.close)
         if disk.has_forgotten:
             raise StopServerError(f"it dropped damaged messages of {', '.join(disk.damaged)}")
 
-    async def _once_loaded(self, server: Process) -> dict[str, Replica]:
-        """The server takes clients once it has read its streams, and reads its Raft logs next."""
-        answering_since_s = None
+    async def _replicas_once_listening(self, server: Process) -> dict[str, Replica]:
         while server.returncode is None:
             with contextlib.suppress(NoAnswerError):
-                replicas = await self._monitor.replicas()
-                answering_since_s = answering_since_s or time.monotonic()
-                grouped = {name for name, replica in replicas.items() if replica.raft_group}
-                is_late = time.monotonic() - answering_since_s > RAFT_LOGS_S
-                if grouped >= self._disk.raft_groups.keys() or is_late:
-                    return replicas
+                return await self._monitor.replicas()
             await asyncio.sleep(0.05)
         raise _exited(server.returncode, while_starting=True)
+
+    async def _replicas_once_settled(self, server: Process) -> dict[str, Replica]:
+        """When the Raft logs are open, and have mended what they can."""
+        deadline_s = time.monotonic() + RAFT_LOGS_S
+        while True:
+            await asyncio.sleep(0.05)
+            replicas = await self._replicas_once_listening(server)
+            opened = {name for name, replica in replicas.items() if replica.raft_group}
+            is_settled = opened >= self._disk.raft_groups.keys() and not ledger_with_holes(replicas)
+            if is_settled or time.monotonic() > deadline_s:
+                return replicas
 
     async def _serve(self) -> None:
         watch = Watch(self._bus, self._group, self._monitor, self._disk, self._others)

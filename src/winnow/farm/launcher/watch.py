@@ -132,16 +132,20 @@ class Watch:
             await asyncio.sleep(CHECK_EVERY_S)
 
     async def _keep_checking_replicas(self) -> None:
+        holed_before: set[str] = set()
         while True:
             with contextlib.suppress(NoAnswerError):
                 self.replicas = await self._monitor.replicas()
             for name, replica in self.replicas.items():
                 if replica.raft_group and replica.last_sequence:
                     self._disk.raft_groups[name] = replica.raft_group
-            if holed := ledger_with_holes(self.replicas):
+            holed = ledger_with_holes(self.replicas)
+            # Twice running, since a hole that the Raft log covers is mended on starting.
+            if holed & holed_before:
                 # At once, quorum or none: if it led, it would pass its holes on (see `recovery`).
                 self._disk.note_dropped(holed)
                 raise StopServerError("it dropped damaged messages of the ledger")
+            holed_before = holed
             self._require_progress()
             await self._hand_over_damaged()
             self._restart_in_turn()
