@@ -1,22 +1,37 @@
-"""`winnow export`."""
+"""`winnow export` and `winnow report`."""
 
+import sys
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
 
-from winnow.cli.output import example
+from winnow.cli.output import JsonFlag, example, finish, write_file
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import Trace
 
 app = typer.Typer()
 
+Format = Literal["scenario", "topology", "pcapng", "perfetto"]
+TraceArgument = Annotated[Path, typer.Argument(metavar="TRACE", help="A recording or a result.")]
 
-@app.command(epilog=example("winnow export minimal.trace --format scenario -o regression.jsonl"))
+
+@app.command(
+    epilog=example(
+        "winnow export minimal.trace --format scenario -o regression.jsonl",
+        "winnow export minimal.trace --format pcapng -o minimal.pcapng",
+    )
+)
 def export(
-    trace_path: Annotated[Path, typer.Argument(metavar="TRACE", help="A recording or a result.")],
+    trace_path: TraceArgument,
     kind: Annotated[
-        Literal["scenario", "topology"],
-        typer.Option("--format", help="Its inputs as a scenario, or the network that they need."),
+        Format,
+        typer.Option(
+            "--format",
+            help="Its inputs as a scenario, the network that they need, a capture for Wireshark, "
+            "or a timeline for Perfetto.",
+        ),
     ] = "scenario",
     out: Annotated[
         Path | None, typer.Option("--output", "-o", metavar="PATH", help="Instead of stdout.")
@@ -24,22 +39,65 @@ def export(
     numbered: Annotated[
         bool, typer.Option("--numbered", help="Name replicas by number, not by their part.")
     ] = False,
+    as_json: JsonFlag = False,
 ) -> None:
     """Write a trace in a form that other commands and tools can read."""
-    from winnow.report.scenario import scenario_of
     from winnow.trace.file import read_trace
+
+    if out is None and (as_json or (kind == "pcapng" and sys.stdout.isatty())):
+        raise BadInputError("name a file for it with -o")
+    pieces = _exported(read_trace(trace_path), kind, numbered)
+    if out is None:
+        sys.stdout.buffer.writelines(pieces)
+        sys.stdout.flush()
+        return
+    write_file(out, b"".join(pieces))
+    finish("", {"path": str(out)}, as_json)
+
+
+def _exported(trace: Trace, kind: Format, numbered: bool) -> Iterable[bytes]:
+    from winnow.report.pcapng import pcapng_of
+    from winnow.report.perfetto import perfetto_of
+    from winnow.report.scenario import scenario_of
     from winnow.trace.scenario import format_line
     from winnow.trace.topology_file import format_topology
 
-    trace = read_trace(trace_path)
-    if kind == "topology":
-        text = format_topology(trace.header.topology).rstrip() + "\n"
-    else:
-        text = "".join(format_line(line) + "\n" for line in scenario_of(trace, numbered))
-    if out is None:
-        print(text, end="", flush=True)
-        return
+    match kind:
+        case "scenario":
+            return [f"{format_line(line)}\n".encode() for line in scenario_of(trace, numbered)]
+        case "topology":
+            return [f"{format_topology(trace.header.topology).rstrip()}\n".encode()]
+        case "pcapng":
+            return pcapng_of(trace)
+        case "perfetto":
+            return [perfetto_of(trace)]
+
+
+@app.command(epilog=example("winnow report minimal.trace -o bug.html"))
+def report(
+    trace_path: TraceArgument,
+    out: Annotated[
+        Path | None,
+        typer.Option("--output", "-o", metavar="PATH", help="By default TRACE, ending in .html."),
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Explain a bug on one HTML page, which needs no farm and loads nothing.
+
+    It has the story, the network with its broken path, a space-time diagram with the race marked,
+    and the five replays. Of a trace that has not been minimized, it shows the end.
+    """
+    from winnow.minimize.certificate import CertificateError
+    from winnow.report.page.explanation import explain
+    from winnow.report.page.render import page_of
+    from winnow.trace.file import read_trace
+
     try:
-        out.write_text(text)
-    except OSError as error:
-        raise BadInputError(f"{out}: cannot be written: {error.strerror}") from error
+        explanation = explain(read_trace(trace_path))
+    except CertificateError as error:
+        raise BadInputError(f"{trace_path}: not certified: {error}") from error
+    out = out or trace_path.with_name(f"{trace_path.stem}.html")
+    if out.exists() and out.samefile(trace_path):
+        raise BadInputError(f"{out} is the trace itself (name another file with -o)")
+    write_file(out, page_of(explanation, trace_path.name).encode(errors="replace"))
+    finish(f"Wrote {out}.", {"path": str(out)}, as_json)

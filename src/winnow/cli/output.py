@@ -7,10 +7,13 @@ import re
 import sys
 from collections.abc import Mapping
 from enum import IntEnum
+from pathlib import Path
 from typing import Annotated, NoReturn, TextIO
 
 import msgspec
 import typer
+
+from winnow.trace.errors import BadInputError
 
 JSON_WANTED = "winnow.json"
 
@@ -85,6 +88,13 @@ def finish(
     if as_json:
         print_json(result)
     raise typer.Exit(status)
+
+
+def write_file(path: Path, content: bytes) -> None:
+    try:
+        path.write_bytes(content)
+    except OSError as error:
+        raise BadInputError(f"{path}: cannot be written: {error.strerror}") from error
 
 
 def counted(count: int, noun: str, plural: str = "") -> str:

@@ -66,10 +66,10 @@ def rows_of(trace: Trace, wanted: Filter) -> Iterator[Row]:
             continue
         if wanted.types and type_name.lower() not in wanted.types:
             continue
-        nodes = _nodes_of(subject)
+        nodes = nodes_of(subject)
         if any(chosen and chosen.isdisjoint(nodes) for chosen in (wanted.switches, replica_nodes)):
             continue
-        text = _text_of(record)
+        text = text_of(record)
         if wanted.contains in text:
             yield Row(position, time_s, kind, type_name, text)
 
@@ -94,7 +94,7 @@ def _within(value: float, bounds: tuple[float, float]) -> bool:
     return bounds[0] <= value <= bounds[1]
 
 
-def _nodes_of(record: Record) -> list[Node]:
+def nodes_of(record: Record) -> list[Node]:
     match record:
         case Message():
             return [record.source, record.dest]
@@ -113,11 +113,11 @@ def _nodes_of(record: Record) -> list[Node]:
     return []
 
 
-def _text_of(record: Record) -> str:
+def text_of(record: Record) -> str:
     match record:
         case Message():
             route = f"{describe_node(record.source)} > {describe_node(record.dest)}"
-            return f"{route}: {_content_of(record)}{_FATES[record.fate]}"
+            return f"{route}: {content_of(record)}{_FATES[record.fate]}"
         case Outcome():
             fate = "lost" if record.fate is Fate.LOST else "delivered"
             return f"the held message #{record.message} is {fate}"
@@ -137,7 +137,7 @@ def _text_of(record: Record) -> str:
             return f"switch {record.switch} {verb} replica {record.replica}"
 
 
-def _content_of(message: Message) -> str:
+def content_of(message: Message) -> str:
     if message.source >= 0 or message.dest >= 0:
         return describe_message(message.data)
     shown = message.data[:_SHOWN_PEER_BYTES].rstrip(b"\r\n")

@@ -1,0 +1,83 @@
+"""The shape of a minimal trace: what was done, to how many things, and in which order.
+
+Two runs of one bug have the same shape, whichever switches, hosts and replicas they happened on.
+Orderings are no part of it, because one race can be pinned down by many different ones.
+"""
+
+from collections import defaultdict
+from itertools import groupby
+
+from winnow.trace.events import Input, Trace
+from winnow.trace.lines import Action, ReplicaName, Selector
+
+MAX_SHAPE_LENGTH = 1000
+
+_PHRASES: dict[Action, str] = {
+    "link-down": "{link} down",
+    "link-up": "{link} up",
+    "switch-down": "{switch} down",
+    "switch-up": "{switch} up",
+    "controller-crash": "{replica} killed",
+    "controller-start": "{replica} started",
+    "controller-pause": "{replica} paused",
+    "controller-resume": "{replica} resumed",
+    "partition": "{replica} cut off",
+    "heal": "{replica} rejoins",
+    "channel-down": "channel of {switch} to {replica} down",
+    "channel-up": "channel of {switch} to {replica} up",
+    "drop": "{message} dropped",
+    "hold": "{message} held",
+    "release": "released",
+    "host-move": "{host} moves",
+    "host-send": "{host} sends",
+    "run": "{replica} runs {command}",
+}
+
+
+def shape_of(trace: Trace) -> str:
+    """As in "master killed, link A down". Inputs that changed nothing are left out."""
+    namer = _Namer()
+    inputs = [each for each in trace.records if isinstance(each, Input) and each.changed]
+    phrases = [namer.phrase(each) for each in inputs if each.line.do in _PHRASES]
+    runs = ((phrase, len(list(run))) for phrase, run in groupby(phrases))
+    shape = ", ".join(f"{phrase} x{times}" if times > 1 else phrase for phrase, times in runs)
+    return shape[:MAX_SHAPE_LENGTH] or "start-up alone"
+
+
+class _Namer:
+    """Gives each thing a letter, in the order in which the inputs come to it."""
+
+    def __init__(self) -> None:
+        self._names: dict[str, dict[object, str]] = defaultdict(dict)
+        self._replicas: dict[ReplicaName, str] = {}
+
+    def phrase(self, record: Input) -> str:
+        line, template = record.line, _PHRASES[record.line.do]
+        things = {"link": frozenset((line.a, line.b)), "switch": line.switch, "host": line.host}
+        names = {
+            kind: self._name(kind, thing)
+            for kind, thing in things.items()
+            if f"{{{kind}}}" in template
+        }
+        if line.replica is not None:
+            names["replica"] = self._replica(line.replica, record.master)
+        message = _message(line.selector or Selector())
+        return template.format(**names, message=message, command=" ".join(line.command))
+
+    def _name(self, kind: str, thing: object) -> str:
+        names = self._names[kind]
+        rounds, letter = divmod(len(names), 26)
+        return names.setdefault(thing, f"{kind} {chr(ord('A') + letter)}{rounds or ''}")
+
+    def _replica(self, replica: ReplicaName, master: int | None) -> str:
+        """By the part that it played when an input first touched it."""
+        if replica not in self._replicas:
+            part = "replica" if master is None else "master" if replica == master else "backup"
+            namesakes = sum(name.startswith(part) for name in self._replicas.values())
+            self._replicas[replica] = f"{part} {namesakes + 1}" if namesakes else part
+        return self._replicas[replica]
+
+
+def _message(selector: Selector) -> str:
+    is_between_peers = (selector.sender, selector.receiver, selector.contains) != (None,) * 3
+    return selector.type or ("peer message" if is_between_peers else "message")

@@ -1,0 +1,87 @@
+"""The page that `winnow report` writes."""
+
+from pathlib import Path
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+from typer.testing import CliRunner
+
+from tests.browsing import browsing
+from tests.report.examples import CRASH, HOSTILE, result_of, trace_of
+from winnow.cli.main import app
+from winnow.report.page.explanation import decode_explanation, explain
+from winnow.report.page.render import page_of
+from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.lines import Line
+
+
+def report(data: bytes, folder: Path) -> str:
+    (folder / "bug.trace").write_bytes(data)
+    done = CliRunner().invoke(
+        app, ["report", str(folder / "bug.trace"), "-o", f"{folder}/bug.html"]
+    )
+    assert done.exit_code == 0, done.output
+    return (folder / "bug.html").as_uri()
+
+
+def test_a_result_is_told_drawn_and_proved_on_one_page(tmp_path: Path) -> None:
+    url = report(result_of(trace_of()), tmp_path)
+    with browsing(url) as page:
+        page.goto(url)
+        assert "The master (replica 0) is killed" in page.inner_text("#story")
+        assert "5 of 5" in page.inner_text(".facts")
+        assert page.locator("#logs .log").count() == 5
+        assert "winnow replay bug.trace" in page.inner_text("#reproduce")
+        assert page.locator(".sketch .link.down").count() == 1
+        assert page.locator(".sketch .frame").count() == 2
+        assert "switch 3" in (page.text_content(".lanes") or "")
+
+        race = page.locator(".timeline .race rect").bounding_box()
+        assert race is not None
+        for selector in (".state.marked .diamond", ".input:has-text('Link 1-3') > rect"):
+            box = page.locator(selector).bounding_box()
+            assert box is not None
+            assert race["y"] <= box["y"] <= race["y"] + race["height"]
+
+
+def test_text_from_a_controller_is_shown_and_never_run(tmp_path: Path) -> None:
+    url = report(result_of(trace_of(words=HOSTILE)), tmp_path)
+    with browsing(url) as page:
+        page.goto(url)
+        assert HOSTILE in page.inner_text("h1")
+        assert page.locator("img, script").count() == 0
+
+
+def test_a_result_that_its_logs_do_not_bear_out_gets_no_page(tmp_path: Path) -> None:
+    result = parse_trace(result_of(trace_of()))
+    del result.attachments["log/2"]
+    (tmp_path / "forged").write_bytes(encode_trace(result))
+    assert CliRunner().invoke(app, ["report", str(tmp_path / "forged")]).exit_code == 2
+
+
+def test_of_a_long_trace_only_the_end_is_drawn() -> None:
+    told = explain(trace_of(*[CRASH] * 500))
+    assert (told.inputs, len(told.steps), told.steps[-1].number) == (500, 12, 499)
+    assert "not minimized" in page_of(told, "long.trace")
+
+
+def test_a_run_with_no_input_and_no_violation_has_a_page_too() -> None:
+    trace = trace_of()
+    trace = replace(trace, records=[], summary=replace(trace.summary, violation=None))
+    assert "Every invariant held" in page_of(explain(trace), "clean.trace")
+
+
+@pytest.mark.parametrize("topology", ["ring:8", "ring:60", "mesh:5", "fat-tree:400"])
+def test_no_two_switches_are_drawn_in_one_place(topology: str) -> None:
+    move = Line("host-move", host="h1", switch=4, port=9)
+    told = explain(trace_of(move, Line("switch-down", switch=2), topology=topology))
+    places = [switch.at for switch in told.sketch.switches]
+    assert {2, 3, 4} <= {switch.number for switch in told.sketch.switches}
+    assert len(set(places)) == len(places) <= 16
+
+
+def test_an_explanation_survives_being_saved() -> None:
+    told = explain(parse_trace(result_of(trace_of())))
+    assert decode_explanation(msgpack.encode(told)) == told
+    assert decode_explanation(b"\x80") is None

@@ -1,0 +1,36 @@
+from msgspec.structs import replace
+
+from tests.report.examples import trace_of
+from winnow.report.shape import shape_of
+from winnow.trace.events import Input
+from winnow.trace.lines import Line
+
+
+def flap(one: int, other: int, times: int = 1) -> list[Line]:
+    down, up = Line("link-down", a=one, b=other), Line("link-up", a=other, b=one)
+    return [*[down, up] * times, down]
+
+
+def test_the_switches_that_it_happened_on_make_no_difference() -> None:
+    assert shape_of(trace_of(*flap(1, 3))) == shape_of(trace_of(*flap(5, 2)))
+    assert shape_of(trace_of(*flap(1, 3))) == "link A down, link A up, link A down"
+
+
+def test_one_link_is_told_from_two_and_one_flap_from_two() -> None:
+    two_links = [*flap(1, 3)[:2], Line("link-down", a=2, b=4)]
+    shapes = {shape_of(trace_of(*lines)) for lines in (flap(1, 3), flap(1, 3, 2), two_links)}
+    assert len(shapes) == 3
+
+
+def test_replicas_go_by_their_parts() -> None:
+    def crashing(replica: int) -> str:
+        return shape_of(trace_of(Line("controller-crash", replica=replica)))
+
+    assert [crashing(0), crashing(1), crashing(2)] == ["master killed", *["backup killed"] * 2]
+
+
+def test_an_input_that_changed_nothing_is_left_out() -> None:
+    trace = trace_of(*flap(1, 3))
+    trace.records.append(Input(10**6, 3, Line("switch-up", switch=4), 0, changed=False))
+    assert shape_of(trace) == shape_of(trace_of(*flap(1, 3)))
+    assert shape_of(replace(trace, records=[])) == "start-up alone"
