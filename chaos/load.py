@@ -107,7 +107,7 @@ class Load:
                 with self._acknowledged:
                     self._last_acknowledgement = call
                     self._acknowledged.notify_all()
-                if client.rng.random() < 0.95:
+                if client.rng.random() < 0.8:
                     return
             is_in_doubt |= call.outcome != "refused"
             self._is_over.wait(_RETRY_S)

@@ -1,0 +1,214 @@
+"""python -m chaos.sabotage [NAME ...]: shows that each check can fail.
+
+Each sabotage edits a copy of Winnow, runs a farm from that copy through the matching faults, and
+must be caught by the matching check. Exits with 1 if one gets away.
+"""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import winnow
+from chaos import checks
+from chaos.history import FILE_NAME, History, read_events
+
+
+class Edit(NamedTuple):
+    file: str  # under src/winnow
+    old: str
+    new: str
+
+
+class Sabotage(NamedTuple):
+    caught_by: str
+    rounds: tuple[str, ...]
+    edits: tuple[Edit, ...]
+
+
+_CALM = ("clock-skew:store",) * 4
+_ANSWER_BEFORE_SAVING = (
+    Edit("farm/api/ingest.py", "await farm.prove(farm.coordinator.storage.require_writable())", ""),
+    Edit("farm/desk.py", "await self._put(msgspec.msgpack.encode(plan))", "pieces.blob_id(b'x')"),
+    Edit(
+        "farm/desk.py",
+        "await self._create(jobs[0])",
+        "[asyncio.create_task(self._create(job)) for job in jobs]\n"
+        "        return [job.job for job in jobs]",
+    ),
+)
+
+SABOTAGES = {
+    "stores-do-not-sync": Sabotage(
+        "traces-survive",
+        ("blackout",),
+        (Edit("farm/launcher/server.py", '"sync_interval": "always"', '"sync_interval": "2m"'),),
+    ),
+    "a-store-votes-on-any-disk": Sabotage(
+        "traces-survive",
+        ("destroy-the-holders",) * 3,
+        (
+            Edit(
+                "farm/launcher/admission.py",
+                "    all_answer = ",
+                "    return Decision(Way.OWN_DISK, 'sabotage')\n    all_answer = ",
+            ),
+        ),
+    ),
+    "a-batch-of-three": Sabotage(
+        "results-are-certified",
+        _CALM,
+        (Edit("minimize/entries.py", "BATCH_SIZE = 5", "BATCH_SIZE = 3"),),
+    ),
+    "status-shows-what-is-on-trial": Sabotage(
+        "results-never-grow",
+        _CALM * 2,
+        (
+            Edit(
+                "farm/coordinator/minimize_run.py",
+                "inputs=best.inputs if best else None",
+                "inputs=best.inputs if best else "
+                "sum(len(each.subsequence.inputs) for each in ledger.running.values())",
+            ),
+        ),
+    ),
+    "a-permit-never-runs-out": Sabotage(
+        "no-replay-after-verdict",
+        ("pause:worker",) * 8,
+        (
+            Edit(
+                "farm/worker/performer.py",
+                "start_by_s = await permit()",
+                "start_by_s = await permit() + 1000; time.sleep(1)",
+            ),
+        ),
+    ),
+    "a-worker-quietly-tries-twice": Sabotage(
+        "no-attempt-twice",
+        _CALM,
+        (
+            Edit(
+                "farm/worker/performer.py",
+                "            attempt = answer.attempt\n",
+                "            answer = await self._ask(task, chore)\n"
+                "            attempt = answer.attempt\n",
+            ),
+        ),
+    ),
+    "a-takeover-forgets-the-past": Sabotage(
+        "records-never-change",
+        ("clock-skew:store", "kill:coordinator", "pause:coordinator") * 3,
+        (
+            Edit(
+                "farm/history.py",
+                "def log_name(job_id: str) -> str:\n",
+                "def log_name(job_id: str) -> str:\n    job_id += str(__import__('os').getpid())\n",
+            ),
+        ),
+    ),
+    "status-comes-from-a-cache": Sabotage(
+        "status-moves-forward",
+        ("isolate:coordinator", "pause:coordinator") * 2,
+        (
+            Edit(
+                "farm/desk.py",
+                "        await self._catalog.refresh()\n        job = self._catalog.get(job_id)",
+                "        job = self._catalog.get(job_id)",
+            ),
+        ),
+    ),
+    "a-campaign-is-accepted-on-trust": Sabotage(
+        "no-work-without-quorum", ("lose-the-quorum",) * 3, _ANSWER_BEFORE_SAVING
+    ),
+    "an-accepted-campaign-is-dropped": Sabotage(
+        "accepted-work-is-kept", ("lose-the-quorum",) * 3, _ANSWER_BEFORE_SAVING
+    ),
+    "keys-are-ignored": Sabotage(
+        "requests-act-once",
+        _CALM * 4,
+        (Edit("farm/api/ingest.py", "key or uuid.uuid4().hex", "uuid.uuid4().hex"),),
+    ),
+    "nobody-takes-over": Sabotage(
+        "jobs-end-right",
+        ("clock-skew:store", "kill-whoever-acknowledged"),
+        (Edit("farm/coordinator/admission.py", "TAKE_OVER_S = ", "TAKE_OVER_S = 1e6 + "),),
+    ),
+    "a-wiped-store-never-returns": Sabotage(
+        "farm-recovers",
+        ("empty-disk:store",),
+        (
+            Edit(
+                "farm/launcher/admission.py", "if is_worth_trying:", "if is_worth_trying & intact:"
+            ),
+        ),
+    ),
+    "the-list-of-jobs-crashes": Sabotage(
+        "answers-are-documented",
+        _CALM * 2,
+        (Edit("farm/api/reading.py", "if len(found) == limit", "if 1 / (limit - 60) == 0"),),
+    ),
+    "a-refusal-takes-its-time": Sabotage(
+        "refusal-within-5-s",
+        ("run-out-of-room",) * 2,
+        (
+            Edit(
+                "farm/store/client.py",
+                "raise UnavailableError(reason)",
+                "await asyncio.sleep(5.5); raise UnavailableError(reason)",
+            ),
+        ),
+    ),
+    "a-takeover-takes-a-minute": Sabotage(
+        "resumption-within-30-s",
+        ("lose-two",) * 4,
+        (Edit("farm/coordinator/admission.py", "TAKE_OVER_S = ", "TAKE_OVER_S = 52 + "),),
+    ),
+}
+
+
+def sabotaged_copy(edits: tuple[Edit, ...], folder: Path) -> None:
+    package = folder / "winnow"
+    shutil.copytree(Path(winnow.__file__).parent, package)
+    for file, old, new in edits:
+        source = (package / file).read_text()
+        if old not in source:
+            raise LookupError(f"{file} no longer has {old!r} (bring this sabotage up to date)")
+        (package / file).write_text(source.replace(old, new))
+
+
+def is_caught(name: str) -> bool:
+    caught_by, rounds, edits = SABOTAGES[name]
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as scratch:
+        source, run = Path(scratch, "src"), Path(scratch, "run")
+        sabotaged_copy(edits, source)
+        command = [sys.executable, "-m", "chaos", "--light", "--folder", str(run)]
+        command += ["--rounds", *rounds]
+        env = os.environ | {"PYTHONPATH": str(source)}
+        done = subprocess.run(command, env=env, stdout=subprocess.DEVNULL, check=False)
+        history = History(read_events(run / FILE_NAME))
+    findings = checks.broken(history, checks.PROMISES | checks.DEADLINES)
+    if caught_by not in findings:
+        print(f"GOT AWAY {name} (exit status {done.returncode}; broken: {[*findings]})", flush=True)
+        return False
+    sentences = findings[caught_by]
+    print(f"caught   {name}, by {caught_by}, {len(sentences)} times: {sentences[0]}", flush=True)
+    return True
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m chaos.sabotage", description=__doc__)
+    parser.add_argument("names", nargs="*", help=f"of {', '.join(SABOTAGES)}")
+    parser.add_argument("--jobs", type=int, default=1, help="each takes about two cores")
+    arguments = parser.parse_args()
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        caught = list(pool.map(is_caught, arguments.names or SABOTAGES))
+    return 0 if all(caught) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
