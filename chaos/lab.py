@@ -98,7 +98,7 @@ class Lab:
                 machine.kill()
 
     def ailment(self) -> str | None:
-        """What the coordinators say is wrong, if anything."""
+        """What the farm says is wrong with it, if anything."""
         headers = {"Authorization": f"Bearer {self.access.token}"}
         for url in self.access.urls:
             try:
@@ -113,7 +113,9 @@ class Lab:
                 return f"{url} is not ready: {ready.text}"
             if view["workers"] < len(self.workers):
                 return f"{url} sees only {view['workers']} workers"
-        return None
+        command = [*WINNOW, "stores", "--config", str(self.folder / "config" / "store.json")]
+        stores = subprocess.run(command, capture_output=True, text=True)
+        return f"not every store is whole: {stores.stdout}" if stores.returncode else None
 
     def leader(self, of: str) -> Machine:
         """The store that last said in its log that it leads the `ledger`, or any of the `blobs`."""
