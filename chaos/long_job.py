@@ -1,0 +1,78 @@
+"""python -m chaos.long_job: how soon does a job with thousands of recorded attempts resume?
+
+It loses its coordinator and the ledger's leader in the same instant, and for good.
+"""
+
+import argparse
+import itertools
+import random
+import sys
+import time
+from pathlib import Path
+
+from chaos import material
+from chaos.answers import Status
+from chaos.audit import replay_starts
+from chaos.checks.deadlines import RESUMPTION_S
+from chaos.client import Client
+from chaos.history import FILE_NAME, Recorder
+from chaos.lab import Lab, isolate
+from chaos.stage import Stage, names
+
+_WORKERS = 16
+_WATCH_S = 60
+
+
+def _await_attempts(client: Client, job: str, attempts: int) -> Status:
+    """The history is up to date, where a status may be half a minute behind."""
+    while True:
+        log, status = client.inspect(job).log, client.poll(job).status
+        if status and not status.is_open:
+            sys.exit(f"the job ended too soon, after {status.replays} attempts: {status.reason}")
+        if status and status.owner and log and len(log.attempts) >= attempts:
+            print(f"{len(log.attempts)} attempts are recorded", flush=True)
+            return status
+        time.sleep(1 if log and len(log.attempts) > 0.9 * attempts else 10)
+
+
+def seconds_to_resume(lab: Lab, recorder: Recorder, seed: int, attempts: int) -> float:
+    rng = random.Random(seed)
+    specimen = material.tripwire_specimen(rng, wires=attempts // 8, flaps=attempts // 50)
+    data = specimen.labelled("long", Path("/dev/null"))
+    client = Client("author", lab.access, recorder, rng)
+    while (job := client.submit(data, "long", "long").job) is None:
+        time.sleep(1)
+    owner = _await_attempts(client, job, attempts).owner or ""
+    lost = [lab.leader("ledger")]
+    lost += [each for each in lab.coordinators if owner.startswith(f"{each.name}-")]
+    stage = Stage(lab, recorder, lambda: None, rng)
+    with stage.powerless(lost) if lab.is_isolated else stage.paused(lost):
+        time.sleep(_WATCH_S)
+        for worker in lab.workers:
+            worker.keep_replay_lines()
+        lines = [line for worker in lab.workers for line in worker.replay_lines]
+        starts_s = [*sorted(each.unix_s for each in replay_starts(lines)), time.time()]
+    print(f"lost {' and '.join(names(lost))}")
+    recent_s = starts_s[attempts // 2 :]
+    return max(later - earlier for earlier, later in itertools.pairwise(recent_s))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m chaos.long_job", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--attempts", type=int, default=5000)
+    parser.add_argument("--folder", type=Path, required=True)
+    arguments = parser.parse_args()
+    lab = Lab(arguments.folder.resolve(), _WORKERS, isolate())
+    recorder = Recorder(lab.folder / FILE_NAME)
+    with lab.running(recorder):
+        seconds = seconds_to_resume(lab, recorder, arguments.seed, arguments.attempts)
+    recorder.close()
+    for machine in lab.machines:
+        machine.disk.discard()
+    print(f"no replay started for {seconds:.1f} s; the promise is {RESUMPTION_S} s")
+    return 0 if seconds <= RESUMPTION_S else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
