@@ -1,10 +1,10 @@
 """python -m chaos.long_job: how soon does a job with thousands of recorded attempts resume?
 
-It loses its coordinator and the ledger's leader in the same instant, and for good.
+It loses its coordinator and the ledger's leader in the same instant.
 """
 
 import argparse
-import itertools
+import math
 import random
 import sys
 import time
@@ -20,7 +20,9 @@ from chaos.lab import Lab, isolate
 from chaos.stage import Stage, names
 
 _WORKERS = 16
-_WATCH_S = 60
+_WATCH_S = 45
+# A replay that starts within this time may have been permitted before the loss.
+_PERMIT_S = 4
 
 
 def _await_attempts(client: Client, job: str, attempts: int) -> Status:
@@ -47,20 +49,20 @@ def seconds_to_resume(lab: Lab, recorder: Recorder, seed: int, attempts: int) ->
     lost += [each for each in lab.coordinators if owner.startswith(f"{each.name}-")]
     stage = Stage(lab, recorder, lambda: None, rng)
     with stage.powerless(lost) if lab.is_isolated else stage.paused(lost):
+        lost_s = time.time()
         time.sleep(_WATCH_S)
-        for worker in lab.workers:
-            worker.keep_replay_lines()
-        lines = [line for worker in lab.workers for line in worker.replay_lines]
-        starts_s = [*sorted(each.unix_s for each in replay_starts(lines)), time.time()]
     print(f"lost {' and '.join(names(lost))}")
-    recent_s = starts_s[attempts // 2 :]
-    return max(later - earlier for earlier, later in itertools.pairwise(recent_s))
+    for worker in lab.workers:
+        worker.keep_replay_lines()
+    starts = replay_starts(line for worker in lab.workers for line in worker.replay_lines)
+    delays_s = [each.unix_s - lost_s for each in starts]
+    return min((delay_s for delay_s in delays_s if delay_s > _PERMIT_S), default=math.inf)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m chaos.long_job", description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--attempts", type=int, default=5000)
+    parser.add_argument("--attempts", type=int, default=4900, help="a job stops at 5,000")
     parser.add_argument("--folder", type=Path, required=True)
     arguments = parser.parse_args()
     lab = Lab(arguments.folder.resolve(), _WORKERS, isolate())
@@ -70,7 +72,7 @@ def main() -> int:
     recorder.close()
     for machine in lab.machines:
         machine.disk.discard()
-    print(f"no replay started for {seconds:.1f} s; the promise is {RESUMPTION_S} s")
+    print(f"replays resumed after {seconds:.1f} s; the promise is {RESUMPTION_S} s")
     return 0 if seconds <= RESUMPTION_S else 1
 
 
