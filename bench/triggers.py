@@ -1,6 +1,7 @@
 """How often each planted bug's bare trigger fires, and how often variations of it do.
 
-It should never fire with the bug off, less one input, or (a race) settled between its inputs.
+It should never fire with the bug off (and the nine others on), less one input, or, if it is a
+race, settled between its inputs.
 "timed" shows how hard a race is: each `after` is replaced by the time that it took in a recording.
 
 python -m bench.triggers --runs 20 --topology fat-tree:400 --jobs 4
@@ -39,7 +40,7 @@ def fires(bug: str, variation: str, spec: str, seed: int) -> list[bool]:
         case "whole":
             return [is_this_bug(lines)]
         case "bug-off":
-            return [is_unclean([], lines)]
+            return [is_unclean([other for other in BUGS if other != bug], lines)]
         case "less-one":
             return [is_unclean([bug], scenario) for scenario in each_less_one_input(lines)]
         case "settled" if BUGS[bug].is_race:

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from bench.corpus import BUGS, kestrel, trigger
+from bench.corpus import kestrel, trigger
 from bench.corpus.kestrel import FOLDER
 from bench.corpus.trials import Trial, run_trial
 from winnow.fuzz.campaign import fuzz
@@ -94,12 +94,6 @@ HARDSHIPS = {
 @pytest.mark.parametrize("hardship", HARDSHIPS)
 def test_it_mends_the_network_after(hardship: str) -> None:
     assert run_trial([], TOPOLOGY, HARDSHIPS[hardship]) == CLEAN
-
-
-def test_it_survives_every_trigger() -> None:
-    topology = load_topology("leaf-spine:16")
-    for bug in BUGS:
-        assert run_trial([], topology, trigger(bug, topology)) == CLEAN, bug
 
 
 @pytest.mark.parametrize(("spec", "seed"), [("fat-tree:20", 1), ("ring:8", 2)])

@@ -41,6 +41,11 @@ def test_a_trigger_less_any_one_input_does_nothing(bug: str) -> None:
         assert run_trial([bug], TOPOLOGY, scenario) == CLEAN, scenario
 
 
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_trigger_sets_off_none_of_the_other_bugs(bug: str) -> None:
+    assert run_trial(set(BUGS) - {bug}, TOPOLOGY, published_trigger(bug)) == CLEAN
+
+
 @pytest.mark.parametrize("bug", RACES)
 def test_a_race_does_not_fire_if_the_network_settles_between_inputs(bug: str) -> None:
     assert run_trial([bug], TOPOLOGY, settled_between_inputs(published_trigger(bug))) == CLEAN

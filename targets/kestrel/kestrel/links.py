@@ -63,10 +63,11 @@ class Links:
     def _judge(self, link: Link, store: Store) -> str | None:
         if not self._switches.is_link_up(link):
             return "down"
-        is_reboot = any(
-            switch_key(end) in store.values or end not in self._switches.ready for end in link
-        )
-        if store.values.get(link_key(link)) != "down" or is_reboot:
+        condition: str | None = store.values.get(link_key(link))
+        if any(end not in self._switches.ready for end in link):
+            return condition  # one end's word is not enough; it is judged when the other joins
+        is_reboot = any(switch_key(end) in store.values for end in link)
+        if condition != "down" or is_reboot:
             return None
         now_s = time.monotonic()
         last_time_s = self._came_back_s.get(link)
