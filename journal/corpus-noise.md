@@ -39,3 +39,7 @@ With all ten bugs on, at a load of about 60, 90 cases (50 small, 20 medium, 20 f
 tries. Seven were the flaky bug not firing, one was damping-expiry not firing, and in one the noise
 did set off lost-update. So the noise is harmless by structure only so long as a settle does not
 end early, or so we read that one; the check against the notes is what keeps such a trace out.
+
+Ten more full cases, at a load of 50 to 90, needed 4 more tries: the flaky bug once, and three times
+in one case the noise set off another bug (rollback-order twice, assumed-master once). We did not
+find out how; elections that nobody asked for, on a machine so overloaded, would explain both.

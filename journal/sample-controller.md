@@ -57,4 +57,5 @@ Replicas that canvass together now draw lots.
 | first | 24 of 24 (2 at full size) | 14,444 | 16 |
 | quicker retries | 100 of 100 (10 at full size) | 59,577 | 55 |
 | the same, all on one core | 8 of 8 (4 at full size) | 5,506 | 53 |
-| final, any number of drops | 100 of 100 (10 at full size) | 75,739 | 63 |
+| any number of drops | 100 of 100 (10 at full size) | 75,739 | 63 |
+| final, any number of drops | 100 of 100 (10 at full size) | 75,093 | 53 |
