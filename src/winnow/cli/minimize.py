@@ -9,8 +9,9 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 import typer
 
 from winnow.cli.output import CommandError, JsonFlag, Status, counted, example, finish, note, say
+from winnow.cli.runs import install_aloud
 from winnow.trace.errors import BadInputError
-from winnow.trace.words import describe_violation
+from winnow.trace.words import describe_speed, describe_violation
 
 if TYPE_CHECKING:
     from winnow.minimize.entries import Certificate
@@ -77,6 +78,7 @@ def minimize(
         raise BadInputError(f"{trace_path}: it has no violation, so there is nothing to minimize")
     if out.is_dir() or (out.exists() and out.samefile(trace_path)):
         raise BadInputError(f"-o {out}: name a file, and another one than the trace itself")
+    install_aloud(trace.header.target)
     search = Search(outline_of(trace), Limits(max_replays, topology))
     ledger = search.ledger
     folder = WorkFolder(work or out.with_name(f"{out.name}.work"), trace.header.run_id)
@@ -200,6 +202,7 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
             "replays": len(certificate.attempts),
             "reproduced": certificate.reproduced,
             "inconclusive": len(certificate.replaced),
+            "speed": certificate.original.speed,
             "subsequence": certificate.subsequence,
         },
     }
@@ -209,6 +212,7 @@ def _size_of(certificate: "Certificate") -> str:
     return (
         f"{counted(certificate.inputs, 'input')} and {counted(certificate.orderings, 'ordering')}, "
         f"reproduced in {certificate.reproduced} of {len(certificate.attempts)} fresh replays"
+        f"{describe_speed(certificate.original.speed)}"
     )
 
 

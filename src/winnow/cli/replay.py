@@ -10,6 +10,7 @@ from typing import Annotated
 import typer
 
 from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
+from winnow.cli.runs import install_aloud
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.words import describe_violation
@@ -30,6 +31,12 @@ def replay(
         Path | None,
         typer.Option("--target", metavar="TARGET", help="Another build to replay it against."),
     ] = None,
+    speed: Annotated[
+        float | None,
+        typer.Option(
+            min=1, max=100, metavar="X", help="Of the controller's clock; 1 is real time."
+        ),
+    ] = None,
     logs: Annotated[
         Path | None,
         typer.Option(
@@ -46,12 +53,15 @@ def replay(
     A trace carries its controller, so replaying one runs its author's code.
     """
     from winnow.replay.driver import Replayer
+    from winnow.replay.slowing import at_speed
     from winnow.trace.file import read_trace
     from winnow.trace.target_file import load_target
 
     began_s = time.monotonic()
     trace = read_trace(trace_path)
-    replayer = Replayer(trace, load_target(target_path) if target_path else None)
+    target = load_target(target_path) if target_path else trace.header.target
+    install_aloud(target)
+    replayer = Replayer(trace, at_speed(target, speed) if speed else target)
     if trace.summary.violation:
         note(f"Recorded: {describe_violation(trace.summary.violation)}")
     else:

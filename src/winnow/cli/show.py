@@ -17,6 +17,7 @@ from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.flaws import listing, suggestion
 from winnow.trace.lines import ACTIONS
 from winnow.trace.openflow_types import TYPE_NAMES
+from winnow.trace.words import describe_speed
 
 if TYPE_CHECKING:
     from winnow.report.listing import Filter, Row
@@ -151,7 +152,8 @@ def _summary_lines(trace: Trace, path: Path) -> list[str]:
     started = datetime.fromtimestamp(header.started_unix_s, UTC)
     seed = "" if header.seed is None else f", seed {header.seed}"
     lines = [
-        f"Target    {header.target.name}, {counted(header.target.replicas, 'replica')}",
+        f"Target    {header.target.name}, {counted(header.target.replicas, 'replica')}"
+        f"{describe_speed(header.target.speed)}",
         f"Network   {counted(len(topology.switches), 'switch', 'switches')}, "
         f"{counted(len(topology.links), 'link')}, {counted(len(topology.hosts), 'host')}",
         f"Made by   {header.made_by}{seed}, at {started:%Y-%m-%d %H:%M:%S} UTC",

@@ -104,6 +104,7 @@ def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt
         (log.header.target, log.header.topology) == (result.header.target, result.header.topology),
         f"{name} is of another controller or topology",
     )
+    _require(log.header.target.speed == certificate.original.speed, f"{name} ran at another speed")
     applied = {record.number for record in log.records if isinstance(record, Input)}
     _require(
         attempt.subsequence == certificate.subsequence.identity()

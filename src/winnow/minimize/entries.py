@@ -26,6 +26,7 @@ class Original(Struct, frozen=True):
     events: int
     switches: int
     violation: Violation
+    speed: float = 1.0  # of the controller's clock, in the trace and in every replay
 
 
 class Certificate(Struct, frozen=True):

@@ -10,7 +10,7 @@ from winnow.onboarding.checkup import Checkup
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation
-from winnow.trace.words import describe_evidence, describe_violation
+from winnow.trace.words import describe_evidence, describe_speed, describe_violation
 
 _SLOW_START_S = 3.0
 _NAMES_SHOWN = 12
@@ -54,8 +54,7 @@ def _start_up(checkup: Checkup, target: Target) -> Iterator[Remark]:
             advice = "Every replay pays for that. If it waits on timers, try `speed = 10`."
             yield Remark("note", "start-up", f"{text}\n{advice}")
             return
-    speed = f", with its clock at {target.speed:g}x" if target.speed != 1 else ""
-    yield Remark("ok", "start-up", text + speed)
+    yield Remark("ok", "start-up", text + describe_speed(target.speed))
 
 
 def _connections(checkup: Checkup, switches: int) -> Iterator[Remark]:

@@ -14,6 +14,7 @@ from winnow.replay.parts import Parts
 from winnow.replay.plan import PLAN, Plan
 from winnow.replay.planner import UNSETTLING, Planner
 from winnow.replay.sameness import same_violation
+from winnow.replay.slowing import slowed
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.idleness import own_cpu_wait_s
 from winnow.testbed.options import Options
@@ -67,6 +68,8 @@ class Replayer:
         subsequence = subsequence or Subsequence(self.planner.numbers)
         topology = self._topology(subsequence)
         plan = plan or self.planner.plan(subsequence, topology)
+        if (ratio := self._trace.header.target.speed / self._target.speed) > 1:
+            plan = slowed(plan, self._trace, ratio)
         header = new_header("replay", self._target, topology)
         is_listed = len(plan.ordering_ids) <= MAX_LISTED_ORDERINGS
         attempt = Attempt(

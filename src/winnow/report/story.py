@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from winnow.minimize.entries import Certificate
 from winnow.report.orderings import orderings_in_words
 from winnow.trace.events import Input, Settle, Trace
-from winnow.trace.words import describe_evidence, describe_line, describe_violation
+from winnow.trace.words import describe_evidence, describe_line, describe_speed, describe_violation
 
 
 def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[str]:
@@ -28,7 +28,8 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
         f"  {describe_violation(violation)}",
         *(f"  {part}" for part in describe_evidence(violation.witnesses[0])),
         "",
-        f"It reproduced in {certificate.reproduced} of {len(certificate.attempts)} fresh replays.",
+        f"It reproduced in {certificate.reproduced} of {len(certificate.attempts)} fresh replays"
+        f"{describe_speed(original.speed)}.",
         f"  Replay it:        winnow replay {path}",
         f"  Check the proof:  winnow verify {path}",
         f"  Make it a test:   winnow export {path} --format scenario",

@@ -52,6 +52,11 @@ def describe_line(line: Line) -> str:
     return f"{text}, after {' and '.join(conditions)}" if conditions else text
 
 
+def describe_speed(speed: float) -> str:
+    """To end a clause with; nothing for real time."""
+    return "" if speed == 1 else f", with the controller's clock at {speed:g}x"
+
+
 def describe_selector(selector: Selector) -> str:
     """A noun with no article, as in "FLOW_MOD from the master to switch 7"."""
     replica = None if selector.replica is None else describe_replica(selector.replica)
