@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from tests.replay.stage import QUIET_S, Controller, Send, plan_of, recording, replayed
+from tests.replay.stage import QUIET_S, TICK_S, Controller, Send, plan_of, recording, replayed
 from winnow.trace.events import Fate, Input, Message, Settle
 from winnow.trace.lines import SETTLE, Line, Selector
 
@@ -223,3 +223,18 @@ def test_a_settle_stays_between_two_kept_inputs_and_no_more_than_one() -> None:
     stage, _ = replayed(plan_of(recording(scenario, jittery), [0, 4]), jittery)
     steps = [type(each) for each in stage.records if isinstance(each, Input | Settle)]
     assert all(one is not other for one, other in pairwise(steps))
+
+
+def test_an_input_waits_for_a_frame_that_the_controller_passes_on_hop_by_hop() -> None:
+    def passing_on(hops: int) -> Controller:
+        packet_in, packet_out = (struct.pack("!BBHI16x", 4, kind, 24, 0) for kind in (10, 13))
+        sends = []
+        for hop in range(1, hops + 1):
+            sends += [Send(hop * TICK_S / 2, hop % 6 + 1, MASTER, packet_in)]
+            sends += [Send(hop * TICK_S / 2, MASTER, hop % 6 + 1, packet_out)]
+        return answers(*sends)
+
+    trace = recording([link_down(1), link_down(2, wait_s=0.005)], passing_on(4))
+    stage, _ = replayed(plan_of(trace), passing_on(80))
+    assert all(position < stage.input_at(1) for position in stage.delivered)
+    assert len(stage.delivered) == 160

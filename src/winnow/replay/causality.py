@@ -117,6 +117,7 @@ class Causality:
                     waves=1 if step.line.after else counts[event.sort],
                     is_first=event.sort not in earlier and counts[event.sort] == 1,
                     then_s=then_s if is_anchor and then_s <= self._quiet_s else 0.0,
+                    runs_its_course=event.sort.type == "PACKET_IN" and _had_ended(window, step),
                 )
             )
         return awaits
@@ -193,6 +194,12 @@ class Causality:
         quoted = b'"' + words[0] + b'"'
         word = quoted if is_text(body) and quoted in body else words[0]
         return Selector(sender=sender, contains=word.decode())
+
+
+def _had_ended(window: list[Event], step: Step) -> bool:
+    """A switch answers at once, so all is over if the controller had the last word a while ago."""
+    last = next(event for event in reversed(window) if event.is_work)
+    return _replica_behind(last) is not None and step.due_us - last.time_us > WAVE_US
 
 
 def _position(event: Event) -> int:

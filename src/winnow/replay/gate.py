@@ -70,7 +70,7 @@ class Gate:
         self._binding_ids: set[int] = set()
 
         self._moment = Moment()
-        self._is_listening = False
+        self._is_listening = self._is_putting_in = False
         self._events: list[Live] = []
         self._burst_start = 0  # an index into the events, as is the mark
         self._mark = 0
@@ -111,7 +111,8 @@ class Gate:
             self._fenced.append(event)
             self._binding_ids.add(self._fence.id)
             return self._queues.admit(position, channel, self._fence.id)
-        if not self._races.is_on:
+        # A switch's report of an input comes first in every run, and so is in no race.
+        if not self._races.is_on or (self._is_putting_in and source >= 0):
             return self._queues.admit(position, channel)
         recorded = self._parts.recorded_node
         arrival = recorded(dest), recorded(source), sort.type
@@ -173,6 +174,7 @@ class Gate:
     def went(self) -> None:
         stage = self._plan.stages[self._next_stage]
         self._next_stage += 1
+        self._is_putting_in = False
         if stage.number is None:
             self.snares.disarm()
             self._races.begin(())
@@ -255,6 +257,9 @@ class Gate:
                 self._rule_out(watch.awaited)
                 return True
             self._note_match(watch, *watch.found)
+        is_under_way = watch.awaited.runs_its_course and not self._moment.is_still
+        if is_under_way and not watch.is_overdue(self._waits_began, self._moment):
+            return False
         return self._has_paused(self._events[watch.found[0]].time_s, watch.awaited.then_s)
 
     def _note_match(self, watch: Watch, index: int, layer: Layer) -> None:
@@ -308,7 +313,7 @@ class Gate:
         if stage.number is None:
             self.snares.release(Selector())
         else:
-            self._last_number = stage.number
+            self._last_number, self._is_putting_in = stage.number, True
             self._races.begin(stage.races)
             self._parts.follow_master(stage.master)
             self._sorter.master = self._parts.live_replica(stage.master)

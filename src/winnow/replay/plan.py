@@ -61,6 +61,8 @@ class Await(Struct, frozen=True):
     is_first: bool = False  # of its type in its burst, so it cannot have come too early
     then_s: float = 0.0  # the line went in this long after it
     speaker: int | None = None  # the replica that sent it
+    # It began a frame's way from switch to switch through the controller, and that way had ended.
+    runs_its_course: bool = False
 
 
 class Fence(Struct, frozen=True):
