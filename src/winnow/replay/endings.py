@@ -4,19 +4,29 @@ In a busy recording, a timer fires among other inputs, and nothing shows that it
 witness gives a hint: if the last input that touched what it names came well before the violation,
 something happened in between. A replay that keeps such an input gives it as long as it had. That
 costs a hit nothing, since the wait ends with the violation; only a miss sits it out.
+
+One kind of timer can be seen: a switch reports a flow that timed out. If it did so just before the
+violation, the flows that a replay has installed get the time to expire too.
 """
+
+import struct
 
 from winnow.replay.attempt import END, Subsequence
 from winnow.replay.bursts import Step
 from winnow.replay.plan import Ending
-from winnow.trace.events import Trace
+from winnow.trace.events import Message, Trace
 from winnow.trace.lines import Line
+from winnow.trace.openflow_types import TYPE_NUMBERS
 
 # Timers that are longer than this are left to the search, which can ask for a Gap.
 _LONGEST_IN_GRACES = 3
 # A timer may have been started by an input this long before the one that the witness names.
 _EARLIER_IN_GRACES = 0.5
 _MARGIN = 1.2
+_EXPIRY_MARGIN = 2  # controllers jitter their timeouts
+_JUST_BEFORE_IN_GRACES = 0.25
+_FLOW_REMOVED = struct.Struct("!xB16xBxI")  # the type, the reason and the flow's age in seconds
+_TIMEOUT_REASONS = (0, 1)
 
 
 class Endings:
@@ -24,7 +34,7 @@ class Endings:
         self._grace_s = trace.header.target.check.grace_s
         self._ago_s: dict[int, float] = {}  # from each input to the violation, the latest first
         self._named: set[int] = set()
-        self._crashed_after_s = 0.0
+        self._after_last_input_s = 0.0
         violation = trace.summary.violation
         if not (violation and steps):
             return
@@ -32,8 +42,12 @@ class Endings:
         end_s = trace.summary.seconds if is_crash else steps[-1].due_us / 1e6
         lines = {step.number: step for step in reversed(steps) if step.number is not None}
         self._ago_s = {number: end_s - step.due_us / 1e6 for number, step in lines.items()}
-        if is_crash:
-            self._crashed_after_s = min(self._ago_s.values(), default=0.0)
+        crashed_after_s = min(self._ago_s.values(), default=0.0) if is_crash else 0.0
+        lifetime_s = _expired_lifetime_s(
+            trace, end_s - _JUST_BEFORE_IN_GRACES * self._grace_s, end_s
+        )
+        for_expiry_s = min(_EXPIRY_MARGIN * lifetime_s, _LONGEST_IN_GRACES * self._grace_s)
+        self._after_last_input_s = max(1.5 * crashed_after_s, for_expiry_s)
 
         places = {witness.place for witness in violation.witnesses}
         hosts = {f"host {host}" for witness in violation.witnesses for host in witness.hosts}
@@ -60,7 +74,26 @@ class Endings:
             is_unpruned = is_unpruned and number in kept
             if number in kept and (ago_s <= reach_s or (is_unpruned and ago_s <= self._grace_s)):
                 after_inputs_s[number] = _MARGIN * ago_s
-        return Ending(max(gap_s, 1.5 * self._crashed_after_s), after_inputs_s)
+        return Ending(max(gap_s, self._after_last_input_s), after_inputs_s)
+
+
+def _expired_lifetime_s(trace: Trace, since_s: float, until_s: float) -> float:
+    """Of the oldest flow that timed out in this while, in real seconds."""
+    longest_s = 0
+    for record in reversed(trace.records):
+        if record.time_us < 1e6 * since_s:
+            break
+        if isinstance(record, Message) and record.source >= 0 and record.time_us <= 1e6 * until_s:
+            longest_s = max(longest_s, _age_at_timeout_s(record))
+    return longest_s / trace.header.target.speed
+
+
+def _age_at_timeout_s(message: Message) -> int:
+    if len(message.data) < _FLOW_REMOVED.size:
+        return 0
+    kind, reason, age_s = _FLOW_REMOVED.unpack_from(message.data)
+    has_timed_out = kind == TYPE_NUMBERS["FLOW_REMOVED"] and reason in _TIMEOUT_REASONS
+    return int(age_s) if has_timed_out else 0
 
 
 def _names_in(line: Line) -> set[str]:

@@ -1,0 +1,36 @@
+import struct
+
+import pytest
+from msgspec.structs import replace
+
+from tests.replay.stage import Send, plan_of, recording
+from winnow.replay.slowing import at_speed, slowed
+from winnow.trace.events import Trace
+from winnow.trace.lines import Line
+from winnow.trace.violation import Violation, Witness
+
+IDLE_TIMEOUT, DELETE = 0, 2
+
+
+def crash_after_a_removal(reason: int) -> Trace:
+    """At ten times the speed, a flow goes at the age of 20 s."""
+    removal = Send(0.01, 1, ~0, struct.pack("!BBHIQHBBI24x", 4, 11, 48, 0, 0, 0, reason, 0, 20))
+    lines = [Line("link-down", a=1, b=2), Line("link-up", a=1, b=2, wait_s=0.5)]
+    trace = recording(lines, lambda line, rng: [removal] if line.do == "link-up" else [])
+    violation = Violation("crash", (Witness("status 1", "", ""),))
+    header = replace(trace.header, target=replace(trace.header.target, speed=10))
+    return replace(trace, header=header, summary=replace(trace.summary, violation=violation))
+
+
+def test_a_replay_waits_for_flows_to_expire_only_if_one_did_before_the_violation() -> None:
+    assert plan_of(crash_after_a_removal(IDLE_TIMEOUT), [0]).ending.after_last_input_s >= 2
+    assert plan_of(crash_after_a_removal(DELETE), [0]).ending.after_last_input_s < 0.1
+
+
+def test_at_real_speed_the_controller_gets_as_many_of_its_own_seconds() -> None:
+    trace = crash_after_a_removal(IDLE_TIMEOUT)
+    plan = plan_of(trace)
+    slow = slowed(plan, trace, ratio=10)
+    assert slow.stages[1].gap_s == pytest.approx(5, abs=0.1)
+    assert slow.ending.after_last_input_s == 10 * plan.ending.after_last_input_s
+    assert at_speed(trace.header.target, 1).check.grace_s == 20
