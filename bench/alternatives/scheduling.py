@@ -58,10 +58,10 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     for workers in arguments.workers:
-        for name, (hunger, switch_cost_s) in WAYS.items():
+        for name, (hunger, stay_for_s) in WAYS.items():
             with (
                 patch.object(Claim, "hunger", hunger),
-                patch.object(scheduler, "SWITCH_COST_S", switch_cost_s),
+                patch.object(scheduler, "STAY_FOR_S", stay_for_s),
                 patch.object(Search, "plan", plan_for_ever),
             ):
                 world = World(arguments.seed)

@@ -32,12 +32,13 @@ def _hold(rig: Rig, gb_a_minute: float, seconds: float) -> None:
         size_bytes = int(min(chance.lognormvariate(0, 0.7), 12) * MEDIAN_BYTES)
         arrivals.append((due_s, chance.getrandbits(60), size_bytes))
         due_s += chance.expovariate(1) * size_bytes / (gb_a_minute * 10**9 / 60)
+    clients = [rig.new_client() for _ in range(SENDERS)]
     began_s = time.monotonic() + 1
 
     def send(due_s: float, seed: int, size_bytes: int) -> tuple[float, str]:
         trace = _trace(seed, size_bytes)
         time.sleep(max(began_s + due_s - time.monotonic(), 0))
-        receipt = rig.client.submit(trace)
+        receipt = clients[seed % SENDERS].submit(trace)
         wait_s = time.monotonic() - began_s - due_s
         assert receipt.trace == blob_id(trace)
         return wait_s, receipt.trace
@@ -64,8 +65,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("phases", nargs="*", default=["2:180", "6:60"], help="GB_A_MINUTE:SECONDS")
     phases = [map(float, phase.split(":")) for phase in parser.parse_args().phases]
-    with local_farm(0) as rig, rig.standins(100):
-        for gb_a_minute, seconds in phases:
+    for gb_a_minute, seconds in phases:
+        # Five copies of each phase take 30 GB, so each has a farm of its own.
+        with local_farm(0) as rig, rig.standins(100):
             _hold(rig, gb_a_minute, seconds)
 
 

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import math
 import random
 import signal
 import subprocess
@@ -9,7 +10,9 @@ import time
 from collections import Counter
 
 from bench.farm.rig import Rig, local_farm, machine, wait_until
-from bench.farm.standin import hungry_trace
+from bench.farm.standin import Planted, hungry_trace, standin_trace
+from tests.minimize.planted import Bug
+from winnow.farm.messages import PERMIT_S
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import Node
 
@@ -66,12 +69,18 @@ def _lose_workers(rig: Rig, jobs: list[str], fleet: subprocess.Popen[bytes]) -> 
 
 
 def _lose_a_long_job(rig: Rig, attempts: int) -> None:
-    job = str(rig.client.submit(hungry_trace(0.5, "long", random.Random())).job)
+    bug = Bug(2000, (frozenset(random.sample(range(2000), 400)),), rate=0.7)
+    job = str(rig.client.submit(standin_trace(Planted(bug, 0.5), "long", "run")).job)
     wait_until(lambda: len(rig.sightings()) > 2 * attempts, 1800)
-    _lose_machines(
-        rig, [job], [_busiest_coordinator(rig, [job]), rig.nodes("store")[0]], signal.SIGKILL
-    )
-    print(f"its job had recorded {attempts} attempts, and is {rig.client.cancel(job).state}")
+    for node in (_busiest_coordinator(rig, [job]), random.choice(rig.nodes("store"))):
+        node.signal(signal.SIGKILL)
+    killed_s = time.time()
+    time.sleep(WATCH_S)
+    starts_s = [each.at_s - killed_s for each in rig.sightings() if each.event == "start"]
+    resumed_s = min((each for each in starts_s if each > PERMIT_S), default=math.inf)
+    print(f"a job with {attempts} attempts lost its coordinator and a store: {resumed_s:.1f} s")
+    rig.client.cancel(job)
+    asyncio.run(readiness.bring_up(rig.farm, rig.farm.plan(0)))
 
 
 def _busiest_coordinator(rig: Rig, jobs: list[str]) -> Node:

@@ -8,7 +8,6 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
@@ -21,10 +20,15 @@ from winnow.farm.operate.local import LocalFarm, Node
 WORKERS_IN_A_FLEET = 250
 
 
-@dataclass
 class Rig:
-    farm: LocalFarm
-    client: Client
+    def __init__(self, farm: LocalFarm) -> None:
+        self.farm = farm
+        self.client = self.new_client()
+
+    def new_client(self) -> Client:
+        """Each stays with one coordinator, chosen at random."""
+        config, authority = self.farm.config(), self.farm.config_folder / "authority.pem"
+        return Client(config.urls, config.token("admin"), str(authority))
 
     def nodes(self, role: str) -> list[Node]:
         return [node for node in self.farm.nodes() if node.role == role]
@@ -69,9 +73,7 @@ def local_farm(workers: int, tls: bool = False) -> Iterator[Rig]:
         farm.create_if_new(tls)
         try:
             asyncio.run(readiness.bring_up(farm, farm.plan(workers)))
-            config = farm.config()
-            authority = str(farm.config_folder / "authority.pem") if tls else None
-            rig = Rig(farm, Client(config.urls, config.token("admin"), authority))
+            rig = Rig(farm)
             wait_until(lambda: rig.client.farm().workers >= workers, 120)
             yield rig
         finally:

@@ -48,7 +48,9 @@ def main() -> None:
             from_s, cpu_before_s = time.time(), [cpu_s(pid) for pid in pids]
             memory_before = [memory_mib(pid) for pid in pids]
             until_s = from_s + arguments.seconds
-            readers = [pool.submit(_keep_reading, rig.client, jobs, until_s) for _ in range(50)]
+            readers = [
+                pool.submit(_keep_reading, rig.new_client(), jobs, until_s) for _ in range(50)
+            ]
             waits_s = [wait_s for reader in readers for wait_s in reader.result()]
             to_s, cpu_after_s = time.time(), [cpu_s(pid) for pid in pids]
             memory_after, view = [memory_mib(pid) for pid in pids], rig.client.farm()

@@ -20,8 +20,8 @@ from winnow.farm.jobs import CAMPAIGNS
 
 # Debts fade, so that time which nobody got (a worker between two jobs) does not pile up.
 DEBT_FADES_S = 300.0
-# What it costs a worker to fetch and parse another trace, roughly.
-SWITCH_COST_S = 2.0
+# A worker stays with the trace that it has parsed, unless another job is owed this much more.
+STAY_FOR_S = 6.0
 # A replay cheaper than this is priced at this, or a small debt would draw every free worker.
 LEAST_COST_S = 2.0
 BULLETIN_LASTS_S = 3.0
@@ -133,7 +133,7 @@ class Scheduler:
         claims = self.own.values() if only_own else self._claims
 
         def need(claim: Claim) -> tuple[bool, float]:
-            return claim.urgent > 0, claim.hunger() + SWITCH_COST_S * (claim.key == warm_job)
+            return claim.urgent > 0, claim.hunger() + STAY_FOR_S * (claim.key == warm_job)
 
         # Most workers stay with their job, and that takes no look at all the others.
         warm = self.own.get(warm_job or "")
