@@ -115,8 +115,7 @@ class Fuzzed(_Tagged, frozen=True):
 
 class Failed(_Tagged, frozen=True):
     reason: str
-    # "input": it can never work. "task": it may be the job's doing. "worker": it is not.
-    blame: Literal["input", "task", "worker"]
+    blame: Literal["task", "worker"]  # "task" if it may be the job's doing
 
 
 Outcome = Surveyed | Assembled | Replayed | Fuzzed | Failed
@@ -131,6 +130,7 @@ class Call(_Tagged, frozen=True):
     wants_permit: bool = False
     warm_job: str | None = None  # whose trace it has parsed
     referrals: int = 0  # since its last task
+    failures: int = 0  # of its latest tasks, in a row
     resting: bool = False  # it takes no task for now
 
 

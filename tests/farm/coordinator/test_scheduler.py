@@ -1,6 +1,6 @@
 import pytest
 
-from winnow.farm.coordinator.scheduler import Bulletin, Claim, Pick, Scheduler, fill
+from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler, fill
 from winnow.farm.jobs import CAMPAIGNS
 
 
@@ -10,7 +10,7 @@ def _scheduler(workers: int, *claims: tuple[str, str, int, int]) -> Scheduler:
     for key, group, running, waiting in claims:
         claim = scheduler.open_claim(key, group)
         claim.running, claim.waiting = running, waiting
-    scheduler.reckon(workers, 0, now_s=0.0)
+    scheduler.reckon(HeadCount(workers), now_s=0.0)
     return scheduler
 
 
@@ -44,13 +44,15 @@ def test_a_worker_stays_with_its_trace_unless_another_job_is_clearly_behind() ->
     scheduler.own["other"].owed_s = 1.0
     assert scheduler.pick("warm") == Pick(scheduler.own["warm"])
     scheduler.own["other"].owed_s = 10.0
-    scheduler.reckon(10, 0, now_s=0.1)
+    scheduler.reckon(HeadCount(10), now_s=0.1)
     assert scheduler.pick("warm") == Pick(scheduler.own["other"])
 
 
 def test_the_claims_of_a_silent_coordinator_lapse() -> None:
     scheduler = _scheduler(10)
-    scheduler.hear(Bulletin("other", 5, 0, [Claim("job", "other", "a", waiting=9)]), now_s=0.0)
+    scheduler.hear(
+        Bulletin("other", HeadCount(5), [Claim("job", "other", "a", waiting=9)]), now_s=0.0
+    )
     assert scheduler.pick(None) is not None
-    scheduler.reckon(10, 0, now_s=5.0)
+    scheduler.reckon(HeadCount(10), now_s=5.0)
     assert scheduler.pick(None) is None

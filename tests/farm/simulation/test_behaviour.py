@@ -141,6 +141,19 @@ async def test_a_deposed_coordinator_writes_nothing_when_it_wakes(world: World) 
 
 
 @simulated
+async def test_jobs_that_are_taken_over_go_first_on_a_crowded_farm(world: World) -> None:
+    await world.start(coordinators=3, workers=12)
+    jobs = [await _submit_hungry(world, 1.0 + number, f"look{number}") for number in range(55)]
+    await world.until(lambda: all(_starts(world, job) for job in jobs), within_s=600)
+    owner = _owner(world, jobs[0])
+    orphans = [job for job in jobs if _owner(world, job) is owner]
+    owner.machine.is_dead = True
+    await asyncio.sleep(1)
+    before = {job: _starts(world, job) for job in orphans}
+    await world.until(lambda: all(_starts(world, job) > before[job] for job in orphans), 29)
+
+
+@simulated
 async def test_a_cancelled_job_lets_its_workers_go(world: World) -> None:
     await world.start(coordinators=3, workers=4)
     job = await _submit_hungry(world, 100.0, "look")
@@ -186,6 +199,26 @@ def test_a_poisonous_trace_fails_its_own_job_and_no_other(
         monkeypatch.setattr(Search, "plan", bad_plan)
     else:
         monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+def test_broken_workers_fail_no_job(monkeypatch: pytest.MonkeyPatch) -> None:
+    world = World(seed=1)
+    harmless = StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if any(node.machine is current_machine() for node in world.workers[:4]):
+            return Failed("it died, and the worker cannot tell why", "task")
+        return await harmless(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=12)
+        traces = [standin_trace(EASY, f"look{n % 5}", f"run{n}") for n in range(30)]
+        jobs = [await world.submit(trace, f"key{n}") for n, trace in enumerate(traces)]
+        await world.until(lambda: not any(world.job(job).is_open for job in jobs), within_s=600)
+        assert {(world.job(job).state, world.job(job).inputs) for job in jobs} == {("done", 2)}
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())
 
 

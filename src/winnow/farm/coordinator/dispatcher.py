@@ -12,9 +12,9 @@ from dataclasses import dataclass, field
 
 from winnow.farm.coordinator.minimize_run import MinimizeRun
 from winnow.farm.coordinator.runs import Run
-from winnow.farm.coordinator.scheduler import Bulletin, Claim, Pick, Scheduler
+from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
 from winnow.farm.jobs import CAMPAIGNS
-from winnow.farm.messages import PERMIT_S, WRITE_OFF_S, Call, Order, Replay, Surveyed, Task
+from winnow.farm.messages import PERMIT_S, WRITE_OFF_S, Call, Failed, Order, Replay, Surveyed, Task
 
 logger = logging.getLogger(__name__)
 
@@ -23,8 +23,10 @@ MAX_REFERRALS = 3
 # An idle worker that has missed a call is given nothing, since it may be gone.
 IDLE_TRUSTED_S = 1.5
 FORGIVE_WITHIN_S = 300.0
-# A job that is due a whole worker and has had none for this long stops waiting for one.
+# A job that is due a whole worker, or was taken over, pre-empts one after this long without.
 STARVING_S = 5.0
+# When more jobs are in a hurry than there are workers, each still gets as far as starting.
+SAFE_FOR_S = 2.0
 # Searches may take this part of a coordinator's time. Past that they plan less often and further
 # ahead, and it still gets round to its workers, its clients and the stores.
 PLANNING_PART = 0.3
@@ -38,6 +40,7 @@ class Duty:
     run: Run
     speculative: bool
     began_s: float
+    safe_until_s: float = -math.inf  # from pre-emption
     permit_until_s: float | None = None
     permit_needs: int = 0  # the permit counts once the run has saved this many entries
     is_sent: bool = False
@@ -59,6 +62,7 @@ class Holding:
     run: Run
     claim: Claim
     is_first_of_group: bool
+    adopted_s: float
     duties: dict[str, Duty] = field(default_factory=dict)
     counted: tuple[int, int] = (0, 0)  # its part of the claim's `waiting` and `spare_waiting`
 
@@ -88,7 +92,8 @@ class Dispatcher:
         key = self._campaigns_key if job.group == CAMPAIGNS else job.job
         claim = self.scheduler.open_claim(key, job.group)
         claim.urgent += is_first_of_group
-        self._holdings[job.job] = Holding(run, claim, is_first_of_group)
+        claim.is_resuming = run.has_begun and job.group != CAMPAIGNS
+        self._holdings[job.job] = Holding(run, claim, is_first_of_group, now_s)
         self._review(self._holdings[job.job], now_s)
 
     def drop(self, run: Run) -> None:
@@ -148,18 +153,21 @@ class Dispatcher:
         self._reckon(now_s)
         self._place_idle(now_s)
         for pick in self.scheduler.victims(now_s):
-            self._pre_empt(pick)
-        workers, idle = self._head_count()
-        return Bulletin(self._session, workers, idle, list(self.scheduler.own.values()))
+            self._pre_empt(pick, now_s)
+        return Bulletin(self._session, self._head_count(), list(self.scheduler.own.values()))
 
-    def _head_count(self) -> tuple[int, int]:
-        resting = sum(worker.call.resting for worker in self.workers.values())
-        return len(self.workers) - resting, len(self._idle) + len(self._stopping)
+    def _head_count(self) -> HeadCount:
+        calls = [worker.call for worker in self.workers.values() if not worker.call.resting]
+        sound = sum(not call.failures for call in calls)
+        return HeadCount(len(calls), len(self._idle) + len(self._stopping), sound)
 
     def _reckon(self, now_s: float) -> None:
-        self.scheduler.reckon(*self._head_count(), now_s)
+        self.scheduler.reckon(self._head_count(), now_s)
         for claim in self.scheduler.own.values():
-            if not claim.running and claim.share >= 1 and claim.owed_s > STARVING_S * claim.share:
+            is_starving = claim.share >= 1 and claim.owed_s > STARVING_S * claim.share
+            if claim.is_resuming:
+                is_starving |= now_s - self._holdings[claim.key].adopted_s > STARVING_S
+            if is_starving and claim.waiting and not claim.running:
                 claim.urgent = max(claim.urgent, 1)
             if claim.urgent and claim.share:
                 claim.urgent = min(claim.urgent, max(math.ceil(claim.share) - claim.running, 0))
@@ -169,10 +177,13 @@ class Dispatcher:
             if duty.is_held or duty.stop_reason is not None or call.resting:
                 self._lose(duty, duty.stop_reason or "its worker let go of it", now_s)
         elif call.outcome is not None:
-            holding = self._release(duty, now_s)
+            holding, outcome = self._release(duty, now_s), call.outcome
+            # A broken worker fails whatever it gets. While there are others, ask them.
+            if isinstance(outcome, Failed) and call.failures > 1 and self.scheduler.sound:
+                outcome = Failed(outcome.reason, "worker")
             if holding is not None:
                 with self._blaming(holding.run):
-                    duty.run.finish(duty.task, call.outcome, duty.began_s, now_s)
+                    duty.run.finish(duty.task, outcome, duty.began_s, now_s)
                 if holding.is_first_of_group and isinstance(call.outcome, Surveyed):
                     holding.claim.urgent = 1  # it has not really started before its first replay
                 self._review(holding, now_s)
@@ -246,7 +257,9 @@ class Dispatcher:
         worker.duty = Duty(worker, task, holding.run, pick.speculative, now_s)
         holding.duties[task.id] = worker.duty
         self._count_running(claim, worker.duty, +1)
-        claim.urgent = max(claim.urgent - 1, 0)
+        if claim.precedence:
+            worker.duty.safe_until_s = now_s + SAFE_FOR_S
+        claim.served()
         self._ask_permit(worker.duty)
         return True
 
@@ -290,13 +303,14 @@ class Dispatcher:
         else:
             claim.running += change
 
-    def _pre_empt(self, pick: Pick) -> None:
+    def _pre_empt(self, pick: Pick, now_s: float) -> None:
         duties = [
             duty
             for holding in self._holdings.values()
             if holding.claim is pick.claim
             for duty in holding.duties.values()
             if duty.speculative == pick.speculative and duty.stop_reason is None
+            if now_s > duty.safe_until_s
         ]
         if duties:
             self._stop(max(duties, key=lambda duty: duty.began_s), "it was pre-empted")

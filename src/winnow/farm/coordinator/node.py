@@ -99,7 +99,7 @@ class Coordinator:
             if self.is_current and is_roll_due:
                 rolled_s = now_s
                 self._outgoing.put_nowait((messages.ROLL, self.session.encode()))
-            if self.is_current and (is_roll_due or self._keepers or bulletin.workers):
+            if self.is_current and (is_roll_due or self._keepers or self.dispatcher.workers):
                 self._outgoing.put_nowait((messages.BULLETINS, msgspec.msgpack.encode(bulletin)))
             if self.catalog.newest_write > announced:
                 announced = self.catalog.newest_write

@@ -103,9 +103,7 @@ class Run(ABC):
             outcome = Failed("a worker's answer did not fit its task", "task")
         self.tasks -= 1
         self._give_back(task.work, outcome.reason, was_tried=outcome.blame == "task")
-        if outcome.blame == "input":
-            self.failure = outcome.reason
-        elif outcome.blame == "task":
+        if outcome.blame == "task":
             self.strike(outcome.reason, began_s, now_s)
 
     def lose(self, task: Task, reason: str) -> None:

@@ -22,6 +22,8 @@ from winnow.farm.jobs import CAMPAIGNS
 DEBT_FADES_S = 300.0
 # A worker stays with the trace that it has parsed, unless another job is owed this much more.
 STAY_FOR_S = 6.0
+# With many jobs to a worker it stays for less, so that staying holds none up for longer than this.
+LONGEST_TURN_S = 15.0
 # A replay cheaper than this is priced at this, or a small debt would draw every free worker.
 LEAST_COST_S = 2.0
 BULLETIN_LASTS_S = 3.0
@@ -41,21 +43,35 @@ class Claim(Struct, array_like=True, gc=False):
     cost_s: float = 0.0  # of its next task
     owed_s: float = 0.0
     urgent: int = 0  # tasks that may not wait for a worker to come free
+    is_resuming: bool = False  # it was taken over, and has had no worker since
     share: float = 0.0
+
+    @property
+    def precedence(self) -> int:
+        return 2 if self.urgent else int(self.is_resuming)
 
     @property
     def demand(self) -> int:
         return self.running + self.waiting
+
+    def served(self) -> None:
+        self.urgent = max(self.urgent - 1, 0)
+        self.is_resuming = False
 
     def hunger(self) -> float:
         """What it would be owed half-way through one more task."""
         return self.owed_s + (self.share - self.running - 0.5) * max(self.cost_s, LEAST_COST_S)
 
 
+class HeadCount(Struct, frozen=True):
+    workers: int
+    idle: int = 0
+    sound: int = 0  # their last task did not fail
+
+
 class Bulletin(Struct, frozen=True):
     session: str
-    workers: int
-    idle: int
+    heads: HeadCount
     claims: list[Claim]
 
 
@@ -80,13 +96,14 @@ class Scheduler:
         self.own: dict[str, Claim] = {}
         self.workers = 0
         self.idle = 0
+        self.sound = 0
         self._campaign_share = campaign_share
         self._bulletins: dict[str, tuple[Bulletin, float]] = {}
         self._claims: list[Claim] = []
         self._even_split: dict[str, float] = {}
         self._unclaimed_each = 0.0
         self._reckoned_s: float | None = None
-        self._bar: tuple[bool, float] | None = None  # the greatest need, when last we looked
+        self._bar: tuple[int, float] | None = None  # the greatest need, when last we looked
         self._pre_empted_s: dict[str, float] = {}
 
     @property
@@ -106,7 +123,7 @@ class Scheduler:
         self._bulletins[bulletin.session] = (bulletin, now_s)
         self._gather()
 
-    def reckon(self, own_workers: int, own_idle: int, now_s: float) -> None:
+    def reckon(self, own: HeadCount, now_s: float) -> None:
         """Brings the debts up to date, and divides the farm anew."""
         elapsed_s = 0.0 if self._reckoned_s is None else min(now_s - self._reckoned_s, 1.0)
         self._reckoned_s = now_s
@@ -118,9 +135,10 @@ class Scheduler:
             for session, (bulletin, heard_s) in self._bulletins.items()
             if now_s - heard_s < BULLETIN_LASTS_S
         }
-        others = [bulletin for bulletin, _ in self._bulletins.values()]
-        self.workers = own_workers + sum(bulletin.workers for bulletin in others)
-        self.idle = own_idle + sum(bulletin.idle for bulletin in others)
+        counts = [own, *(bulletin.heads for bulletin, _ in self._bulletins.values())]
+        self.workers = sum(heads.workers for heads in counts)
+        self.idle = sum(heads.idle for heads in counts)
+        self.sound = sum(heads.sound for heads in counts)
         self._gather()
         self._divide()
 
@@ -132,8 +150,9 @@ class Scheduler:
     def pick(self, warm_job: str | None, only_own: bool = False) -> Pick | None:
         claims = self.own.values() if only_own else self._claims
 
-        def need(claim: Claim) -> tuple[bool, float]:
-            return claim.urgent > 0, claim.hunger() + STAY_FOR_S * (claim.key == warm_job)
+        def need(claim: Claim) -> tuple[int, float]:
+            stay_s = min(STAY_FOR_S, claim.share * LONGEST_TURN_S) if claim.key == warm_job else 0
+            return claim.precedence, claim.hunger() + stay_s
 
         # Most workers stay with their job, and that takes no look at all the others.
         warm = self.own.get(warm_job or "")
@@ -145,7 +164,7 @@ class Scheduler:
         ]
         if entitled:
             neediest = max(entitled, key=need)
-            self._bar = None if only_own else (neediest.urgent > 0, neediest.hunger())
+            self._bar = None if only_own else (neediest.precedence, neediest.hunger())
             return Pick(neediest)
         if speculating := [claim for claim in claims if claim.spare_waiting]:
             least = min(speculating, key=lambda each: each.spare_running - (each.key == warm_job))
@@ -161,7 +180,7 @@ class Scheduler:
         else:
             claim.waiting -= 1
             claim.running += 1
-            claim.urgent = max(claim.urgent - 1, 0)
+            claim.served()
 
     def victims(self, now_s: float) -> list[Pick]:
         """One entry for each task of our own that should stop now, for the sake of another job.
@@ -202,7 +221,7 @@ class Scheduler:
         if count <= 0:
             return []
         ranked = [
-            (claim.running - taken - claim.share, claim.key, claim)
+            ((claim.running - taken - claim.share, -claim.owed_s), claim.key, claim)
             for claim in self._claims
             for taken in range(min(count, claim.running))
             if claim.running - taken > claim.share and not claim.urgent

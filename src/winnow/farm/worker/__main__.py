@@ -15,7 +15,7 @@ from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.node import Worker
 from winnow.farm.worker.performer import SandboxedPerformer
-from winnow.farm.worker.sandbox import choose_sandbox
+from winnow.farm.worker.sandbox import Sandbox, choose_sandbox
 from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
@@ -29,7 +29,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         except BlockingIOError:
             raise BadInputError(f"{folder}: another worker uses it (give each its own)") from None
         shutil.rmtree(folder / "scratch", ignore_errors=True)
-        sandbox = choose_sandbox(config.sandbox, [config_path, *map(Path, config.hide)], folder)
+        sandbox = await _wait_for_sandbox(config, config_path, folder)
         async with connect(config.access, folder) as storage:
             worker = Worker(new_session(name), storage.bus, random.Random())
             logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
@@ -44,6 +44,15 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
                     tasks.create_task(worker.serve(performer))
             finally:
                 await performer.close()
+
+
+async def _wait_for_sandbox(config: WorkerConfig, config_path: Path, folder: Path) -> Sandbox:
+    while True:
+        try:
+            return choose_sandbox(config.sandbox, [config_path, *map(Path, config.hide)], folder)
+        except OSError as error:
+            logger.warning("this worker must wait: %s", error)
+            await asyncio.sleep(5)
 
 
 if __name__ == "__main__":

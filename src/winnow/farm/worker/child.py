@@ -19,7 +19,6 @@ from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import build_result
 from winnow.minimize.outline import outline_of
 from winnow.replay.driver import Replayer
-from winnow.testbed.errors import ControllerError
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import parse_trace
@@ -73,10 +72,8 @@ class Child:
             return self._do(chore)
         except _Aborted:
             return Answer(was_cut_short=True)
-        except ControllerError as error:
-            return Answer(cannot_start=str(error))
         except BadInputError as error:
-            return Answer(bad_input=str(error))
+            return Answer(complaint=str(error))
 
     def _do(self, chore: Chore) -> Answer:
         match chore:

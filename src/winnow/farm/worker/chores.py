@@ -64,8 +64,7 @@ class Answer(Struct, frozen=True, omit_defaults=True):
     attempt: Attempt | None = None
     file: bytes | None = None  # a log, a result or a failing trace
     events: int = 0
-    bad_input: str | None = None
-    cannot_start: str | None = None  # the controller, which may be this machine's fault
+    complaint: str | None = None  # of the trace, the target or the controller
     was_cut_short: bool = False
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import shutil
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -49,11 +50,14 @@ class BlobCache:
     def _write(self, blob_id: str, data: bytes) -> None:
         with suppress(OSError):
             total_bytes = len(data)
+            held_bytes = sum(path.stat().st_size for path in self._folder.iterdir())
+            room_bytes = min(CACHE_BYTES, (held_bytes + shutil.disk_usage(self._folder).free) // 4)
             for path in sorted(self._folder.iterdir(), key=lambda each: -each.stat().st_mtime):
                 total_bytes += path.stat().st_size
-                if total_bytes > CACHE_BYTES:
+                if total_bytes > room_bytes:
                     path.unlink()
-            (self._folder / blob_id).write_bytes(data)
+            if len(data) <= room_bytes:
+                (self._folder / blob_id).write_bytes(data)
 
 
 class Outbox:

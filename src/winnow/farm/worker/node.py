@@ -32,7 +32,8 @@ ABANDON_S = 8.0
 MOVE_ON_S = 2.5
 ROLL_LASTS_S = 1.5
 FINDING_PATIENCE_S = 10.0
-LONGEST_REST_S = 30.0
+REST_S = 0.5
+LONGEST_REST_S = 8.0
 
 _decoder: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 
@@ -70,7 +71,7 @@ class Worker:
         self._referrals = 0
         self._duty: _Duty | None = None
         self._begun: deque[str] = deque(maxlen=64)
-        self._rest_s = 0.0
+        self._failures = 0
         self._rest_until_s = 0.0
         self._has_news = asyncio.Event()
         self._permit_came = asyncio.Event()
@@ -119,6 +120,7 @@ class Worker:
             wants_permit=duty is not None and duty.wants_permit,
             warm_job=self._performer.warm_job,
             referrals=self._referrals,
+            failures=self._failures,
             resting=now_s < self._rest_until_s,
         )
         subject = messages.coordinator_subject(self._coordinator)
@@ -212,9 +214,9 @@ class Worker:
         if isinstance(outcome, Failed):
             logger.warning("task %s failed: %s", duty.task.id, outcome.reason)
         # A broken worker fails fast, and would otherwise swallow more tasks than any other.
-        is_at_fault = isinstance(outcome, Failed) and outcome.blame == "worker"
-        self._rest_s = min(2 * self._rest_s + 0.5, LONGEST_REST_S) if is_at_fault else 0.0
-        self._rest_until_s = max(self._rest_until_s, _now_s() + self._rest_s)
+        self._failures = self._failures + 1 if isinstance(outcome, Failed) else 0
+        rest_s = min(REST_S * self._failures**2, LONGEST_REST_S)
+        self._rest_until_s = max(self._rest_until_s, _now_s() + rest_s)
         duty.outcome = outcome
 
     def _after(self, duty: _Duty) -> None:

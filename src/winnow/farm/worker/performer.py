@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -38,6 +39,7 @@ MAX_ATTEMPT_BYTES = MAX_APPEND_BYTES // 32
 MAX_OUTLINE_BYTES = MAX_APPEND_BYTES - 2**12
 MAX_REASON_LENGTH = 2000
 SAVE_PATIENCE_S = 20.0
+ROOM_CHECK_S = 0.25
 
 
 class SandboxedPerformer:
@@ -67,6 +69,7 @@ class SandboxedPerformer:
         return self._job if self._is_loaded and self._booth and self._booth.is_alive else None
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
+        self._sandbox.require_room()
         try:
             match task.work:
                 case Survey(trace):
@@ -77,9 +80,8 @@ class SandboxedPerformer:
                     return await self._assemble(task, task.work)
                 case Fuzz():
                     return await self._fuzz(task, task.work)
-        except BadInputError as error:
-            return Failed(str(error)[-MAX_REASON_LENGTH:], "input")
-        except (ChildFailedError, NoSuchBlobError) as error:
+        except (BadInputError, ChildFailedError, NoSuchBlobError) as error:
+            self._sandbox.require_room()
             return Failed(str(error)[-MAX_REASON_LENGTH:], "task")
 
     async def close(self) -> None:
@@ -114,6 +116,8 @@ class SandboxedPerformer:
             attempt = answer.attempt
             if attempt is None:
                 return Failed("its permit ran out before it could start", "worker")
+            if not attempt.has_run:
+                raise ChildFailedError(attempt.reason)
             has_no_witness = attempt.violation is not None and not attempt.violation.witnesses
             if has_no_witness or len(msgspec.msgpack.encode(attempt)) > MAX_ATTEMPT_BYTES:
                 raise ChildFailedError("its report of the replay is malformed or far too long")
@@ -170,9 +174,33 @@ class SandboxedPerformer:
 
     async def _ask(self, task: Task, chore: Chore) -> Answer:
         assert self._booth is not None
-        answer = await self._booth.ask(chore, task.limit_s)
-        if answer.bad_input is not None:
-            raise BadInputError(answer.bad_input)
-        if answer.cannot_start is not None:
-            raise ChildFailedError(answer.cannot_start)
+        async with self._with_room_throughout():
+            answer = await self._booth.ask(chore, task.limit_s)
+        if answer.complaint is not None:
+            raise ChildFailedError(answer.complaint)
         return answer
+
+    @asynccontextmanager
+    async def _with_room_throughout(self) -> AsyncIterator[None]:
+        """A controller that meets a full disk may crash or go wrong, and that proves nothing."""
+        lacks: list[OSError] = []
+
+        async def watch() -> None:
+            try:
+                while True:
+                    await asyncio.sleep(ROOM_CHECK_S)
+                    self._sandbox.require_room()
+            except OSError as error:
+                lacks.append(error)
+
+        watching = asyncio.create_task(watch())
+        try:
+            yield
+        except ChildFailedError:
+            if not lacks:
+                raise
+        finally:
+            watching.cancel()
+        if lacks:
+            raise lacks[0]
+        self._sandbox.require_room()

@@ -1,5 +1,6 @@
 """Starts a command where it cannot read the farm's secrets. See docs/farm.md."""
 
+import errno
 import logging
 import os
 import pwd
@@ -18,6 +19,8 @@ from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
 
+LEAST_FREE_BYTES = 16 * 2**20
+
 _AUTOMATIC = ("bubblewrap", "unshare", "user:nobody")
 _PASSED_ON = ("PATH", "LANG", "LC_ALL", "TZ", "PYTHONPATH", "LD_LIBRARY_PATH")
 # Short, since a controller may put a Unix socket in its folder.
@@ -29,6 +32,11 @@ class Sandbox:
     kind: str
     secrets: tuple[Path, ...]
     folder: Path  # the worker's own
+
+    def require_room(self) -> None:
+        for folder in (self.folder, tempfile.gettempdir()):
+            if shutil.disk_usage(folder).free < LEAST_FREE_BYTES:
+                raise OSError(errno.ENOSPC, "its disk is nearly full", str(folder))
 
     def make_scratch(self) -> Path:
         if not self.kind.startswith("user:"):
@@ -127,6 +135,7 @@ def choose_sandbox(wanted: str, secrets: Sequence[Path], folder: Path) -> Sandbo
         sandbox = Sandbox(kind, resolved, folder.resolve())
         if (flaw := sandbox.flaw()) is None:
             return sandbox
+        sandbox.require_room()  # a full disk is no reason to settle for less
         flaws.append(f"{kind}: {flaw}")
     if wanted != "auto":
         raise BadInputError(f"the sandbox does not work on this machine: {flaws[0]}")
