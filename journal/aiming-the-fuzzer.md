@@ -62,14 +62,14 @@ one-replica controller in `tests/fuzz/` it is 69. The fuzzer's own CPU is 2.8 mi
 ## Two ways in which it blamed a sound controller
 
 **Piled-up drops.** A drop that meets no message stays armed until the settle ends. A long burst of flaps left many armed, and they ate
-seven barriers in a row, which the controller sent again every 0.3 s. The blackhole outlasted `grace`, and no planted bug had
+a flow-mod and then six barriers in a row, which the controller sent again every 0.3 s. The blackhole outlasted `grace`, and no planted bug had
 fired. Two things changed. The sample controller now retries sooner, and `bench.clean_seeds` runs it with the bound lifted, so that
 its test is not made easier. And by default the fuzzer drops two kinds of message in a burst at most, since a controller that
 retries every 0.3 s is not wrong.
 
 **Its own hold on an announcement.** After a host moves, a crash waits for the flow-mod that shows that the move was heard. But
 the fuzzer could hold the very packet-in that announced it; then the wait would time out, and the crash lose the announcement. Two
-warnings of a wait in vain pointed at it. No violation did, since the sample controller probes for hosts. So such a move now
+warnings of a wait in vain led to this, by reasoning. No violation came of it, since the sample controller probes for hosts. So such a move now
 gets traps only on the controller's answer, and the tests fuzz a second controller that never probes.
 
 ## What a seed fixes
