@@ -23,7 +23,11 @@ def test_every_size_gives_exactly_that_many_switches_all_joined(name: str) -> No
         check_topology(topology)
         assert len(topology.switches) == size
         graph = graph_of(topology)
-        assert networkx.is_biconnected(graph) if size >= 4 else networkx.is_connected(graph)
+        assert networkx.is_connected(graph)
+        if name == "tree":
+            assert networkx.is_tree(graph)
+        elif size >= 4:
+            assert networkx.is_biconnected(graph)
 
 
 @pytest.mark.parametrize(("size", "ports"), [(20, 4), (80, 8)])
