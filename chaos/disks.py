@@ -16,6 +16,18 @@ _FREEZE, _THAW, _SHUT_DOWN = 0xC0045877, 0xC0045878, 0x8004587D
 _WITHOUT_FLUSHING = struct.pack("I", 2)
 
 
+def only_seeing(root: Path) -> tuple[str, ...]:
+    """A prefix that runs a command with the other machines' disks unmounted.
+
+    A worker's sandbox keeps a copy of every mount, and a disk that is held cannot be power-cycled.
+    """
+    script = (
+        'for disk in "${0%/*}"/*/; do [ "$disk" = "$0/" ] || echo "$disk"; done'
+        ' | xargs -d "\\n" umount --lazy 2>/dev/null; exec "$@"'
+    )
+    return ("unshare", "--mount", "sh", "-c", script, str(root))
+
+
 class Disk:
     def __init__(self, root: Path) -> None:
         self.root = root

@@ -22,7 +22,7 @@ import httpx
 
 from chaos import network
 from chaos.client import WINNOW, read_access
-from chaos.disks import Disk, ImageDisk
+from chaos.disks import Disk, ImageDisk, only_seeing
 from chaos.history import Exited, Recorder
 from chaos.machine import Machine, Role
 
@@ -39,8 +39,6 @@ _LOG_TAIL_BYTES = 2**19
 def isolate() -> bool:
     """Runs this program anew in namespaces of its own, if it may. Says whether it is in them."""
     if _INSIDE in os.environ:
-        # A sandbox copies our mounts, and must lose its copy when we unmount one.
-        subprocess.run(["mount", "--make-rshared", "/"], check=True)
         return True
     if _may_isolate():
         reaper = ("bash", "-c", '"$@"; exit $?', "bash")
@@ -133,6 +131,7 @@ class Lab:
             root, number = self.folder / "disks" / name, len(self.machines) + 1
             if self.is_isolated:
                 inside = network.plug_in(number, self.folder / "networks" / name)
+                inside += only_seeing(root)
                 address = network.address_of(number)
                 machine = Machine(name, role, address, inside, ImageDisk(root), self.folder)
             else:

@@ -189,11 +189,14 @@ def is_caught(name: str) -> bool:
         command = [sys.executable, "-m", "chaos", "--light", "--folder", str(run)]
         command += ["--rounds", *rounds]
         env = os.environ | {"PYTHONPATH": str(source)}
-        done = subprocess.run(command, env=env, stdout=subprocess.DEVNULL, check=False)
+        done = subprocess.run(command, env=env, stdout=subprocess.PIPE, text=True, check=False)
+        if "traces-survive" not in done.stdout:
+            print(f"NO VERDICT on {name}: the run itself failed", flush=True)
+            return False
         history = History(read_events(run / FILE_NAME))
     findings = checks.broken(history, checks.PROMISES | checks.DEADLINES)
     if caught_by not in findings:
-        print(f"GOT AWAY {name} (exit status {done.returncode}; broken: {[*findings]})", flush=True)
+        print(f"GOT AWAY {name} (broken: {[*findings]})", flush=True)
         return False
     sentences = findings[caught_by]
     print(f"caught   {name}, by {caught_by}, {len(sentences)} times: {sentences[0]}", flush=True)
