@@ -33,5 +33,5 @@ def plot(results: list[Result], path: Path) -> None:
     rates[1].legend()
     for axes in (*rates, *times):
         axes.grid(alpha=0.3)
-    figure.suptitle("Five designs of replay (total-order is stopped at 10 times its recording)")
+    figure.suptitle("Five designs of replay (total-order is stopped after 300 s)")
     figure.savefig(path, dpi=90)

@@ -25,7 +25,7 @@ from winnow.trace.violation import Violation
 DESIGNS = ("gate", "timing", "total-order", "exact", "loose")
 # The cause with this share of the other inputs; the bug switched off; the cause less one input.
 VARIANTS = ("whole", "50%", "10%", "1%", "0%", "bug-off", "less-one")
-_TOTAL_ORDER_LIMIT_IN_RECORDINGS = 10
+_TOTAL_ORDER_LIMIT_S = 300
 
 Truth = Literal["fired", "mended", "elsewhere", "silent"]
 
@@ -115,7 +115,7 @@ def _attempt(
     if trial.design == "timing":
         return _judged(trace, replay_by_timing(trace, planner.steps, subsequence, options))
     if trial.design == "total-order":
-        longest_s = _TOTAL_ORDER_LIMIT_IN_RECORDINGS * trace.summary.seconds
+        longest_s = _TOTAL_ORDER_LIMIT_S
         try:
             seen = replay_in_total_order(trace, planner.reader, subsequence, options, longest_s)
         except OutOfTimeError as error:
