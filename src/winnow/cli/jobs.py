@@ -38,7 +38,7 @@ KeyOption = Annotated[
 
 
 @contextmanager
-def _farm(as_json: bool, key: str | None = None) -> Iterator["Client"]:
+def at_the_farm(as_json: bool, key: str | None = None) -> Iterator["Client"]:
     from winnow.farm.client import Client, RefusedError, UnknownError
 
     try:
@@ -70,7 +70,7 @@ def submit(
     data = read_trace_bytes(trace)
     parse_cover(data, str(trace))
     key = key or uuid.uuid4().hex
-    with _farm(as_json, key) as client:
+    with at_the_farm(as_json, key) as client:
         receipt = client.submit(data, key, minimize)
     text = f"Saved as trace {receipt.trace}."
     if receipt.job is not None:
@@ -110,7 +110,7 @@ def campaign(
         seed = random.Random(key).randrange(10**9)  # the same, when the key is used to try again
     target = with_weights(load_target_with(target_path, env), weight)
     topology = load_topology(topology_spec)
-    with _farm(as_json, key) as client:
+    with at_the_farm(as_json, key) as client:
         jobs = client.start_campaign(CampaignRequest(target, topology, seed, events, count), key)
     text = f"{counted(count, 'run')} from seed {seed}:\n" + "\n".join(jobs)
     finish(text, {"jobs": jobs, "seed": seed, "key": key}, as_json)
@@ -129,7 +129,7 @@ def status(
     as_json: JsonFlag = False,
 ) -> None:
     """Show a job, or list the jobs."""
-    with _farm(as_json) as client:
+    with at_the_farm(as_json) as client:
         if job_id is None:
             if wait:
                 _wait_for_all(client)
@@ -153,7 +153,7 @@ def fetch(
     as_json: JsonFlag = False,
 ) -> None:
     """Download a trace, or the best result of a job."""
-    with _farm(as_json) as client:
+    with at_the_farm(as_json) as client:
         data = client.fetch(identifier)
     try:
         out.write_bytes(data)
@@ -168,7 +168,7 @@ def cancel(
     job_id: Annotated[str, typer.Argument(metavar="JOB")], as_json: JsonFlag = False
 ) -> None:
     """End a job. Its trace and its best result stay."""
-    with _farm(as_json) as client:
+    with at_the_farm(as_json) as client:
         job = client.cancel(job_id)
     finish(describe(job), msgspec.structs.asdict(job), as_json)
 
@@ -192,7 +192,7 @@ def _listing(jobs: list[Job]) -> str:
 
 
 @contextmanager
-def _riding_out_failures() -> Iterator[None]:
+def riding_out_failures() -> Iterator[None]:
     from winnow.farm.client import RefusedError
 
     try:
@@ -209,7 +209,7 @@ def _follow(client: "Client", job_id: str) -> Job:
             note(describe(job))
             shown = job.version
         time.sleep(POLL_S)
-        with _riding_out_failures():
+        with riding_out_failures():
             job = client.status(job_id)
     return job
 
@@ -223,5 +223,5 @@ def _wait_for_all(client: "Client") -> None:
     busy = is_busy()
     while busy:
         time.sleep(2 * POLL_S)
-        with _riding_out_failures():
+        with riding_out_failures():
             busy = is_busy()

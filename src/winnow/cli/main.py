@@ -14,9 +14,12 @@ import typer
 from typer.core import TyperGroup
 
 from winnow.cli import (
+    bugs,
     export,
+    fixes,
     jobs,
     minimize,
+    night,
     nodes,
     onboarding,
     operate,
@@ -117,9 +120,12 @@ app.add_typer(runs.app)
 app.add_typer(replay.app)
 app.add_typer(minimize.app)
 app.add_typer(export.app)
+app.add_typer(fixes.app)
 app.add_typer(show.app)
 app.add_typer(topology.app)
 app.add_typer(jobs.app)
+app.add_typer(night.app)
+app.add_typer(bugs.app)
 app.add_typer(operate.app)
 app.add_typer(salvage.app)
 app.add_typer(nodes.app)

@@ -22,6 +22,7 @@ app = typer.Typer()
     epilog=example(
         "winnow replay failure.trace --times 5",
         "winnow replay minimal.trace --target fixed/target.toml --logs replays",
+        "winnow replay minimal.trace --step",
     )
 )
 def replay(
@@ -45,6 +46,10 @@ def replay(
             "is kept, beside the trace.",
         ),
     ] = None,
+    step: Annotated[
+        bool,
+        typer.Option("--step", help="Stop before each input, to read tables or attach a debugger."),
+    ] = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Replay a trace on a fresh controller, and see whether its violation comes back.
@@ -52,8 +57,10 @@ def replay(
     Each replay is reproduced, missed or inconclusive. It exits with 1 if any saw a violation.
     A trace carries its controller, so replaying one runs its author's code.
     """
+    from winnow.cli.step_prompt import StepPrompt
     from winnow.replay.driver import Replayer
     from winnow.replay.slowing import at_speed
+    from winnow.replay.stepping import SteppingReplayer
     from winnow.trace.file import read_trace
     from winnow.trace.target_file import load_target
 
@@ -61,7 +68,8 @@ def replay(
     trace = read_trace(trace_path)
     target = load_target(target_path) if target_path else trace.header.target
     install_aloud(target)
-    replayer = Replayer(trace, at_speed(target, speed) if speed else target)
+    target = at_speed(target, speed) if speed else target
+    replayer = SteppingReplayer(trace, target, StepPrompt()) if step else Replayer(trace, target)
     if trace.summary.violation:
         note(f"Recorded: {describe_violation(trace.summary.violation)}")
     else:

@@ -60,6 +60,7 @@ class Catalog:
         # The ids of open jobs that have none, for each group, oldest first.
         self.waiting: dict[str, dict[str, None]] = {}
         self.on_claim: Callable[[str], None] = lambda owner: None
+        self.on_change: Callable[[Job], None] = lambda job: None
         self._ledger = ledger
         self.read_up_to = EMPTY
         self.newest_write = EMPTY  # of our own
@@ -160,6 +161,7 @@ class Catalog:
         ).rowcount
         if not is_news:
             return
+        self.on_change(job)
         before = self.held.pop(job.job, None)
         if job.owner is not None:
             self.held[job.job] = job

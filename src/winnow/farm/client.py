@@ -18,6 +18,14 @@ from winnow.farm.api.shapes import CampaignReceipt, CampaignRequest, FarmView, J
 from winnow.farm.history import History
 from winnow.farm.jobs import Job, Receipt
 from winnow.farm.store import pieces
+from winnow.farm.triage.records import (
+    Bug,
+    BugDetail,
+    BugListing,
+    FixCheck,
+    MergeRequest,
+    SplitRequest,
+)
 from winnow.trace.errors import BadInputError
 
 PATIENCE_S = 60.0
@@ -112,6 +120,22 @@ class Client:
     def farm(self) -> FarmView:
         return _decode(self._request("GET", "/v1/farm"), FarmView)
 
+    def bugs(self, since_unix_s: float | None = None) -> BugListing:
+        query = {} if since_unix_s is None else {"since_unix_s": str(since_unix_s)}
+        return _decode(self._request("GET", "/v1/bugs", query), BugListing)
+
+    def bug(self, bug: str) -> BugDetail:
+        return _decode(self._request("GET", f"/v1/bugs/{_segment(bug)}"), BugDetail)
+
+    def merge(self, bug: str, into: str, key: str | None = None) -> Bug:
+        return self._decide(bug, "merge", MergeRequest(into), key)
+
+    def split(self, bug: str, jobs: Sequence[str], key: str | None = None) -> Bug:
+        return self._decide(bug, "split", SplitRequest(tuple(jobs)), key)
+
+    def note_check(self, bug: str, check: FixCheck, key: str | None = None) -> Bug:
+        return self._decide(bug, "checks", check, key)
+
     def fetch(self, identifier: str) -> bytes:
         """A trace's id gives that trace, and a job's gives its result."""
         blob = identifier if pieces.is_blob_id(identifier) else self.status(identifier).file()
@@ -119,6 +143,10 @@ class Client:
         if pieces.blob_id(data) != blob:
             raise RefusedError(f"{blob} was damaged on its way here (fetch it again)")
         return data
+
+    def _decide(self, bug: str, what: str, request: object, key: str | None) -> Bug:
+        query, body = {"key": key or uuid.uuid4().hex}, msgspec.json.encode(request)
+        return _decode(self._request("POST", f"/v1/bugs/{_segment(bug)}/{what}", query, body), Bug)
 
     def _request(
         self, method: str, path: str, query: Mapping[str, str] | None = None, body: bytes = b""

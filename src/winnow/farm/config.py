@@ -1,10 +1,10 @@
 """The farm's configuration: one file for each role, with only the secrets that the role needs."""
 
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from winnow.trace.errors import BadInputError
 
@@ -68,6 +68,13 @@ class CoordinatorAddress(Section, frozen=True):
     port: int
 
 
+class Webhook(Section, frozen=True):
+    """Where to post the news of each new bug."""
+
+    url: Annotated[str, Meta(pattern="^https?://")]
+    secret: str = ""  # to sign it with
+
+
 class CoordinatorConfig(Section, frozen=True):
     access: Access
     coordinators: tuple[CoordinatorAddress, ...]
@@ -77,6 +84,7 @@ class CoordinatorConfig(Section, frozen=True):
     retention_days: float | None = None
     campaign_share: float = 0.1
     max_trace_bytes: int = 2**30
+    webhook: Webhook | None = None
 
 
 class WorkerConfig(Section, frozen=True):

@@ -160,6 +160,7 @@ def _minimization(cover: Cover, trace: str, job_id: str, by: str) -> Job:
         target=target[:MAX_NAME_LENGTH],
         group=group_of(target, violation),
         invariant=violation.invariant[:MAX_NAME_LENGTH],
+        symptom=violation.witnesses[0].text[:MAX_NAME_LENGTH],
         trace=trace,
         original_inputs=cover.summary.inputs,
         submitted_by=by,

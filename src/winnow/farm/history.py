@@ -42,6 +42,8 @@ class Published(_Entry, frozen=True):
 
     subsequence: str
     blob: str
+    shape: str = ""
+    explanation: str = ""
 
 
 Entry = search.Entry | Claimed | Outlined | Permitted | Logged | Published

@@ -47,11 +47,14 @@ class Job(Struct, frozen=True, kw_only=True):
     target: str
     group: str  # of look-alike failures, which share one turn
     invariant: str | None = None
+    symptom: str = ""  # the violation, in a sentence
     trace: str | None = None  # that it minimizes; or, for a campaign, that it found
     original_inputs: int | None = None
     inputs: int | None = None  # of the best result yet
     orderings: int | None = None
     result: str | None = None
+    shape: str | None = None  # of that result: what was done, whichever switches it was done to
+    explanation: str | None = None  # the blob that its page is drawn from
     small_result: str | None = None  # on a smaller topology; it may arrive after the job is done
     replays: int = 0
     worker_s: float = 0.0

@@ -100,6 +100,8 @@ class Surveyed(_Tagged, frozen=True):
 
 class Assembled(_Tagged, frozen=True):
     blob: str
+    shape: str = ""  # these two are empty if the result could not be explained
+    explanation: str = ""
 
 
 class Replayed(_Tagged, frozen=True):

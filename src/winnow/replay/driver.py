@@ -2,6 +2,7 @@
 
 import resource
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -114,7 +115,9 @@ def _cpu_s() -> float:
 class Replay:
     """One attempt: puts in what the gate lets go, and judges the outcome."""
 
-    def __init__(self, plan: Plan, replicas: int, make_gate: type[Gate] = Gate) -> None:
+    def __init__(
+        self, plan: Plan, replicas: int, make_gate: Callable[[Plan, Parts], Gate] = Gate
+    ) -> None:
         self._plan = plan
         self._run: Run
         self.gate = make_gate(plan, Parts(replicas, self._master))

@@ -10,7 +10,7 @@ from fastapi.exceptions import RequestValidationError
 from fastapi.openapi.utils import get_openapi
 from starlette.exceptions import HTTPException
 
-from winnow.farm.api import ingest, reading
+from winnow.farm.api import bugs, ingest, metrics, reading
 from winnow.farm.api.common import (
     DESCRIBED,
     STATUS_OF,
@@ -27,9 +27,11 @@ from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.desk import KeyInUseError
 from winnow.farm.jobs import NotFoundError
 from winnow.farm.store.interface import StoreError, UnknownOutcomeError
+from winnow.farm.web import pages, session
+from winnow.farm.web.drawings import Drawings
 from winnow.trace.errors import BadInputError
 
-ROUTERS = (ingest.router, reading.router)
+ROUTERS = (ingest.router, reading.router, bugs.router, metrics.router, pages.router, session.router)
 
 
 def make_app(coordinator: Coordinator, tokens: Iterable[Token], max_trace_bytes: int) -> FastAPI:
@@ -39,6 +41,7 @@ def make_app(coordinator: Coordinator, tokens: Iterable[Token], max_trace_bytes:
     )
     app.state.context = Context(coordinator, {digest_of(token.secret): token for token in tokens})
     app.state.intake = ingest.Intake(max_trace_bytes)
+    app.state.drawings = Drawings(coordinator)
     app.get("/health", responses=gives(Ready))(health)
     for router in ROUTERS:
         app.include_router(router)

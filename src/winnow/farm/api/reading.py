@@ -8,6 +8,7 @@ from fastapi.responses import StreamingResponse
 
 from winnow.farm.api.common import ApiError, Context, Farm, Reader, Submitter, answer, gives
 from winnow.farm.api.shapes import MAX_PAGE, FarmView, JobPage, Ready, Share
+from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.history import History
 from winnow.farm.jobs import Job, Kind, NotFoundError, State
 from winnow.farm.shelf import Deleted, Deleting
@@ -74,19 +75,22 @@ async def history(farm: Farm, token: Reader, job: Id) -> Response:
 @router.get("/jobs/{job}/result", responses=gives(bytes))
 async def result(farm: Farm, token: Reader, job: Id) -> Response:
     """The best certified trace yet; or, of a campaign, the failing trace that it found."""
-    return await _download(farm, (await _status(farm, job)).file())
+    return await send_file(farm, (await _status(farm, job)).file())
 
 
 @router.get("/traces/{trace}", responses=gives(bytes))
 async def download(farm: Farm, token: Reader, trace: Id) -> Response:
     """A trace, a result or the log of a replay, byte for byte as it was saved."""
-    return await _download(farm, trace)
+    return await send_file(farm, trace)
 
 
 @router.get("/farm", responses=gives(FarmView))
 async def overview(farm: Farm, token: Reader) -> Response:
     """Stores, workers, the queue, and each job's share. It answers without a quorum too."""
-    coordinator = farm.coordinator
+    return answer(view_of(farm.coordinator))
+
+
+def view_of(coordinator: Coordinator) -> FarmView:
     scheduler, health = coordinator.dispatcher.scheduler, coordinator.storage.health()
     shares = [
         Share(
@@ -101,7 +105,7 @@ async def overview(farm: Farm, token: Reader) -> Response:
         for claim in scheduler.claims
         if claim.demand or claim.spare_running
     ]
-    view = FarmView(
+    return FarmView(
         coordinator=coordinator.session,
         coordinators=coordinator.present(),
         refusal=health.refusal,
@@ -111,14 +115,13 @@ async def overview(farm: Farm, token: Reader) -> Response:
         jobs=coordinator.catalog.count_by_state(),
         shares=shares,
     )
-    return answer(view)
 
 
 async def _status(farm: Context, job_id: str) -> Job:
     return await farm.prove(farm.coordinator.desk.status(job_id))
 
 
-async def _download(farm: Context, blob: str) -> Response:
+async def send_file(farm: Context, blob: str) -> Response:
     if not is_blob_id(blob):
         raise NotFoundError(f"there is no trace {blob} (a trace's id has 64 hexadecimal digits)")
     blobs = farm.coordinator.storage.blobs

@@ -18,6 +18,7 @@ from winnow.farm.messages import new_session
 from winnow.farm.shelf import Shelf
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import StoreError
+from winnow.farm.triage.webhook import keep_announcing
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 
@@ -55,6 +56,9 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         logger.info("coordinator %s listens at %s", coordinator.session, listener.getsockname())
         tasks.create_task(coordinator.serve())
         tasks.create_task(_Server(settings).serve([listener]))
+        if config.webhook is not None:
+            address = _address_of(config, name)
+            tasks.create_task(keep_announcing(coordinator, config.webhook, address))
         if config.retention_days is not None:
             tasks.create_task(_keep_sweeping(coordinator.desk.shelf, config.retention_days))
 
@@ -69,6 +73,12 @@ def _listen(config: CoordinatorConfig, config_path: Path, name: str) -> socket.s
         return socket.create_server((host, port), family=family, backlog=2048)
     except OSError as error:
         raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
+
+
+def _address_of(config: CoordinatorConfig, name: str) -> str:
+    (own,) = (each for each in config.coordinators if each.name == name)
+    host = f"[{own.host}]" if ":" in own.host else own.host
+    return f"{'https' if config.identity else 'http'}://{host}:{own.port}"
 
 
 def _write_identity(identity: Identity, folder: Path) -> Path:

@@ -17,6 +17,7 @@ from winnow.farm.messages import (
     Work,
     unpack_outline,
 )
+from winnow.farm.replay_counts import count_replay
 from winnow.minimize.agenda import Ask
 from winnow.minimize.entries import Certificate, Closed, Ended, Lost, Reported, Started
 from winnow.minimize.ledger import LedgerError
@@ -46,7 +47,7 @@ class MinimizeRun(Run):
         self._most_asks = 0
         self._logs: dict[int, str] = {}
         self._reports: dict[str, Reported] = {}  # by subsequence
-        self._published: dict[bool, tuple[Certificate, str]] = {}  # the last, extra or not
+        self._published: dict[bool, tuple[Certificate, Published]] = {}  # the last, extra or not
         self._chore: Work | None = None  # a survey or an assembly that a worker holds
         self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}
         self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
@@ -150,9 +151,11 @@ class MinimizeRun(Run):
             case Survey(), Surveyed(outline):
                 self._chore = None
                 self._record(Outlined(outline))
-            case Assemble(certificate), Assembled(blob):
+            case Assemble(certificate), Assembled(blob, shape, explanation):
                 self._chore = None
-                self._record(Published(certificate.subsequence.identity(), blob))
+                self._record(
+                    Published(certificate.subsequence.identity(), blob, shape, explanation)
+                )
             case Replay(), Replayed():
                 return self._take_attempt(work, outcome)
             case _:
@@ -168,6 +171,7 @@ class MinimizeRun(Run):
             self._record(Ended(replay.number, replayed.attempt))
         except LedgerError:
             return False
+        count_replay(replayed.attempt, in_batch=replay.keep_log)
         self._answers += 1
         self.cost_s += (replayed.attempt.seconds - self.cost_s) / 3
         return True
@@ -180,6 +184,7 @@ class MinimizeRun(Run):
         if was_tried:  # the search asks again for what was lost, however often it crashes
             attempt = Attempt("inconclusive", work.subsequence.identity(), reason=reason)
             self._record(Ended(work.number, attempt))
+            count_replay(attempt, in_batch=work.keep_log)
         else:
             self._record(Lost(work.number, reason))
 
@@ -199,9 +204,9 @@ class MinimizeRun(Run):
                 self._original_s = outline.startup_s + outline.end_s + outline.grace_s
             case Logged(number, blob):
                 self._logs[number] = blob
-            case Published(subsequence, blob):
+            case Published(subsequence):
                 report = self._reports[subsequence]
-                self._published[report.extra] = (report.certificate, blob)
+                self._published[report.extra] = (report.certificate, entry)
             case _:
                 assert self._search is not None
                 self._search.record(entry)
@@ -222,7 +227,9 @@ class MinimizeRun(Run):
             reason,
             inputs=best.inputs if best else None,
             orderings=best.orderings if best else None,
-            result=result,
-            small_result=small_result,
+            result=result.blob if result else None,
+            shape=result.shape if result else None,
+            explanation=result.explanation if result else None,
+            small_result=small_result.blob if small_result else None,
             replays=ledger.replays,
         )

@@ -17,6 +17,7 @@ from winnow.farm.desk import Desk
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Call, Found, Taken, ToCoordinator, ToWorker
 from winnow.farm.store.interface import EMPTY, NoSuchBlobError, Storage, StoreError
+from winnow.farm.triage.service import Triage
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
 
@@ -44,6 +45,7 @@ class Coordinator:
         self.storage = storage
         self.catalog = Catalog(storage.ledger)
         self.desk = Desk(storage, self.catalog)
+        self.triage = Triage(storage.ledger, self.catalog)
         self.dispatcher = Dispatcher(session, campaign_share, _now_s)
         self.peers = Peers(session)
         self._limits = limits

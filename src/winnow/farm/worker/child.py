@@ -8,6 +8,7 @@ import sys
 import tempfile
 import threading
 import time
+import traceback
 from pathlib import Path
 from typing import BinaryIO
 
@@ -88,7 +89,7 @@ class Child:
             case chores.RunAttempt():
                 return self._attempt(chore)
             case chores.BuildResult(certificate, logs):
-                return Answer(file=build_result(certificate, logs))
+                return _with_explanation(build_result(certificate, logs))
             case chores.RunFuzzer(plan, seed, events):
                 _expect_a_burst(0)
                 target, topology = plan.target, plan.topology
@@ -119,6 +120,19 @@ def _expect_a_burst(events: int) -> bool:
     """A campaign may rightly take hours, so one that hangs is known by a burst that never ends."""
     faulthandler.dump_traceback_later(LONGEST_BURST_S, exit=True)
     return True
+
+
+def _with_explanation(result: bytes) -> Answer:
+    from winnow.report.page.explanation import explain
+
+    try:
+        explanation = explain(parse_trace(result))
+    except Exception:
+        traceback.print_exc()  # a result matters more than its page
+        return Answer(file=result)
+    return Answer(
+        file=result, shape=explanation.shape, explanation=msgspec.msgpack.encode(explanation)
+    )
 
 
 def main() -> None:

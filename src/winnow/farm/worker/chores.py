@@ -63,6 +63,8 @@ class Answer(Struct, frozen=True, omit_defaults=True):
     outline: Outline | None = None
     attempt: Attempt | None = None
     file: bytes | None = None  # a log, a result or a failing trace
+    shape: str = ""  # of a result
+    explanation: bytes = b""
     events: int = 0
     complaint: str | None = None  # of the trace, the target or the controller
     was_cut_short: bool = False

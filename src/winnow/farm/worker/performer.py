@@ -31,12 +31,14 @@ from winnow.farm.worker.disk import BlobCache, Outbox, ReplayLog
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.node import Permit
 from winnow.farm.worker.sandbox import Sandbox
+from winnow.report.shape import MAX_SHAPE_LENGTH
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
 
 # A certificate holds several attempts, and must fit in one entry of the ledger.
 MAX_ATTEMPT_BYTES = MAX_APPEND_BYTES // 32
 MAX_OUTLINE_BYTES = MAX_APPEND_BYTES - 2**12
+MAX_EXPLANATION_BYTES = 2**20
 MAX_REASON_LENGTH = 2000
 SAVE_PATIENCE_S = 20.0
 ROOM_CHECK_S = 0.25
@@ -129,10 +131,14 @@ class SandboxedPerformer:
     async def _assemble(self, task: Task, work: Assemble) -> Outcome:
         logs = {number: await self._blobs.get(blob) for number, blob in work.logs.items()}
         await self._enter(task)
-        result = (await self._ask(task, chores.BuildResult(work.certificate, logs))).file
-        if result is None:
+        answer = await self._ask(task, chores.BuildResult(work.certificate, logs))
+        if answer.file is None:
             raise ChildFailedError("it gave no result")
-        return Assembled(await self._save(result))
+        has_explanation = 0 < len(answer.explanation) <= MAX_EXPLANATION_BYTES
+        explanation = await self._save(answer.explanation) if has_explanation else ""
+        return Assembled(
+            await self._save(answer.file), answer.shape[:MAX_SHAPE_LENGTH], explanation
+        )
 
     async def _fuzz(self, task: Task, work: Fuzz) -> Outcome:
         campaign = work.campaign

@@ -1,0 +1,1 @@
+"""Sorts failures into bugs, and keeps what users have said about those."""

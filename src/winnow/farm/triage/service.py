@@ -1,0 +1,137 @@
+"""Keeps a coordinator's Sorter up to date, and saves what users decide.
+
+A decision is checked against the whole triage log, and then appended by compare-and-set. So two
+that clash, such as merging A into B and B into A, are judged one after the other.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from winnow.farm.catalog import Catalog, append_settled
+from winnow.farm.store.interface import EMPTY, ConflictError, Ledger
+from winnow.farm.triage.records import (
+    LOG,
+    Announced,
+    Bug,
+    Checked,
+    Decision,
+    Entry,
+    FixCheck,
+    Merged,
+    Split,
+    Unmerged,
+)
+from winnow.farm.triage.sorting import Sorter, bug_id
+from winnow.trace.errors import BadInputError
+
+# Unless a client says otherwise, what was first seen in this time is new.
+RECENT_S = 86_400
+_PAGE = 2000
+
+_decoder = msgspec.json.Decoder(Entry)
+
+
+class Triage:
+    def __init__(self, ledger: Ledger, catalog: Catalog) -> None:
+        """The catalog must not have read anything yet."""
+        self.sorter = Sorter()
+        catalog.on_change = self.sorter.take_job
+        self._ledger = ledger
+        self._catalog = catalog
+        self._version = EMPTY
+        self._by_key: dict[str, Decision] = {}
+        self._reading = asyncio.Lock()
+        self._next_read: asyncio.Task[None] | None = None
+
+    async def refresh(self) -> None:
+        """After it, the sorter knows all that any client had been told before it began."""
+        if self._next_read is None:
+            self._next_read = asyncio.create_task(self._read())
+            self._next_read.add_done_callback(lambda read: read.cancelled() or read.exception())
+        await asyncio.shield(self._next_read)
+
+    async def merge(self, bug: str, into: str, key: str, by: str) -> Bug:
+        def decide() -> Decision | None:
+            source, dest = self._sorted(bug).bug, self._sorted(into).bug
+            return None if source == dest else Merged(source, dest)
+
+        await self._record(decide, f"merge {bug} {into} {key}", by)
+        return self.bug(into)
+
+    async def split(self, bug: str, jobs: tuple[str, ...], key: str, by: str) -> Bug:
+        """Gives the new bug; or with no jobs, what is left of the old one."""
+        key = f"split {bug} {bug_id(*jobs)} {key}"
+
+        def decide() -> Decision:
+            found = self.bug(bug)
+            if not jobs and not found.merged:
+                raise BadInputError(
+                    f"nothing was merged into bug {bug} (name the jobs to split off)"
+                )
+            for job in jobs:
+                if self.sorter.bug_of(job) != found.bug:
+                    raise BadInputError(f"job {job} is not a failure of bug {bug}")
+            if jobs and found.state != "unsorted" and self.sorter.own_jobs(found.bug) <= set(jobs):
+                raise BadInputError(f"bug {bug} would have no failure of its own (leave it one)")
+            return Split(bug_id(key), jobs) if jobs else Unmerged(found.bug)
+
+        decision = await self._record(decide, key, by)
+        assert decision is not None
+        return self.bug(decision.bug)
+
+    async def note_check(self, bug: str, check: FixCheck, key: str, by: str) -> Bug:
+        await self._record(lambda: Checked(self._sorted(bug).bug, check), f"check {bug} {key}", by)
+        return self.bug(bug)
+
+    async def note_announced(self, bug: str, by: str) -> None:
+        await self._record(lambda: Announced(bug), f"announce {bug}", by)
+
+    def bug(self, bug: str) -> Bug:
+        return self.sorter.bug(bug, time.time() - RECENT_S)
+
+    def _sorted(self, bug: str) -> Bug:
+        found = self.bug(bug)
+        if found.state == "unsorted":
+            raise BadInputError(
+                f"{bug} is a group of failures that have no result, and they may be several bugs "
+                "(wait for their jobs, or split some off first)"
+            )
+        return found
+
+    async def _record(
+        self, decide: Callable[[], Decision | None], key: str, by: str
+    ) -> Decision | None:
+        await self.refresh()
+        while key not in self._by_key:
+            decision, after = decide(), self._version
+            if decision is None:
+                return None
+            entry = Entry(key, by, time.time(), decision)
+            try:
+                version = await append_settled(self._ledger, LOG, msgspec.json.encode(entry), after)
+            except ConflictError:
+                await self.refresh()
+            else:
+                self._take(entry, version)
+        return self._by_key[key]
+
+    async def _read(self) -> None:
+        async with self._reading:
+            self._next_read = None
+            # The log first: an entry may name any job that its writer had seen.
+            while True:
+                page = await self._ledger.read(LOG, self._version, _PAGE)
+                for append in page.appends:
+                    self._take(_decoder.decode(append.entries[0]), append.version)
+                if len(page.appends) < _PAGE:
+                    break
+            await self._catalog.refresh()
+
+    def _take(self, entry: Entry, version: int) -> None:
+        if version > self._version:
+            self._version = version
+            self._by_key[entry.key] = entry.decision
+            self.sorter.take_entry(entry)

@@ -1,0 +1,1 @@
+"""The pages that every coordinator serves. They load nothing from anywhere else."""

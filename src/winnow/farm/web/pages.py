@@ -1,0 +1,164 @@
+"""The night, a bug, the jobs, a job, and the farm."""
+
+import time
+import uuid
+from typing import Annotated
+
+import msgspec
+from fastapi import APIRouter, Depends, Query, Request, Response
+
+from winnow.farm.api.common import Farm
+from winnow.farm.api.reading import Id, IdFilter, send_file, view_of
+from winnow.farm.jobs import CAMPAIGNS, Job, State
+from winnow.farm.web.drawings import Drawings
+from winnow.farm.web.html import PageRoute, form_of, page, see
+from winnow.farm.web.session import Guest
+from winnow.trace.errors import BadInputError
+
+LISTED = 50
+MOST_BUGS = 200
+
+router = APIRouter(route_class=PageRoute, include_in_schema=False)
+
+_job_decoder = msgspec.json.Decoder(Job)
+
+
+async def _drawings(request: Request) -> Drawings:
+    drawings: Drawings = request.app.state.drawings
+    return drawings
+
+
+Drawn = Annotated[Drawings, Depends(_drawings)]
+Skip = Annotated[int, Query(ge=0, le=10**9)]
+
+
+@router.get("/")
+async def night(
+    farm: Farm, visitor: Guest, hours: Annotated[int, Query(ge=1, le=10**5)] = 24, skip: Skip = 0
+) -> Response:
+    coordinator = farm.coordinator
+    await farm.prove(coordinator.triage.refresh())
+    bugs = coordinator.triage.sorter.bugs(time.time() - 3600 * hours)
+    return page(
+        "night.html",
+        visitor=visitor,
+        bugs=bugs,
+        listed=bugs[skip : skip + MOST_BUGS],
+        skip=skip,
+        hours=hours,
+    )
+
+
+@router.get("/bugs/{bug}")
+async def bug_page(
+    farm: Farm, visitor: Guest, drawings: Drawn, bug: Id, skip: Skip = 0
+) -> Response:
+    coordinator, triage = farm.coordinator, farm.coordinator.triage
+    await farm.prove(triage.refresh())
+    found = triage.bug(bug)
+    failures = triage.sorter.failures(bug)[skip : skip + LISTED]
+    others = [
+        each
+        for each in triage.sorter.bugs(0)
+        if each.target == found.target and each.bug != found.bug and each.state != "unsorted"
+    ]
+    others.sort(key=lambda each: each.group != found.group)
+    job = coordinator.catalog.get(found.job)
+    assert job is not None
+    is_sorted = found.state != "unsorted"
+    return page(
+        "bug.html",
+        visitor=visitor,
+        bug=found,
+        job=job,
+        failures=failures,
+        skip=skip,
+        others=others[:MOST_BUGS],
+        explanation=await drawings.explanation(job, found.bug) if is_sorted else "",
+        key=uuid.uuid4().hex,
+    )
+
+
+@router.post("/bugs/{bug}")
+async def regroup(request: Request, farm: Farm, visitor: Guest, bug: Id) -> Response:
+    form = await form_of(request)
+    visitor.check(form)
+    await farm.prove(farm.coordinator.storage.require_writable())
+    triage, key = farm.coordinator.triage, form.get("key", [uuid.uuid4().hex])[0]
+    match form:
+        case {"action": ["merge"], "into": [into]}:
+            changed = await triage.merge(bug, into, key, visitor.name)
+        case {"action": ["split"], "job": jobs}:
+            changed = await triage.split(bug, tuple(jobs), key, visitor.name)
+        case {"action": ["unmerge"]}:
+            changed = await triage.split(bug, (), key, visitor.name)
+        case _:
+            raise BadInputError("choose the failures to split off, or the bug to merge into")
+    return see(f"/bugs/{changed.bug}")
+
+
+@router.get("/jobs")
+async def jobs_page(
+    farm: Farm, visitor: Guest, state: State | None = None, before: IdFilter = None
+) -> Response:
+    catalog = farm.coordinator.catalog
+    await farm.prove(catalog.refresh())
+    found = catalog.records({"state": state} if state else {}, before, LISTED)
+    return page(
+        "jobs.html",
+        visitor=visitor,
+        jobs=[_job_decoder.decode(record) for _, record in found],
+        counts=catalog.count_by_state(),
+        state=state,
+        has_more=len(found) == LISTED,
+    )
+
+
+@router.get("/jobs/{job}")
+async def job_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Response:
+    coordinator = farm.coordinator
+    await farm.prove(coordinator.triage.refresh())
+    found = coordinator.catalog.get(job) or await farm.prove(coordinator.desk.status(job))
+    bug = coordinator.triage.sorter.bug_of(job)
+    has_search = found.kind == "minimize" and found.state != "queued"
+    return page(
+        "job.html",
+        visitor=visitor,
+        job=found,
+        bug=bug and coordinator.triage.bug(bug),
+        search=await drawings.search(found) if has_search else "",
+        now_unix_s=time.time(),
+    )
+
+
+@router.get("/jobs/{job}/story")
+async def story_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Response:
+    """Any job's result, told as its bug's is: for seeing whether two failures are one bug."""
+    found = await farm.prove(farm.coordinator.desk.status(job))
+    bug = farm.coordinator.triage.sorter.bug_of(job) or job
+    explanation = await drawings.explanation(found, bug)
+    return page("story.html", visitor=visitor, job=found, explanation=explanation)
+
+
+@router.get("/farm")
+async def farm_page(farm: Farm, visitor: Guest) -> Response:
+    """Like `/v1/farm`, it answers without a quorum."""
+    view, held = view_of(farm.coordinator), farm.coordinator.catalog.held
+    shares = sorted(view.shares, key=lambda each: (each.group != CAMPAIGNS, -each.share, each.job))
+    return page(
+        "farm.html",
+        visitor=visitor,
+        view=view,
+        shares=[(share, held.get(share.job)) for share in shares[:LISTED]],
+        widest=max(
+            (max(each.share, each.running + each.speculating) for each in shares), default=0
+        ),
+    )
+
+
+@router.get("/files/{blob}/{name}.trace")
+async def download(farm: Farm, visitor: Guest, blob: Id, name: Id) -> Response:
+    response = await send_file(farm, blob)
+    response.headers["Content-Disposition"] = f'attachment; filename="{name}.trace"'
+    response.headers["X-Content-Type-Options"] = "nosniff"
+    return response

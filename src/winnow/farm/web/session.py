@@ -1,0 +1,104 @@
+"""Signing in with one of the API's tokens.
+
+The cookie is derived from the token, so every coordinator knows it with nothing stored, it is no
+good at the API, and it ends when the token is withdrawn.
+"""
+
+import hashlib
+import hmac
+import re
+from dataclasses import dataclass
+from importlib.resources import files
+from typing import Annotated
+
+from fastapi import APIRouter, Depends, Request, Response
+
+from winnow.farm.api.common import ApiError, Farm, digest_of
+from winnow.farm.config import Token
+from winnow.farm.web.html import HEADERS, PageRoute, form_of, page, see
+from winnow.report.page.render import stylesheet
+
+COOKIE = "winnow"
+COOKIE_LASTS_S = 30 * 86_400
+
+_OWN_PATH = re.compile(r"(/[A-Za-z0-9_-]+)+")
+_FILES = files("winnow.farm.web") / "templates"
+_STYLE = stylesheet() + (_FILES / "farm.css").read_text()
+_SCRIPT = (_FILES / "live.js").read_text()
+_STATIC_HEADERS = HEADERS | {"Cache-Control": "max-age=600"}
+
+router = APIRouter(route_class=PageRoute, include_in_schema=False)
+
+
+@dataclass(frozen=True)
+class Visitor:
+    name: str
+    may_change: bool
+    form_secret: str  # a page from another site cannot know it, and so cannot forge a form
+
+    def check(self, form: dict[str, list[str]]) -> None:
+        if not self.may_change:
+            raise ApiError("not-allowed", f"the token {self.name!r} may only read")
+        if not _is_same(form.get("secret", [""])[0], self.form_secret):
+            raise ApiError("not-allowed", "the form is not from this farm (load the page again)")
+
+
+def _derived(token: Token, purpose: str) -> str:
+    return hmac.new(token.secret.encode(), purpose.encode(), hashlib.sha256).hexdigest()
+
+
+def _is_same(given: str, known: str) -> bool:
+    return hmac.compare_digest(given.encode(errors="replace"), known.encode())
+
+
+async def _visitor(request: Request, farm: Farm) -> Visitor:
+    cookie = request.cookies.get(COOKIE, "")
+    token = farm.tokens.get(digest_of(request.headers.get("authorization", "").partition(" ")[2]))
+    for each in farm.tokens.values():
+        if each is token or (token is None and _is_same(cookie, _derived(each, "cookie"))):
+            return Visitor(each.name, each.right != "read", _derived(each, "form"))
+    raise ApiError("no-token", "sign in first")
+
+
+Guest = Annotated[Visitor, Depends(_visitor)]
+
+
+@router.get("/login")
+async def login_form(then: str = "/") -> Response:
+    return page("login.html", then=then, is_wrong=False, visitor=None)
+
+
+@router.post("/login")
+async def login(request: Request, farm: Farm) -> Response:
+    form = await form_of(request)
+    then = form.get("then", ["/"])[0]
+    token = farm.tokens.get(digest_of(form.get("token", [""])[0].strip()))
+    if token is None:
+        return page("login.html", 401, then=then, is_wrong=True, visitor=None)
+    response = see(then if _OWN_PATH.fullmatch(then) else "/")
+    response.set_cookie(
+        COOKIE,
+        _derived(token, "cookie"),
+        COOKIE_LASTS_S,
+        secure=request.url.scheme == "https",
+        httponly=True,
+        samesite="lax",  # so that a link in a chat message opens the page
+    )
+    return response
+
+
+@router.post("/logout")
+async def logout() -> Response:
+    response = see("/login")
+    response.delete_cookie(COOKIE)
+    return response
+
+
+@router.get("/static/style.css")
+async def style() -> Response:
+    return Response(_STYLE, headers=_STATIC_HEADERS, media_type="text/css")
+
+
+@router.get("/static/live.js")
+async def script() -> Response:
+    return Response(_SCRIPT, headers=_STATIC_HEADERS, media_type="text/javascript")

@@ -1,0 +1,1 @@
+"""Replays a bug against other builds: is it fixed, and which build brought it in?"""

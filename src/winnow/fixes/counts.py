@@ -1,0 +1,40 @@
+"""What some replays of one trace on one build came to."""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from winnow.replay.attempt import Attempt
+
+
+class Counts(Struct, frozen=True):
+    """Each replay is in exactly one of the first four."""
+
+    reproduced: int = 0
+    clean: int = 0  # it ran to its end, and every invariant held
+    other_violations: int = 0  # which end a run early, and so may hide the bug
+    inconclusive: int = 0
+    # In how many of them any of the events that the trace waits for came again.
+    followed: int = 0
+    complaint: str = ""  # of the last one that was neither reproduced nor clean
+
+    @property
+    def replays(self) -> int:
+        return self.reproduced + self.clean + self.other_violations + self.inconclusive
+
+
+def count(attempts: Sequence[Attempt]) -> Counts:
+    missed = [each for each in attempts if each.outcome == "missed"]
+    others = [each.violation for each in missed if each.violation]
+    doubts = [each.reason for each in attempts if each.outcome == "inconclusive"]
+    complaints = [*doubts, *(f"{each.invariant}: {each.witnesses[0].text}" for each in others)]
+    return Counts(
+        reproduced=sum(each.outcome == "reproduced" for each in attempts),
+        clean=len(missed) - len(others),
+        other_violations=len(others),
+        inconclusive=len(doubts),
+        followed=sum(
+            bool(each.tally.exact or each.tally.masked or each.tally.by_type) for each in attempts
+        ),
+        complaint=complaints[-1] if complaints else "",
+    )

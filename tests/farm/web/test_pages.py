@@ -1,0 +1,178 @@
+"""The farm's pages, in headless Chromium."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import httpx
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+from playwright.sync_api import Page, expect
+from prometheus_client.parser import text_string_to_metric_families
+
+from tests.browsing import browsing
+from tests.farm.api.served import Served, served
+from tests.farm.triage.failures import failure, save
+from tests.report.examples import HOSTILE, result_of, trace_of
+from winnow.farm.client import Client
+from winnow.farm.jobs import Job
+from winnow.farm.store.memory import Contents, MemoryStorage
+from winnow.farm.triage.records import FixCheck
+from winnow.farm.triage.sorting import pile_of
+from winnow.report.page.explanation import explain
+from winnow.trace.file import parse_trace
+
+RESULT = result_of(trace_of(words=HOSTILE))
+CRASH, FLAP, OLD = (pile_of("dead-link", shape) for shape in ("crash", "flap", HOSTILE))
+PATIENCE_MS = 30_000
+
+
+@pytest.fixture
+def contents() -> Contents:
+    contents = Contents()
+    storage, now_s = MemoryStorage(contents), time.time()
+
+    async def fill() -> None:
+        told = explain(parse_trace(RESULT))
+        blobs = {
+            "result": await storage.blobs.put(RESULT),
+            "explanation": await storage.blobs.put(msgpack.encode(told)),
+        }
+        nonsense = await storage.blobs.put(msgpack.encode(replace(told, steps=[])))
+        await save(
+            storage.ledger,
+            failure("a", "crash", now_s, **blobs),
+            failure("b", "crash", now_s, **blobs),
+            failure("c", "flap", now_s, result=blobs["result"], explanation=nonsense),
+            failure("d", HOSTILE, 100, target=HOSTILE, symptom=HOSTILE, reason=HOSTILE, **blobs),
+            failure("e", None, now_s, state="running"),
+        )
+
+    asyncio.run(fill())
+    return contents
+
+
+@pytest.fixture
+def farm(contents: Contents) -> Iterator[Served]:
+    with served(contents) as farm:
+        yield farm
+
+
+def sign_in(page: Page, url: str, token: str = "s") -> None:
+    page.goto(url)
+    page.fill("#token", token)
+    page.click("button")
+
+
+def test_every_page_wants_a_token_and_the_cookie_is_no_good_at_the_api(farm: Served) -> None:
+    paths = [
+        "/",
+        "/jobs",
+        "/jobs/a",
+        "/jobs/a/story",
+        "/farm",
+        f"/bugs/{CRASH}",
+        "/files/x/y.trace",
+    ]
+    with httpx.Client(base_url=farm.url) as http:
+        assert http.post("/login", data={"token": "wrong"}).status_code == 401
+        for path in paths:
+            assert http.get(path).headers["location"].startswith("/login")
+        signed_in = http.post("/login", data={"token": "r", "then": "//elsewhere.test"})
+        assert signed_in.headers["location"] == "/"
+        assert [http.get(path).status_code for path in paths] == [200] * 6 + [404]
+        cookie = {"Authorization": f"Bearer {http.cookies['winnow']}"}
+        assert http.get("/v1/jobs", headers=cookie).status_code == 401
+
+
+def test_a_reader_and_a_form_from_another_site_change_nothing(farm: Served) -> None:
+    form = {"action": "merge", "into": CRASH, "secret": "guess"}
+    for token in ("r", "s"):
+        with httpx.Client(base_url=farm.url) as http:
+            http.post("/login", data={"token": token})
+            assert http.post(f"/bugs/{FLAP}", data=form).status_code == 403
+    assert len(Client([farm.url], "r").bugs().bugs) == 4
+
+
+def test_the_night_leads_to_a_bug_and_its_minimal_trace(farm: Served) -> None:
+    Client([farm.url], "s").note_check(FLAP, FixCheck("fixed", "build 2", "all were clean"))
+    with browsing(farm.url) as page:
+        sign_in(page, farm.url, "r")
+        for section in ("new", "ongoing", "fixed", "unsorted"):
+            expect(page.locator(f"#{section} td a")).to_have_count(1)
+        page.click("#new td a")
+        expect(page.locator(".timeline .race")).to_have_count(1)
+        assert page.locator("#logs .log").count() == 5
+        assert f"winnow fixed {CRASH}" in page.inner_text("#reproduce")
+        with page.expect_download() as download:
+            page.click("text=Minimal trace")
+        assert Path(download.value.path()).read_bytes() == RESULT
+
+
+def test_text_from_a_controller_is_shown_and_never_run(farm: Served) -> None:
+    with browsing(farm.url) as page:
+        sign_in(page, farm.url)
+        for path in ("/", f"/bugs/{OLD}", "/jobs", "/jobs/d", "/jobs/d/story"):
+            page.goto(farm.url + path)
+            assert HOSTILE in page.inner_text("main")
+            assert page.locator("img, body script").count() == 0
+
+
+def test_an_explanation_that_makes_no_sense_spoils_only_its_own_part(farm: Served) -> None:
+    reply = httpx.get(f"{farm.url}/bugs/{FLAP}", headers={"Authorization": "Bearer r"})
+    assert reply.status_code == 200
+    assert "cannot be drawn" in reply.text
+
+
+def test_a_split_and_a_merge_on_one_coordinator_show_on_another(
+    farm: Served, contents: Contents
+) -> None:
+    with served(contents) as second, browsing(farm.url) as page:
+        other = Client([second.url], "r")
+        sign_in(page, f"{farm.url}/bugs/{CRASH}")
+        page.check("input[value=b]")
+        page.click("text=Split the chosen")
+        expect(page.locator("#failures h2")).to_contain_text("1 failure ")
+        assert [each.job for each in other.bug(CRASH).failures] == ["a"]
+
+        page.select_option("select", FLAP)
+        page.click("text=Merge this bug")
+        expect(page).to_have_url(f"{farm.url}/bugs/{FLAP}")
+        assert {each.job for each in other.bug(FLAP).failures} == {"b", "c"}
+
+        page.click("text=Undo the merges")
+        expect(page.locator("#failures h2")).to_contain_text("1 failure ")
+
+
+def test_a_jobs_page_follows_it_and_says_when_it_cannot(farm: Served, contents: Contents) -> None:
+    def update(job: Job) -> None:
+        asyncio.run(save(MemoryStorage(contents).ledger, job))
+
+    with browsing(farm.url) as page, ThreadPoolExecutor() as elsewhere:
+        sign_in(page, f"{farm.url}/jobs/e")
+        expect(page.locator("#search")).to_be_visible()
+        better = failure("e", "flap", state="running", inputs=17, result="1" * 64)
+        elsewhere.submit(update, better).result()
+        expect(page.locator("text=Best result so far")).to_be_visible(timeout=PATIENCE_MS)
+        assert "17" in page.inner_text(".tiles")
+
+        farm.storage.faults.cut_off = True
+        expect(page.locator("#stale")).to_be_visible(timeout=PATIENCE_MS)
+        page.click("nav >> text=Farm")
+        expect(page.locator("#shares")).to_be_visible()
+
+
+def test_prometheus_can_read_the_metrics_even_with_no_quorum(farm: Served) -> None:
+    for is_cut_off in (False, True):
+        farm.storage.faults.cut_off = is_cut_off
+        text = httpx.get(f"{farm.url}/metrics", headers={"Authorization": "Bearer r"}).text
+        values = {
+            (sample.name, *sample.labels.values()): sample.value
+            for family in text_string_to_metric_families(text)
+            for sample in family.samples
+        }
+        assert (values["winnow_jobs", "done"], values["winnow_bugs", "new"]) == (4, 2)
+        assert {("winnow_reproduction_ratio",), ("winnow_inconclusive_ratio",)} <= values.keys()

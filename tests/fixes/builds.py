@@ -1,0 +1,25 @@
+"""Stand-ins for builds, whose replays end as they are told to."""
+
+import random
+from dataclasses import dataclass
+
+from winnow.replay.attempt import Attempt, Tally
+from winnow.trace.violation import Violation, Witness
+
+CRASH = Violation("crash", (Witness("status 1", "KeyError", "replica 0 exited"),))
+
+
+@dataclass(frozen=True)
+class FakeBuild:
+    rate: float = 0.0
+    starts: bool = True
+    crashes: bool = False
+    sends_what_is_awaited: bool = True
+
+    def attempt(self, chance: random.Random) -> Attempt:
+        if not self.starts:
+            return Attempt("inconclusive", "", reason="it did not start", has_run=False)
+        tally = Tally(exact=1) if self.sends_what_is_awaited else Tally(timed_out=1)
+        if chance.random() < self.rate:
+            return Attempt("reproduced", "", tally=tally)
+        return Attempt("missed", "", violation=CRASH if self.crashes else None, tally=tally)

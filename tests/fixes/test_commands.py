@@ -1,0 +1,82 @@
+"""`fixed`, `bisect` and `replay --step`, on the sample controller."""
+
+import json
+import shutil
+import subprocess
+import time
+from pathlib import Path
+from xml.etree import ElementTree
+
+import pytest
+
+from tests.cli.test_commands import KESTREL, WINNOW, as_json
+from tests.testbed.toys import all_of
+from winnow.trace.events import Input, Message, Settle
+from winnow.trace.file import read_trace
+
+BUG = "assumed-master"
+
+
+def build(folder: Path, bugs: str) -> Path:
+    shutil.copytree(KESTREL, folder)
+    source = (KESTREL / "buggy.toml").read_text()
+    (folder / "target.toml").write_text(source.replace('"all"', f'"{bugs}"'))
+    return folder
+
+
+@pytest.fixture(scope="module")
+def trace(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("fixes")
+    scenario, out = KESTREL / "triggers" / f"{BUG}.jsonl", folder / "failure.trace"
+    target = build(folder / "old", BUG)
+    as_json("record", target, "-t", "leaf-spine:16", "--scenario", scenario, "-o", out, status=1)
+    return out
+
+
+def test_a_mended_build_is_fixed_and_junit_says_so(trace: Path, tmp_path: Path) -> None:
+    junit = tmp_path / "fix.xml"
+    result = as_json(
+        "fixed", trace, "--target", KESTREL, "--times", "5", "-j", "2", "--junit", junit
+    )
+    (compared,) = result["comparisons"]
+    assert (result["verdict"], compared["new"]["reproduced"]) == ("fixed", 0)
+    assert ElementTree.parse(junit).getroot().attrib.items() >= {("tests", "1"), ("failures", "0")}
+
+
+def test_the_same_build_is_still_there(trace: Path) -> None:
+    arguments = ("--target", trace.with_name("old"), "--times", "5", "-j", "2")
+    assert as_json("fixed", trace, *arguments, status=1)["verdict"] == "still-there"
+
+
+def test_bisection_names_the_build_that_brought_the_bug_in(trace: Path, tmp_path: Path) -> None:
+    builds = [build(tmp_path / str(at), bugs) for at, bugs in enumerate(("", "", BUG, BUG))]
+    assert as_json("bisect", trace, *builds, "-j", "2")["first_bad"] == str(builds[2])
+
+
+def stepping(trace: Path, *arguments: str) -> subprocess.Popen[str]:
+    command = [WINNOW, "replay", str(trace), "--step", "--json", *arguments]
+    pipe = subprocess.PIPE
+    return subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True)
+
+
+def test_a_stepped_replay_keeps_its_controller_going_while_it_is_stopped(
+    trace: Path, tmp_path: Path
+) -> None:
+    process = stepping(trace, "--logs", str(tmp_path))
+    assert process.stderr is not None
+    next(line for line in process.stderr if line.startswith("Next is input 0"))
+    time.sleep(2)  # many times the controller's election timeout
+    output, told = process.communicate("tables 3\nreplicas\npath h1 h3\nnext\ncontinue\n")
+    assert json.loads(output)["reproduced"] == 1
+    for words in ("priority=", ", the master", "it reaches h3", "Next is input 1", "has no master"):
+        assert words in told
+
+    log = read_trace(tmp_path / "replay-1.trace")
+    stopped_us, went_on_us = all_of(log, Settle)[0].time_us, all_of(log, Input)[0].time_us
+    beats = [each for each in all_of(log, Message) if stopped_us < each.time_us < went_on_us]
+    assert sum(max(each.source, each.dest) < 0 for each in beats) > 20
+
+
+def test_a_stepped_replay_is_never_a_miss(trace: Path) -> None:
+    output, _ = stepping(trace, "--target", str(KESTREL)).communicate("")
+    assert (json.loads(output)["missed"], json.loads(output)["inconclusive"]) == (0, 1)
