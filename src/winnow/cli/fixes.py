@@ -13,7 +13,7 @@ import typer
 
 from winnow.cli.jobs import at_the_farm
 from winnow.cli.output import JsonFlag, Status, example, finish, note, write_file
-from winnow.cli.runs import EnvOption, load_target_with
+from winnow.cli.runs import EnvOption, install_aloud, load_target_with
 from winnow.fixes.bisecting import Bisection
 from winnow.fixes.checking import Build, Finding, check_fix
 from winnow.fixes.counts import Counts
@@ -87,6 +87,8 @@ def fixed(
     if original is not None:
         traces["original"] = _failing(read_trace(original), str(original))
     names, recorded = list(traces), list(traces.values())
+    for build in (recorded[0].header.target, target):
+        install_aloud(build)
     replayers = [{"old": Replayer(trace), "new": Replayer(trace, target)} for trace in recorded]
 
     def replay(wanted: Sequence[tuple[int, Build]]) -> list[Attempt]:
