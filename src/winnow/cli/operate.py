@@ -182,6 +182,14 @@ def stores(
     wait_s: Annotated[
         float, typer.Option("--wait", min=0, metavar="SECONDS", help="Until all are whole.")
     ] = 0,
+    vouch: Annotated[
+        bool,
+        typer.Option(
+            "--vouch",
+            help="Swear that no waiting store's disk is a restored copy, so that three may start"
+            " with no coordinator to say so. If one is, acknowledged data is lost.",
+        ),
+    ] = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Ask each store how it is. This needs no quorum. Exits with 3 unless all are whole."""
@@ -199,7 +207,7 @@ def stores(
         raise BadInputError("say which farm, with either --dir or --config")
     if not access.roll_call_secret:
         raise BadInputError(f"{config}: a worker may not ask; use the stores' file")
-    reports = asyncio.run(hear_from_stores(access, wait_s))
+    reports = asyncio.run(hear_from_stores(access, wait_s, vouch))
     rows = [_store_row(store.name, reports.get(store.name)) for store in access.stores]
     whole = all_whole(access, reports)
     result = {"whole": whole, "stores": [row for _, row in rows]}

@@ -11,15 +11,19 @@ INTACT = Report("other", "waiting", intact=True)
 OLD = Report("other", "waiting")
 
 
-def way(*others: Report, waited_s: float = LISTEN_S, blank: bool = False) -> Way:
-    return decide(intact=True, blank=blank, others=others, waited_s=waited_s).way
+def way(
+    *others: Report, waited_s: float = LISTEN_S, blank: bool = False, vouched: bool = True
+) -> Way:
+    return decide(intact=True, blank=blank, vouched=vouched, others=others, waited_s=waited_s).way
 
 
 @pytest.mark.parametrize("blank", [False, True])
 def test_a_disk_that_has_forgotten_never_gets_in_on_its_own(blank: bool) -> None:
     for count, waited_s in itertools.product(range(5), [0, GRACE_S, 10**6]):
         for others in itertools.product([SERVING, CATCHING_UP, INTACT, OLD], repeat=count):
-            decision = decide(intact=False, blank=blank, others=others, waited_s=waited_s)
+            decision = decide(
+                intact=False, blank=blank, vouched=True, others=others, waited_s=waited_s
+            )
             assert decision.way is not Way.OWN_DISK
 
 
@@ -41,6 +45,11 @@ def test_three_good_disks_start_without_the_rest_only_after_the_grace() -> None:
     assert way(INTACT, INTACT) is Way.WAIT
     assert way(INTACT, INTACT, waited_s=GRACE_S) is Way.OWN_DISK
     assert way(INTACT, OLD, waited_s=10**6) is Way.WAIT
+
+
+def test_with_a_store_silent_it_takes_a_witness() -> None:
+    assert way(INTACT, INTACT, INTACT, waited_s=10**6, vouched=False) is Way.WAIT
+    assert way(INTACT, INTACT, INTACT, OLD, vouched=False) is Way.OWN_DISK
 
 
 def test_three_empty_disks_never_found_a_new_farm_behind_the_backs_of_two() -> None:

@@ -49,6 +49,12 @@ async def test_every_write_is_synced_and_every_stream_has_five_replicas(rig: Rig
             assert len(info["cluster"]["replicas"]) == 4
 
 
+async def test_raft_traffic_has_one_place_to_go(rig: Rig) -> None:
+    async with rig.client() as storage:
+        for stream in storage.groups[0].streams:
+            assert (await stream.manage("INFO", {}))["cluster"]["traffic_account"] == "system"
+
+
 async def test_blobs_are_written_whole_chunks_at_a_time_and_only_once(rig: Rig) -> None:
     data = random.Random(1).randbytes(3 * pieces.CHUNK_BYTES)
     async with rig.client() as storage:
@@ -59,7 +65,7 @@ async def test_blobs_are_written_whole_chunks_at_a_time_and_only_once(rig: Rig) 
     assert list(info["state"]["subjects"].values()) == [1, 1, 1, 1]
 
 
-async def test_blobs_stay_off_the_ledger_s_routes_and_reads_off_all_routes(rig: Rig) -> None:
+async def test_blobs_stay_off_the_ledger_s_route_and_reads_off_all_routes(rig: Rig) -> None:
     async def routed_bytes(*accounts: str) -> int:
         routes = [
             route for each in await ask_every_server(rig, "ROUTEZ") for route in each["routes"]
@@ -69,11 +75,11 @@ async def test_blobs_stay_off_the_ledger_s_routes_and_reads_off_all_routes(rig: 
     data = random.Random(2).randbytes(8 * pieces.CHUNK_BYTES)
     async with rig.client() as storage:
         blob_id = await storage.blobs.put(data)
-        assert await routed_bytes("ledger", "system") < len(data) < await routed_bytes("blobs")
+        assert await routed_bytes("ledger") < len(data) < await routed_bytes("system")
         await shelf_of(storage.groups[0], blob_id).wait_for_all()
-        before = await routed_bytes("blobs")
+        before = await routed_bytes("blobs", "ledger", "system")
         await asyncio.gather(*(storage.blobs.get(blob_id) for _ in range(10)))
-        assert await routed_bytes("blobs") - before < len(data)
+        assert await routed_bytes("blobs", "ledger", "system") - before < len(data)
 
 
 async def test_a_worker_has_the_blobs_and_its_own_part_of_the_bus(rig: Rig, tmp_path: Path) -> None:

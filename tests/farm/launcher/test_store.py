@@ -10,6 +10,7 @@ from msgspec import structs
 
 from bench.storage.rig import STORES, Rig, leader_of, patiently, until
 from winnow.farm.operate.configure import save_farm
+from winnow.farm.operate.readiness import hear_from_stores
 from winnow.farm.store.interface import EMPTY, Storage, UnavailableError, UnknownOutcomeError
 from winnow.farm.store.lease import Lease
 
@@ -68,6 +69,30 @@ async def test_a_coordinator_gives_away_old_disks_that_no_store_can(rig: Rig) ->
         await rig.wait_for(lambda report: "disk is old" in report.detail, "store1", "store2")
 
 
+async def test_a_coordinator_with_an_empty_folder_vouches_for_nobody(rig: Rig) -> None:
+    await rig.kill("store4", "store5")
+    await asyncio.sleep(0.5)
+    rig.back_up("store1")
+    async with rig.client("coordinator") as storage:
+        blob_id = await save_things(storage)
+    await rig.kill(*STORES)
+    rig.restore("store1")
+    rig.wipe("store2", "coordinator")
+    async with rig.client("coordinator") as storage:
+        rig.start("store1", "store2", "store4", "store5")
+        await rig.wait_for(lambda report: "only the silent" in report.detail, "store1", "store4")
+        rig.start("store3")
+        await assert_saved(storage, blob_id)
+
+
+async def test_the_operator_may_vouch_for_three_stores(rig: Rig) -> None:
+    await rig.kill(*STORES)
+    rig.start(*STORES[:3])
+    await rig.wait_for(lambda report: "only the silent" in report.detail, *STORES[:3])
+    await hear_from_stores(rig.farm.config().store.access, wait_s=3, vouch=True)
+    await rig.serving(*STORES[:3])
+
+
 async def test_a_coordinator_refuses_a_quorum_that_has_gone_back_in_time(rig: Rig) -> None:
     await rig.kill(*STORES)
     rig.back_up(*STORES)
@@ -87,8 +112,10 @@ async def test_a_coordinator_refuses_a_quorum_that_has_gone_back_in_time(rig: Ri
 async def test_three_stores_come_back_from_a_power_cut_without_the_other_two(rig: Rig) -> None:
     async with rig.client() as storage:
         blob_id = await save_things(storage)
-        await rig.kill(*STORES)
-        rig.start("store1", "store3", "store5")
+        await asyncio.sleep(1)
+    await rig.kill(*STORES)
+    rig.start("store1", "store3", "store5")
+    async with rig.client() as storage:
         await assert_saved(storage, blob_id)
 
 

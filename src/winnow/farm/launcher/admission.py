@@ -7,7 +7,8 @@ leader that lacks those writes. So there are only two ways in:
    those three hold all that this store ever acknowledged, any quorum includes one of them, and it
    no longer matters what this disk has forgotten.
 2. On its own disk, when the others have no quorum. This needs a disk that nobody can fault: no
-   launcher or coordinator remembers a later stamp than the one that is on it.
+   launcher or coordinator remembers a later stamp than the one that is on it. If a store is silent,
+   it may be the only one that would, so a coordinator that has watched this store must be heard.
 
 A store that has neither waits.
 """
@@ -39,7 +40,9 @@ class Decision(Struct, frozen=True):
     reason: str
 
 
-def decide(*, intact: bool, blank: bool, others: Sequence[Report], waited_s: float) -> Decision:
+def decide(
+    *, intact: bool, blank: bool, vouched: bool, others: Sequence[Report], waited_s: float
+) -> Decision:
     """`others` are the reports of the group's other stores, of those that answer."""
     all_answer = len(others) == REPLICAS - 1
     if intact:
@@ -67,4 +70,10 @@ def decide(*, intact: bool, blank: bool, others: Sequence[Report], waited_s: flo
         return Decision(Way.WAIT, f"fewer than {QUORUM} stores with good disks answer")
     if waited_s < GRACE_S:
         return Decision(Way.WAIT, "giving the silent stores time to answer")
-    return Decision(Way.OWN_DISK, "a quorum agrees that its disk is up to date")
+    if not vouched:
+        return Decision(
+            Way.WAIT,
+            "only the silent stores, or a coordinator that knew this one, could say whether its"
+            " disk is old (if none will return, see docs/operations.md, A store that returns)",
+        )
+    return Decision(Way.OWN_DISK, "a quorum and a witness agree that its disk is up to date")

@@ -26,6 +26,8 @@ from winnow.farm.store.streams import LEDGER, SHELVES
 from winnow.trace.errors import BadInputError
 
 STOP_S = 10.0
+# Left alone, Go lets a busy server's garbage grow to gigabytes. This is a target and no limit.
+MEMORY_TARGET = "1GiB"
 
 _PR_SET_PDEATHSIG = 1
 
@@ -87,7 +89,8 @@ def _settings(
                 for other in group
                 if other != store
             ],
-            # A route of its own for each, so that no append queues behind a megabyte of blob.
+            # A route of its own for each. Raft stays on the system's: with `cluster_traffic`, the
+            # servers can disagree for good on where it goes, and then never elect a leader.
             "accounts": ["ledger", "blobs"],
             "pool_size": 1,
             "permissions": {"import": kept_local, "export": kept_local},
@@ -124,9 +127,9 @@ def _accounts(config: StoreConfig) -> dict[str, object]:
     heard_by_workers = ["winnow.worker.>", "winnow.roll", BEACON]
     return {
         "system": {"users": [{"user": "store-system", "password": config.access.password}]},
-        "ledger": {"jetstream": {"cluster_traffic": "owner"}, "users": insiders("ledger")},
+        "ledger": {"jetstream": "enabled", "users": insiders("ledger")},
         "blobs": {
-            "jetstream": {"cluster_traffic": "owner"},
+            "jetstream": "enabled",
             "users": insiders("blobs"),
             "exports": [{"service": subject, "accounts": ["workers"]} for subject in services],
         },
@@ -208,6 +211,7 @@ async def _running(
     libc = ctypes.CDLL(None)
     process = await asyncio.create_subprocess_exec(
         *(find_binary(config), "--config", path),
+        env={"GOMEMLIMIT": MEMORY_TARGET, **os.environ},
         pass_fds=files.descriptors,
         # A server that outlived its launcher would acknowledge writes with no stamp to show.
         preexec_fn=lambda: libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
@@ -217,7 +221,8 @@ async def _running(
     finally:
         with contextlib.suppress(ProcessLookupError, TimeoutError):
             process.terminate()
-            await asyncio.wait_for(process.wait(), STOP_S)
+            async with asyncio.timeout(STOP_S):
+                await process.wait()
         kill(process)
         await process.wait()
 

@@ -61,6 +61,7 @@ class Store:
         self._watch: Watch | None = None
         self._waiting_for = "starting"
         self._free_bytes = self._disk.free_bytes()
+        self._has_stamped = False  # then this process remembers every stamp, and needs no witness
         self._last_suspect: str | None = None
         self._failed_twice: set[str] = set()
 
@@ -134,6 +135,7 @@ class Store:
                 decision = admission.decide(
                     intact=self._disk.intact,
                     blank=self._disk.blank,
+                    vouched=self._has_stamped or self._roll_call.is_vouched_for(self._address.name),
                     others=self._others(),
                     waited_s=time.monotonic() - began_s,
                 )
@@ -151,6 +153,7 @@ class Store:
             await asyncio.sleep(STAMP_EVERY_S)
         self._require_same_disk()
         await self._disk.stamp()
+        self._has_stamped = True
 
     async def _commit_through_others(self) -> bool:
         """One write to every Raft group: each stream's, and the one that holds their settings."""

@@ -33,10 +33,11 @@ async def calling_the_roll(access: Access) -> AsyncIterator[RollCall]:
         await asyncio.wait([calling])
 
 
-async def hear_from_stores(access: Access, wait_s: float) -> dict[str, Report]:
+async def hear_from_stores(access: Access, wait_s: float, vouch: bool) -> dict[str, Report]:
     """The reports of those that answer, as soon as all are whole or the time is up."""
     deadline_s = time.monotonic() + max(wait_s, FRESH_S / 2)
     async with calling_the_roll(access) as roll_call:
+        roll_call.vouches = {store.name for store in access.stores} if vouch else set()
         while not all_whole(access, roll_call.reports()) and time.monotonic() < deadline_s:
             await asyncio.sleep(0.05)
         return roll_call.reports()

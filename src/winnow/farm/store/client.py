@@ -11,6 +11,7 @@ from winnow.farm.store.blobs import ReplicatedBlobs
 from winnow.farm.store.bus import StoreBus
 from winnow.farm.store.interface import Health, UnavailableError
 from winnow.farm.store.ledger import ReplicatedLedger
+from winnow.farm.store.links import stop
 from winnow.farm.store.streams import RETRY_S, Group
 from winnow.farm.store.witness import Witness
 
@@ -67,7 +68,4 @@ async def connect(access: Access, folder: Path) -> AsyncIterator[ReplicatedStora
                     await asyncio.sleep(0.01)
         yield storage
     finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.wait(tasks)
-        await asyncio.gather(*(group.close() for group in storage.groups))
+        await asyncio.gather(*map(stop, tasks), *(group.close() for group in storage.groups))

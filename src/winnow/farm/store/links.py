@@ -18,7 +18,7 @@ from nats.aio.msg import Msg
 
 from winnow.farm.config import Access, StoreAddress
 
-# Each has its own connections and routes, so a flood of blobs cannot hold up the ledger.
+# Each has its own connections and routes, so fetching blobs cannot hold up the ledger.
 Account = Literal["ledger", "blobs", "bus", "system"]
 
 REDIAL_S = 0.3
@@ -100,6 +100,7 @@ class Link:
         self._dial = functools.partial(dial, access, store, account, ping_s)
         self._client: Client | None = None
         self._keeper: asyncio.Task[None] | None = None
+        self._is_closed = False
         self._tried = asyncio.Event()
         self._inbox = f"_INBOX.{uuid.uuid4().hex}"
         self._numbers = itertools.count()
@@ -110,9 +111,10 @@ class Link:
         return self._tried.is_set() and not (self._client and self._client.is_connected)
 
     async def close(self) -> None:
+        self._is_closed = True
+        self._tried.set()
         if self._keeper is not None:
-            self._keeper.cancel()
-            await asyncio.wait([self._keeper])
+            await stop(self._keeper)
 
     async def tell(self, subject: str) -> None:
         await self._send(subject, b"", "", None)
@@ -153,7 +155,7 @@ class Link:
     async def _send(
         self, subject: str, data: bytes, inbox: str, headers: dict[str, str] | None
     ) -> None:
-        if self._keeper is None:
+        if self._keeper is None and not self._is_closed:
             self._keeper = asyncio.create_task(self._keep())
         await self._tried.wait()
         if self._client is None or not self._client.is_connected:
@@ -230,6 +232,13 @@ async def first_answers(
     finally:
         abandon(list(running))
     return answers
+
+
+async def stop(task: asyncio.Task[None]) -> None:
+    """Cancels until it takes: nats-py swallows a cancellation that comes at the wrong moment."""
+    while not task.done():
+        task.cancel()
+        await asyncio.wait([task], timeout=1)
 
 
 def abandon(tasks: Sequence[asyncio.Future[Answer]]) -> None:

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import hashlib
 import hmac
+import math
 import secrets
 import socket
 import time
@@ -56,6 +57,7 @@ class _Datagram(Struct, frozen=True):
     nonce: str  # an answer repeats the call's, so an old answer cannot be played again
     stamps: dict[str, int]
     report: Report | None = None  # None in a call
+    vouches: frozenset[str] = frozenset()
 
 
 class RollCall(asyncio.DatagramProtocol):
@@ -67,6 +69,9 @@ class RollCall(asyncio.DatagramProtocol):
         own_report: Callable[[], Report] | None = None,
     ) -> None:
         self.stamps = stamps
+        # The stores for which this caller's silence about a later stamp means something.
+        self.vouches: set[str] = set()
+        self._vouched_at_s: dict[str, float] = {}
         self._key = f"{access.farm_id} {access.roll_call_secret}".encode()
         self._stores = stores
         self._own_report = own_report
@@ -82,6 +87,9 @@ class RollCall(asyncio.DatagramProtocol):
 
     def serving(self) -> dict[str, Report]:
         return {name: report for name, report in self.reports().items() if report.is_serving}
+
+    def is_vouched_for(self, name: str) -> bool:
+        return time.monotonic() - self._vouched_at_s.get(name, -math.inf) < FRESH_S
 
     async def open(self, host: str | None = None, port: int = 0) -> None:
         is_ipv6 = ":" in (host or self._stores[0].host)
@@ -108,6 +116,7 @@ class RollCall(asyncio.DatagramProtocol):
         datagram = msgspec.msgpack.decode(body, type=_Datagram)
         for name, stamp in datagram.stamps.items():
             self.stamps[name] = max(stamp, self.stamps.get(name, 0))
+        self._vouched_at_s |= dict.fromkeys(datagram.vouches, time.monotonic())
         if datagram.report is None:
             if self._own_report is not None:
                 self._send(_Datagram(datagram.nonce, self.stamps, self._own_report()), addr)
@@ -119,7 +128,7 @@ class RollCall(asyncio.DatagramProtocol):
     def _call(self) -> None:
         now_s = time.monotonic()
         self._calls = {nonce: at_s for nonce, at_s in self._calls.items() if at_s > now_s - FRESH_S}
-        call = _Datagram(secrets.token_hex(8), self.stamps)
+        call = _Datagram(secrets.token_hex(8), self.stamps, vouches=frozenset(self.vouches))
         self._calls[call.nonce] = now_s
         for address in self._addresses.values():
             self._send(call, address)

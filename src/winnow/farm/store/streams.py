@@ -124,7 +124,8 @@ class Stream:
             self._next_barrier = asyncio.create_task(self._commit_barrier())
             self._next_barrier.add_done_callback(lambda task: task.cancelled() or task.exception())
         try:
-            return await asyncio.wait_for(asyncio.shield(self._next_barrier), BARRIER_S)
+            async with asyncio.timeout(BARRIER_S):
+                return await asyncio.shield(self._next_barrier)
         except (TimeoutError, UnknownOutcomeError):
             raise UnavailableError(
                 f"no storage quorum: {QUORUM} of {REPLICAS} stores did not confirm a write"

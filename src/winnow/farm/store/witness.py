@@ -8,7 +8,7 @@ import asyncio
 import logging
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from winnow.farm.config import QUORUM, REPLICAS, Access
 from winnow.farm.store.interface import DamagedError, Health, StoreHealth, UnavailableError
@@ -25,6 +25,7 @@ class _Memory(Struct):
     stamps: dict[str, int] = {}
     ledger_floor: int = 0
     gone_back: bool = False
+    seen_serving: frozenset[str] = frozenset()
 
 
 class Witness:
@@ -34,6 +35,7 @@ class Witness:
         self._file = MemoFile(self._path, _Memory)
         self._memory = self._file.load() or _Memory()
         self._roll_call = RollCall(access, access.stores, self._memory.stamps)
+        self._roll_call.vouches |= self._memory.seen_serving
 
     async def run(self) -> None:
         await self._roll_call.open()
@@ -106,7 +108,12 @@ class Witness:
         while True:
             await asyncio.sleep(CALL_EVERY_S)
             memory = self._memory
-            snapshot = _Memory(dict(memory.stamps), memory.ledger_floor, memory.gone_back)
+            # Stamps that it has only been told of prove nothing: the teller may be behind.
+            self._roll_call.vouches |= self._roll_call.serving().keys()
+            seen_serving = frozenset(self._roll_call.vouches)
+            snapshot = structs.replace(
+                memory, stamps=dict(memory.stamps), seen_serving=seen_serving
+            )
             if snapshot == saved:
                 continue
             try:
