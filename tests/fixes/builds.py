@@ -13,6 +13,7 @@ CRASH = Violation("crash", (Witness("status 1", "KeyError", "replica 0 exited"),
 class FakeBuild:
     rate: float = 0.0
     starts: bool = True
+    starved_share: float = 0.0
     crashes: bool = False
     sends_what_is_awaited: bool = True
 
@@ -22,4 +23,6 @@ class FakeBuild:
         tally = Tally(exact=1) if self.sends_what_is_awaited else Tally(timed_out=1)
         if chance.random() < self.rate:
             return Attempt("reproduced", "", tally=tally)
+        if chance.random() < self.starved_share:
+            return Attempt("inconclusive", "", reason="it was starved", tally=tally)
         return Attempt("missed", "", violation=CRASH if self.crashes else None, tally=tally)

@@ -47,6 +47,12 @@ def test_misses_that_prove_nothing_are_inconclusive(
     assert (finding.verdict, words in finding.reason) == ("inconclusive", True)
 
 
+def test_starved_replays_are_made_up_for_and_never_count_as_clean() -> None:
+    finding = check((BAD, FakeBuild(starved_share=0.5)))
+    assert (finding.verdict, finding.comparisons[0].new.clean >= 10) == ("fixed", True)
+    assert check((BAD, FakeBuild(starved_share=0.97))).verdict == "inconclusive"
+
+
 def test_an_original_that_is_cut_short_on_the_new_build_leaves_doubt() -> None:
     assert check((BAD, GOOD), (BAD, FakeBuild(crashes=True))).verdict == "inconclusive"
 

@@ -39,7 +39,7 @@ JobsOption = Annotated[
         "-j",
         min=1,
         metavar="N",
-        help="Replays at a time. Default: a quarter of the cores.",
+        help="Replays at a time. Default: one for four idle cores.",
     ),
 ]
 JunitOption = Annotated[
@@ -171,7 +171,8 @@ def _failing(trace: Trace, name: str) -> Trace:
 
 
 def _default_jobs() -> int:
-    return max(1, len(os.sched_getaffinity(0)) // 4)
+    """A starved replay is inconclusive, so on a busy machine they go one at a time."""
+    return max(1, int(len(os.sched_getaffinity(0)) - os.getloadavg()[0]) // 4)
 
 
 def _replay(

@@ -6,7 +6,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from winnow.fixes.checking import MOST_LUCK
+from winnow.fixes.checking import FEWEST_CLEAN, MOST_BATCHES, MOST_LUCK
 from winnow.fixes.counts import Counts, count
 from winnow.replay.attempt import Attempt
 
@@ -14,7 +14,6 @@ from winnow.replay.attempt import Attempt
 Replays = Callable[[int, int], list[Attempt]]
 
 CONTROL_REPLAYS = 10
-FEWEST_CLEAN = 5
 MOST_CLEAN = 60
 
 
@@ -67,6 +66,7 @@ def _probe(build: int, replay: Replays, needed: int, at_once: int) -> Probe:
         counts = count(attempts)
         if counts.reproduced:
             return Probe(build, "bad", counts)
-        if counts.replays - counts.clean >= max(FEWEST_CLEAN, counts.clean):
+        broken = counts.other_violations + sum(not each.has_run for each in attempts)
+        if broken >= max(FEWEST_CLEAN, counts.clean) or counts.replays >= MOST_BATCHES * needed:
             break
     return Probe(build, "good" if counts.clean >= needed else "unknown", counts)

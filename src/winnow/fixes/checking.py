@@ -25,7 +25,8 @@ Build = Literal["old", "new"]
 Replays = Callable[[Sequence[tuple[int, Build]]], list[Attempt]]
 
 MOST_LUCK = 0.01
-# While the control is too weak to tell, the first trace gets this many batches.
+FEWEST_CLEAN = 5
+# While the control is too weak, or replays are inconclusive, a trace gets up to this many batches.
 MOST_BATCHES = 4
 
 
@@ -57,8 +58,10 @@ def check_fix(rounds: dict[str, int], replay: Replays) -> Finding:
         for _ in range(MOST_BATCHES):
             attempts += replay(pair * times)
             compared = Comparison(name, count(attempts[::2]), count(attempts[1::2]))
-            is_enough = compared.luck <= MOST_LUCK if index == 0 else compared.new.clean > 0
-            if is_enough or compared.new.reproduced or not compared.new.clean:
+            new, is_proof = compared.new, index == 0
+            is_enough = new.clean >= times and (compared.luck <= MOST_LUCK or not is_proof)
+            is_hopeless = not any(each.has_run for each in attempts[1::2])
+            if is_enough or is_hopeless or new.reproduced or (is_proof and new.other_violations):
                 break
         comparisons.append(compared)
     return Finding(*judge(comparisons), comparisons)
@@ -87,8 +90,8 @@ def _doubt_about_proof(first: Comparison) -> str:
     old, new = first.old, first.new
     if new.other_violations:
         return f"the new build breaks in another way ({new.complaint})"
-    if not new.clean:
-        return f"no replay on the new build was conclusive ({new.complaint})"
+    if new.clean < FEWEST_CLEAN:
+        return f"only {new.clean} replays on the new build were conclusive ({new.complaint})"
     if first.luck > MOST_LUCK:
         return (
             f"the old build reproduced it in only {old.reproduced} of {old.replays} replays, so "

@@ -67,7 +67,7 @@ def describe_selector(selector: Selector) -> str:
             "peer message",
             ("from", None if selector.sender is None else describe_replica(selector.sender)),
             ("to", None if selector.receiver is None else describe_replica(selector.receiver)),
-            ("containing", selector.contains and f'"{selector.contains}"'),
+            ("containing", selector.contains and _quoted(selector.contains)),
         )
     noun = selector.type or "message"
     switch = None if selector.switch is None else f"switch {selector.switch}"
@@ -104,6 +104,10 @@ def describe_evidence(witness: Witness) -> list[str]:
     hops = " > ".join(f"{hop.switch}:{hop.in_port}" for hop in witness.path)
     parts = {"hosts": ", ".join(witness.hosts), "path": hops, "entry": witness.entry}
     return [f"{label}: {text}" for label, text in parts.items() if text]
+
+
+def _quoted(text: str) -> str:
+    return f"'{text}'" if '"' in text else f'"{text}"'
 
 
 def _phrase(noun: str, *qualifiers: tuple[str, str | None]) -> str:

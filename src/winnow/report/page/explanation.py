@@ -82,7 +82,10 @@ def explain(trace: Trace) -> Explanation:
     shown = list(inputs)[-(_MOST_STEPS if len(inputs) <= _MOST_STEPS or proof else _LAST_STEPS) :]
     start = shown[0] if shown else 0
     plan = stored_plan(trace)
-    lore = plan.lore if plan else learn(trace, header.target.fingerprints)
+    lore = learn(trace, header.target.fingerprints)
+    if plan:
+        # The original knows the controller best, but may have been too busy to show a slow poll.
+        lore = replace(plan.lore, periodic=plan.lore.periodic | lore.periodic)
 
     violation = summary.violation
     at_fault = switches_of(violation.witnesses[0], violation.invariant) if violation else []

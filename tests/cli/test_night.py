@@ -1,0 +1,95 @@
+"""A night on a real farm, from the command to its JUnit file and its webhook."""
+
+import asyncio
+import json
+import shutil
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from typing import Any
+from xml.etree import ElementTree
+
+import httpx
+import pytest
+
+from bench.farm.rig import wait_until
+from tests.cli.test_commands import KESTREL, as_json, winnow
+from winnow.farm.operate import readiness
+from winnow.farm.operate.local import LocalFarm
+
+# Broken by any one link or switch that is down at a settle. XML cannot hold its words as such.
+INVARIANT = """
+def whole(network):
+    if len(network.links) < 4:
+        return "a link is down \\x07 <b>"
+"""
+
+
+@pytest.fixture
+def hook() -> Iterator[tuple[str, list[Any]]]:
+    heard: list[Any] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            heard.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+            self.send_response(204)
+            self.end_headers()
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}", heard
+        server.shutdown()
+
+
+@pytest.fixture
+def farm(
+    hook: tuple[str, list[Any]], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> Iterator[LocalFarm]:
+    farm = LocalFarm(tmp_path / "farm")
+    farm.create_if_new()
+    config = farm.config_folder / "coordinator.json"
+    config.write_text(json.dumps(json.loads(config.read_text()) | {"webhook": {"url": hook[0]}}))
+    monkeypatch.setenv("WINNOW_URL", ",".join(farm.config().urls))
+    monkeypatch.setenv("WINNOW_TOKEN", farm.config().token("submit"))
+    try:
+        asyncio.run(readiness.bring_up(farm, farm.plan(3)))
+        yield farm
+    finally:
+        farm.stop()
+
+
+def fragile_target(folder: Path) -> Path:
+    shutil.copytree(KESTREL, folder)
+    (folder / "rules.py").write_text(INVARIANT)
+    source = (KESTREL / "target.toml").read_text().partition("[check]")[0]
+    check = '[check]\ninvariants = ["rules.py:whole"]\ngrace = 0.3\n'
+    (folder / "target.toml").write_text(source + check)
+    return folder
+
+
+def test_a_night_ends_with_its_bugs_listed_drawn_and_announced(
+    farm: LocalFarm, hook: tuple[str, list[Any]], tmp_path: Path
+) -> None:
+    junit, target = tmp_path / "night.xml", fragile_target(tmp_path / "target")
+    command = ("night", str(target), "-t", "ring:4", "--count", "3", "--key", "monday")
+    night = as_json(*command, "--junit", junit, status=1)
+    assert (night["failing"], sum(bug["tonight"] for bug in night["bugs"])) == (3, 3)
+    assert {bug["shape"] for bug in night["bugs"]} <= {"link A down", "switch A down"}
+    failures = ElementTree.parse(junit).findall(".//failure")
+    assert len(failures) == len(night["bugs"])
+    assert "<b>" in failures[0].attrib["message"]
+
+    bugs, heard = {bug["bug"] for bug in night["bugs"]}, hook[1]
+    wait_until(lambda: {news["bug"]["bug"] for news in heard} == bugs, 120)
+    headers = {"Authorization": f"Bearer {farm.config().token('read')}"}
+    assert "Step by step" in httpx.get(heard[0]["url"], headers=headers, timeout=60).text
+    metrics = [httpx.get(f"{url}/metrics", headers=headers).text for url in farm.config().urls]
+    assert any("winnow_reproduction_ratio NaN" not in text for text in metrics)
+
+    jobs = len(as_json("status")["jobs"])
+    again = winnow(*command)
+    assert (again.returncode, again.stderr, len(as_json("status")["jobs"])) == (1, "", jobs)
+
+    cut_short = as_json("night", KESTREL, "-t", "ring:4", "--count", "5", "--hours", "0", status=3)
+    assert (cut_short["unfinished"], cut_short["bugs"]) == (5, [])
