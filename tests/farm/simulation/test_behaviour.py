@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
+from itertools import pairwise
 from typing import Any
 
 import pytest
@@ -151,6 +152,21 @@ async def test_jobs_that_are_taken_over_go_first_on_a_crowded_farm(world: World)
     await asyncio.sleep(1)
     before = {job: _starts(world, job) for job in orphans}
     await world.until(lambda: all(_starts(world, job) > before[job] for job in orphans), 29)
+
+
+@simulated
+async def test_no_job_pays_for_the_time_that_the_ledger_was_stalled(world: World) -> None:
+    await world.start(coordinators=3, workers=12)
+    jobs = [await _submit_hungry(world, 0.4, f"look{number}") for number in range(55)]
+    await asyncio.sleep(60)
+    stalled_s = world.now_s
+    world.is_electing = True
+    await asyncio.sleep(9)
+    world.is_electing = False
+    await asyncio.sleep(60)
+    for job in jobs:
+        starts_s = sorted(start_s for start_s, _ in world.spans()[job] if start_s > stalled_s)
+        assert max(later - each for each, later in pairwise([stalled_s, *starts_s])) < 30
 
 
 @simulated

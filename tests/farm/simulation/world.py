@@ -14,7 +14,7 @@ from tests.farm.simulation.clock import Machine, SimulatedLoop
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Replay
-from winnow.farm.store.interface import Bus
+from winnow.farm.store.interface import Bus, UnavailableError
 from winnow.farm.store.memory import Contents, Faults, MemoryStorage
 from winnow.farm.worker.node import Worker
 from winnow.minimize.search import Limits
@@ -67,6 +67,7 @@ class World:
         self.workers: list[Node] = []
         self.sightings: list[Sighting] = []
         self.campaign_s = 5.0
+        self.is_electing = False  # the bus works meanwhile, and the ledger takes no write
         self._limits = limits
         self._machines: list[Machine] = []
         self._known: dict[str, Planted] = {}
@@ -155,6 +156,14 @@ class World:
         self._machines.append(machine)
         storage = MemoryStorage(self.contents, Faults(self.chance, max_delay_s=0.005))
         storage.bus = _BusOf(storage.bus, machine)  # type: ignore[assignment]
+        append = storage.ledger.append
+
+        async def append_unless_electing(*arguments: Any) -> int:
+            if self.is_electing:
+                raise UnavailableError("the stores have no leader")
+            return await append(*arguments)
+
+        storage.ledger.append = append_unless_electing  # type: ignore[assignment]
         return machine, storage
 
     async def _wake_all(self) -> None:

@@ -27,6 +27,7 @@ FORGIVE_WITHIN_S = 300.0
 STARVING_S = 5.0
 # When more jobs are in a hurry than there are workers, each still gets as far as starting.
 SAFE_FOR_S = 2.0
+STALL_S = 0.5
 # Searches may take this part of a coordinator's time. Past that they plan less often and further
 # ahead, and it still gets round to its workers, its clients and the stores.
 PLANNING_PART = 0.3
@@ -63,6 +64,7 @@ class Holding:
     claim: Claim
     is_first_of_group: bool
     adopted_s: float
+    saved_s: float  # when it last had nothing to save, or saved something
     duties: dict[str, Duty] = field(default_factory=dict)
     counted: tuple[int, int] = (0, 0)  # its part of the claim's `waiting` and `spare_waiting`
 
@@ -93,7 +95,7 @@ class Dispatcher:
         claim = self.scheduler.open_claim(key, job.group)
         claim.urgent += is_first_of_group
         claim.is_resuming = run.has_begun and job.group != CAMPAIGNS
-        self._holdings[job.job] = Holding(run, claim, is_first_of_group, now_s)
+        self._holdings[job.job] = Holding(run, claim, is_first_of_group, now_s, now_s)
         self._review(self._holdings[job.job], now_s)
 
     def drop(self, run: Run) -> None:
@@ -109,10 +111,11 @@ class Dispatcher:
         if holding.claim.key != self._campaigns_key:
             self.scheduler.close_claim(holding.claim.key)
 
-    def saved(self, run: Run, count: int) -> None:
+    def saved(self, run: Run, count: int, now_s: float) -> None:
         """The first `count` of the run's entries are in the ledger."""
         before, run.saved = run.saved, count
         if holding := self._holding_of(run):
+            holding.saved_s = now_s
             for duty in holding.duties.values():
                 if before < duty.permit_needs <= count:
                     self._answer(duty.worker)
@@ -162,7 +165,8 @@ class Dispatcher:
         return HeadCount(len(calls), len(self._idle) + len(self._stopping), sound)
 
     def _reckon(self, now_s: float) -> None:
-        self.scheduler.reckon(self._head_count(), now_s)
+        is_stalled = any(now_s - each.saved_s > STALL_S for each in self._holdings.values())
+        self.scheduler.reckon(self._head_count(), now_s, is_stalled)
         for claim in self.scheduler.own.values():
             is_starving = claim.share >= 1 and claim.owed_s > STARVING_S * claim.share
             if claim.is_resuming:
@@ -265,6 +269,8 @@ class Dispatcher:
 
     def _review(self, holding: Holding, now_s: float) -> None:
         run = holding.run
+        if run.saved == run.recorded:
+            holding.saved_s = now_s
         if isinstance(run, MinimizeRun):
             slots = self.scheduler.slots_for(holding.claim)
             if run.should_plan(slots, now_s):
@@ -334,6 +340,7 @@ class Dispatcher:
             if duty.run.strike(reason, duty.began_s, now_s):
                 self._written_off[name] = (duty.run, now_s)
             if not duty.speculative and (holding := self._holding_of(duty.run)):
+                holding.claim.owed_s += now_s - worker.heard_s
                 holding.claim.urgent += 1
         self._lose(duty, reason, now_s)
 

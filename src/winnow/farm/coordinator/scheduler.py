@@ -23,7 +23,7 @@ DEBT_FADES_S = 300.0
 # A worker stays with the trace that it has parsed, unless another job is owed this much more.
 STAY_FOR_S = 6.0
 # With many jobs to a worker it stays for less, so that staying holds none up for longer than this.
-LONGEST_TURN_S = 15.0
+LONGEST_TURN_S = 8.0
 # A replay cheaper than this is priced at this, or a small debt would draw every free worker.
 LEAST_COST_S = 2.0
 BULLETIN_LASTS_S = 3.0
@@ -123,11 +123,14 @@ class Scheduler:
         self._bulletins[bulletin.session] = (bulletin, now_s)
         self._gather()
 
-    def reckon(self, own: HeadCount, now_s: float) -> None:
-        """Brings the debts up to date, and divides the farm anew."""
+    def reckon(self, own: HeadCount, now_s: float, is_stalled: bool = False) -> None:
+        """Brings the debts up to date, and divides the farm anew.
+
+        While the ledger is stalled, a job gets nothing out of its workers, and is not charged.
+        """
         elapsed_s = 0.0 if self._reckoned_s is None else min(now_s - self._reckoned_s, 1.0)
         self._reckoned_s = now_s
-        for claim in self.own.values():
+        for claim in () if is_stalled else self.own.values():
             behind = claim.share - claim.running
             claim.owed_s += (behind - claim.owed_s / DEBT_FADES_S) * elapsed_s
         self._bulletins = {
