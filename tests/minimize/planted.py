@@ -17,7 +17,6 @@ from winnow.trace.violation import Violation, Witness
 RECORDED = Violation("loop", (Witness("loop", "link 1-2", "a frame goes round"),))
 ANOTHER = Violation("blackhole", (Witness("no-entry", "switch 3", "a frame is dropped"),))
 
-INPUTS_IN_A_BURST = 5
 INPUT_S = 0.015
 STARTUP_S = 1.0
 GRACE_S = 2.0
@@ -28,6 +27,7 @@ SWITCHES = 30
 class Bug:
     inputs: int
     causes: tuple[frozenset[int], ...]  # any one of them is enough
+    inputs_in_a_burst: int = 5
     rate: float = 1.0
     inconclusive_rate: float = 0.0
     # Each hides the bug when it is kept without the input after it, which is its recovery.
@@ -47,7 +47,7 @@ class Bug:
         inputs = tuple(
             OutlinedInput(
                 number=number,
-                burst=number // INPUTS_IN_A_BURST,
+                burst=number // self.inputs_in_a_burst,
                 at_s=number * INPUT_S,
                 suspicion=min(0.3, 2 / self.inputs),
                 failure=number - 1 if number % 4 == 1 else None,

@@ -205,6 +205,14 @@ def test_a_lead_that_fails_its_batch_gives_way_to_a_near_neighbour() -> None:
     assert sorted(after_a_failure)[len(after_a_failure) // 2] <= 3
 
 
+def test_a_dear_replay_is_not_stopped_and_asked_for_in_a_circle() -> None:
+    for seed in range(4):
+        bug = replace(planted(seed, 3, inputs=1000), inputs_in_a_burst=300, rate=0.6)
+        run = Run(bug, seed, limits=Limits(replays=1500, topology=False))
+        run.until()
+        assert sum(isinstance(entry, Lost) for entry in run.log) < 100
+
+
 def test_results_appear_along_the_way() -> None:
     run = Run(planted(1, size=12, races=2, inputs=1000), seed=1)
     result_of(run)

@@ -32,6 +32,7 @@ class Trial:
     missed: int = 0
     inconclusive: int = 0
     running: int = 0
+    lost: int = 0
     orderings: int = 0  # known from the first hit on
     binding: set[int] = field(default_factory=set)  # orderings that made something wait in a hit
     verdict: Verdict | None = None
@@ -131,7 +132,9 @@ class Evidence:
                 trial.running += 1
                 self.running[number] = trial
             case Lost(number):
-                self.running.pop(number).running -= 1
+                trial = self.running.pop(number)
+                trial.running -= 1
+                trial.lost += 1
             case Ended(number, attempt):
                 self._end(self.running.pop(number), attempt)
             case Sealed(identity, verdict):

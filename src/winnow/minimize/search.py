@@ -283,7 +283,8 @@ class Search:
         most_s = inputs.most_worthwhile_s()
         overtaken = []
         for number, trial in self._evidence.running.items():
-            if trial is inputs.lead or not inputs.lead.hits:
+            # One that was stopped and then asked for again is wanted, whatever it costs.
+            if trial is inputs.lead or trial.lost or not inputs.lead.hits:
                 continue
             is_dear = self._timeline.cost_s(trial.subsequence) > most_s
             if self._has_batch(trial):
