@@ -157,9 +157,9 @@ SABOTAGES = {
         ("run-out-of-room",) * 2,
         (
             Edit(
-                "farm/store/client.py",
-                "raise UnavailableError(reason)",
-                "await asyncio.sleep(5.5); raise UnavailableError(reason)",
+                "farm/api/common.py",
+                "raise self.refusal(",
+                "await asyncio.sleep(5.5); raise self.refusal(",
             ),
         ),
     ),
