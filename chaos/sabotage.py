@@ -50,7 +50,7 @@ SABOTAGES = {
         (Edit("farm/launcher/server.py", '"sync_interval": "always"', '"sync_interval": "2m"'),),
     ),
     "a-store-votes-on-any-disk": Sabotage(
-        "traces-survive",
+        "accepted-work-is-kept",
         ("destroy-the-holders",) * 3,
         (
             Edit(
