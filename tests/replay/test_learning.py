@@ -74,3 +74,32 @@ def test_a_target_may_override_what_was_learned() -> None:
     assert "index" in lore.stable
     assert "switch" in lore.volatile
     assert not lore.periodic
+
+
+def _leaderless_trace(input_every_us: int) -> Trace:
+    """Three replicas beat on timers of their own, and each input brings one piece of news."""
+    rng = random.Random(1)
+    records: list[Record] = []
+    for sender, phase_us in enumerate((0, 9_000, 61_000)):
+        for beat in range(100):
+            time_us = phase_us + beat * 150_000 + rng.randrange(5000)
+            data = as_words(beat, 0, None)
+            records.append(Message(time_us, ~sender, ~((sender + 1) % 3), data, 0, Fate.DELIVERED))
+    for number in range(15_000_000 // input_every_us):
+        time_us = number * input_every_us + rng.randrange(input_every_us // 10)
+        records.append(Input(time_us, number, Line("switch-down", switch=1), 0, True))
+        news_us = time_us + rng.randrange(1000, 2000)
+        records.append(Message(news_us, ~0, ~1, as_words(number, 7, 1), 0, Fate.DELIVERED))
+    records.sort(key=lambda record: record.time_us)
+    header = Header("run", "record", 0.0, Target("made-up", ("true",), replicas=3), TOPOLOGY)
+    return Trace(header, records, Summary(0, 0, 15.0, 0.0, 0.02))
+
+
+@pytest.mark.parametrize("input_every_us", [11_000, 70_000, 170_000, 410_000])
+def test_heartbeats_on_several_timers_are_chatter_and_regular_news_is_not(
+    input_every_us: int,
+) -> None:
+    lore = learn(_leaderless_trace(input_every_us), Fingerprints())
+    sorter = Sorter(lore, Printer(lore), 0.02)
+    assert sorter.of_message(~2, ~0, as_words(999, 0, None), 0.0).is_chatter
+    assert not sorter.of_message(~2, ~0, as_words(999, 7, 1), 0.0).is_chatter

@@ -8,8 +8,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 
+from winnow.replay.beats import WAVE_US
 from winnow.replay.fingerprints import Lore, Print, Printer, Sort, Sorter
-from winnow.replay.learning import WAVE_US
 from winnow.replay.plan import Known
 from winnow.trace.events import (
     Caught,

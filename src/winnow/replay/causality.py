@@ -11,8 +11,8 @@ from dataclasses import dataclass
 from enum import IntEnum
 from itertools import pairwise
 
+from winnow.replay.beats import WAVE_US
 from winnow.replay.bursts import Burst, Event, Reader, Step, went_freely
-from winnow.replay.learning import WAVE_US
 from winnow.replay.plan import Await, Fence, Pause, Race, Victim
 from winnow.trace.events import Input, Message, Node, StateChange
 from winnow.trace.lines import Direction, ReplicaName, Selector

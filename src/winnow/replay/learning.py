@@ -4,28 +4,22 @@ A field is *stable* if it names something: its values are the topology's, or a h
 coming back. Counters, random numbers and replicas' numbers are not, and neither is a constant,
 which may be another constant in the next run.
 
-A type is *periodic* if it has kept a steady beat with no input to drive it, and hardly ever rests
-for longer than that beat. Retries and votes keep a beat too, but not for long.
+What is *periodic* is worked out in beats.py.
 """
 
-from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from fnmatch import fnmatchcase
-from itertools import pairwise
-from statistics import median
 
 from msgspec.structs import replace
 
+from winnow.replay.beats import periodic_labels
 from winnow.replay.fields import Field, openflow_fields, openflow_type, peer_fields, state_fields
 from winnow.replay.fingerprints import Lore, Printer
-from winnow.trace.events import Input, Message, Node, Record, StateChange, Trace
+from winnow.trace.events import Message, Node, Record, StateChange, Trace
 from winnow.trace.shapes import body_of, is_text, words_of
 from winnow.trace.target import Fingerprints
 from winnow.trace.topology import Topology
-
-# Events of one type that follow each other as closely as this are one wave.
-WAVE_US = 1500
 
 _RECORDS_SAMPLED = 40_000
 _SAMPLES_OF_A_FORM = 300
@@ -37,10 +31,6 @@ _FEW_NUMBERS = 5
 _SMALL_NUMBER = 1 << 16
 _COUNTER_STEPS = 3
 _COUNTER_SHARE = 0.9
-_STEADY = 1.6
-_COVERED_SHARE = 0.6  # elections and the start-up are gaps in any beat
-_TELLING_CALM_US = 1_000_000
-_SLOW_BEATS = 4
 _ALWAYS_PERIODIC = frozenset(("ECHO_REQUEST", "ECHO_REPLY"))
 
 
@@ -54,7 +44,7 @@ def learn(trace: Trace, overrides: Fingerprints) -> Lore:
     printer = Printer(lore)
     events = list(_labelled(records, printer))
     stable, volatile = _learn_fields(events, printer, trace)
-    periodic = _ALWAYS_PERIODIC | _learn_periodic(events, records)
+    periodic = _ALWAYS_PERIODIC | periodic_labels(events, records)
 
     fields, labels = stable | volatile, {label for label, _ in events}
     stable = (stable | _named(fields, overrides.stable)) - _named(fields, overrides.volatile)
@@ -185,61 +175,3 @@ def _only_rises(values: list[tuple[Node, int]], steps: int) -> bool:
         falls += value < latest.get(sender, value)
         latest[sender] = value
     return rises >= steps and rises >= _COUNTER_SHARE * (rises + falls)
-
-
-def _learn_periodic(
-    events: list[tuple[str, Message | StateChange]], records: list[Record]
-) -> frozenset[str]:
-    if not events:
-        return frozenset()
-    waves: dict[str, list[int]] = defaultdict(list)
-    latest_us: dict[str, int] = {}
-    for label, event in events:
-        if event.time_us - latest_us.get(label, -WAVE_US - 1) > WAVE_US:
-            waves[label].append(event.time_us)
-        latest_us[label] = event.time_us
-    inputs_us = [record.time_us for record in records if type(record) is Input]
-    span_us = events[0][1].time_us, events[-1][1].time_us
-    return frozenset(
-        label
-        for label, times_us in waves.items()
-        for beat_us in [_beat_us(label, times_us, inputs_us)]
-        if beat_us and _never_rests(times_us, beat_us, inputs_us, span_us)
-    )
-
-
-def _beat_us(label: str, times_us: list[int], inputs_us: list[int]) -> float | None:
-    beats_us = [
-        (third - first) / 2
-        for first, second, third in zip(times_us, times_us[1:], times_us[2:], strict=False)
-        if 1 / _STEADY < (third - second) / (second - first) < _STEADY
-        and bisect(inputs_us, first) == bisect(inputs_us, third)
-    ]
-    intervals = sorted(later - earlier for earlier, later in pairwise(times_us))
-    if label.startswith("MULTIPART") and len(intervals) >= _SLOW_BEATS:
-        # Reading changes nothing, so it takes less proof; and polls mix with reads that are asked.
-        return intervals[int(0.9 * len(intervals))]
-    if beats_us:
-        return max(median(beats_us), beats_us[-1])
-    # A slow beat never fits between two inputs, but neither does it follow them.
-    is_slow = len(intervals) >= _SLOW_BEATS and len(inputs_us) > 10 * len(intervals)
-    return median(intervals) if is_slow and intervals[-1] < _STEADY * intervals[0] else None
-
-
-def _never_rests(
-    times_us: list[int], beat_us: float, inputs_us: list[int], span_us: tuple[int, int]
-) -> bool:
-    """Neither in the run as a whole, nor in its longest stretch with no input."""
-    start_us, end_us = span_us
-    calm_us = max(pairwise([start_us, *inputs_us, end_us]), key=lambda ends: ends[1] - ends[0])
-    is_calm_telling = calm_us[1] - calm_us[0] > max(_SLOW_BEATS * beat_us, _TELLING_CALM_US)
-    return _share_covered(times_us, beat_us, span_us) >= _COVERED_SHARE and (
-        not is_calm_telling or _share_covered(times_us, beat_us, calm_us) >= _COVERED_SHARE / 2
-    )
-
-
-def _share_covered(times_us: list[int], beat_us: float, span_us: tuple[int, int]) -> float:
-    start_us, end_us = span_us
-    inside = [start_us, *(each for each in times_us if start_us < each < end_us), end_us]
-    gaps_us = [later - earlier for earlier, later in pairwise(inside)]
-    return sum(gap for gap in gaps_us if gap <= _STEADY * beat_us) / max(end_us - start_us, 1)

@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
+from winnow.replay.beats import WAVE_US
 from winnow.replay.fingerprints import Printer
-from winnow.replay.learning import WAVE_US
 from winnow.replay.live import Live
 from winnow.replay.plan import Await, Layer
 from winnow.testbed.policy import Moment
