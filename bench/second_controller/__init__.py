@@ -1,0 +1,1 @@
+"""Winnow against Heron, through the command line alone: `python -m bench.second_controller`."""

@@ -1,0 +1,1 @@
+"""Heron: a leaderless OpenFlow controller, with planted bugs. See ../README.md."""
