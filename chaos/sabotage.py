@@ -34,7 +34,12 @@ class Sabotage(NamedTuple):
 _CALM = ("clock-skew:store",) * 4
 _ANSWER_BEFORE_SAVING = (
     Edit("farm/api/ingest.py", "await farm.prove(farm.coordinator.storage.require_writable())", ""),
-    Edit("farm/desk.py", "await self._put(msgspec.msgpack.encode(plan))", "pieces.blob_id(b'x')"),
+    Edit(
+        "farm/desk.py",
+        "blob = await self._put(msgspec.msgpack.encode(plan))",
+        "data = msgspec.msgpack.encode(plan); blob = pieces.blob_id(data); "
+        "asyncio.create_task(self._put(data))",
+    ),
     Edit(
         "farm/desk.py",
         "await self._create(jobs[0])",
