@@ -17,7 +17,7 @@ from prometheus_client import (
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from winnow.farm.api.common import ApiError, Farm, Reader
+from winnow.farm.api.common import ApiError, Farm, Reader, gives
 from winnow.farm.api.reading import view_of
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import State
@@ -28,7 +28,7 @@ from winnow.farm.triage.service import RECENT_S
 router = APIRouter()
 
 
-@router.get("/metrics", responses={200: {"content": {"text/plain": {}}}})
+@router.get("/metrics", responses=gives(str) | {200: {"content": {"text/plain": {}}}})
 async def metrics(farm: Farm, token: Reader) -> Response:
     """In Prometheus's text format. Scrape every coordinator: each counts its own replays."""
     with suppress(ApiError):
