@@ -2,8 +2,8 @@ from msgspec.structs import replace
 
 from tests.report.examples import trace_of
 from winnow.report.shape import shape_of
-from winnow.trace.events import Input
-from winnow.trace.lines import Line
+from winnow.trace.events import Caught, Input
+from winnow.trace.lines import Line, Selector
 
 
 def flap(one: int, other: int, times: int = 1) -> list[Line]:
@@ -27,6 +27,15 @@ def test_replicas_go_by_their_parts() -> None:
         return shape_of(trace_of(Line("controller-crash", replica=replica)))
 
     assert [crashing(0), crashing(1), crashing(2)] == ["master killed", *["backup killed"] * 2]
+
+
+def test_a_drop_counts_where_it_catches_its_message() -> None:
+    drop = Line("drop", selector=Selector(switch=3, type="BARRIER_REQUEST"))
+    down, up = Line("switch-down", switch=3), Line("switch-up", switch=3)
+    for lines in ([drop, down, up], [down, drop, up]):
+        trace = trace_of(*lines)
+        trace.records.append(Caught(10**6, lines.index(drop), len(trace.records) - 2))
+        assert shape_of(trace) == "switch A down, switch A up, BARRIER_REQUEST dropped"
 
 
 def test_an_input_that_changed_nothing_is_left_out() -> None:

@@ -159,8 +159,13 @@ def _traces_of(bug: str, as_json: bool) -> tuple[dict[str, Trace], str | None]:
         if found.state == "unsorted":
             raise BadInputError(f"{bug} may be several bugs (give it a trace of one, as a file)")
         job = client.status(found.job)
-        blobs = {"minimal trace": job.result, "original": job.trace}
-        traces = {name: parse_trace(client.fetch(blob)) for name, blob in blobs.items() if blob}
+        traces = {"minimal trace": parse_trace(client.fetch(job.result))} if job.result else {}
+        try:
+            traces["original"] = parse_trace(client.fetch(job.trace or ""))
+        except BadInputError as error:
+            if not traces:
+                raise
+            note(f"Going on without the original: {error}")
     return traces, found.bug
 
 

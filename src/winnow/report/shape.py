@@ -5,9 +5,10 @@ Orderings are no part of it, because one race can be pinned down by many differe
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import groupby
 
-from winnow.trace.events import Input, Trace
+from winnow.trace.events import Caught, Input, Trace
 from winnow.trace.lines import Action, ReplicaName, Selector
 
 MAX_SHAPE_LENGTH = 1000
@@ -37,11 +38,22 @@ _PHRASES: dict[Action, str] = {
 def shape_of(trace: Trace) -> str:
     """As in "master killed, link A down". Inputs that changed nothing are left out."""
     namer = _Namer()
-    inputs = [each for each in trace.records if isinstance(each, Input) and each.changed]
-    phrases = [namer.phrase(each) for each in inputs if each.line.do in _PHRASES]
+    phrases = [namer.phrase(each) for each in _effects(trace) if each.line.do in _PHRASES]
     runs = ((phrase, len(list(run))) for phrase, run in groupby(phrases))
     shape = ", ".join(f"{phrase} x{times}" if times > 1 else phrase for phrase, times in runs)
     return shape[:MAX_SHAPE_LENGTH] or "start-up alone"
+
+
+def _effects(trace: Trace) -> Iterator[Input]:
+    """A drop or a hold may be set at any time before its message, so it counts when that comes."""
+    traps: dict[int, Input] = {}
+    for record in trace.records:
+        if isinstance(record, Input) and record.line.do in ("drop", "hold"):
+            traps[record.number] = record
+        elif isinstance(record, Input) and record.changed:
+            yield record
+        elif isinstance(record, Caught) and record.input_number in traps:
+            yield traps.pop(record.input_number)
 
 
 class _Namer:

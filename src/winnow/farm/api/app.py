@@ -41,6 +41,8 @@ def make_app(coordinator: Coordinator, tokens: Iterable[Token], max_trace_bytes:
     )
     app.state.context = Context(coordinator, {digest_of(token.secret): token for token in tokens})
     app.state.intake = ingest.Intake(max_trace_bytes)
+    # Anyone may post to the sign-in form, and must not take the room that traces need.
+    app.state.form_intake = ingest.Intake(0)
     app.state.drawings = Drawings(coordinator)
     app.get("/health", responses=gives(Ready))(health)
     for router in ROUTERS:

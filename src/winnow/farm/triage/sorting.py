@@ -14,6 +14,7 @@ import math
 from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass
+from sys import intern
 from typing import get_args
 
 from msgspec.structs import replace
@@ -46,11 +47,11 @@ def bug_id(*parts: str) -> str:
 @dataclass(frozen=True, slots=True)
 class _Member:
     failure: Failure
+    symptom: str
     pile: str  # unless it was split off
     group: str
     target: str
     invariant: str
-    symptom: str
 
 
 @dataclass(frozen=True)
@@ -74,12 +75,13 @@ class Sorter:
     def take_job(self, job: Job) -> None:
         if job.kind != "minimize":
             return
-        shape = (job.shape or None) if job.state == "done" else None
+        # Thousands of failures have the same words, which are kept once.
+        shape = intern(job.shape) if job.shape and job.state == "done" else None
+        words = map(intern, (pile_of(job.group, shape), job.group, job.target, job.invariant or ""))
         failure = Failure(
             job.job, job.state, job.submitted_unix_s, job.inputs, job.orderings, shape
         )
-        pile = pile_of(job.group, shape)
-        member = _Member(failure, pile, job.group, job.target, job.invariant or "", job.symptom)
+        member = _Member(failure, job.symptom, *words)
         if self._members.get(job.job) != member:
             self._lift(job.job)
             self._members[job.job] = member

@@ -52,7 +52,7 @@ def see(path: str) -> Response:
 
 
 async def form_of(request: Request) -> dict[str, list[str]]:
-    intake: Intake = request.app.state.intake
+    intake: Intake = request.app.state.form_intake
     async with intake.body(request, MAX_FORM_BYTES) as data:
         return parse_qs(data.decode(errors="replace"))
 
