@@ -110,7 +110,7 @@ class Scrub:
                     if is_good(copy) and await self._files.restore(copy):
                         logger.warning("mended message %d of %s", copy.sequence, self._stream.name)
                         mended.append(copy.sequence)
-                    elif await self._is_still_wanted(copy.sequence):
+                    elif await self._is_really_missing(copy.sequence):
                         yield Findings(beyond_mending=True)
         for sequence in mended:
             if not await self._stream.message(self._own, sequence):
@@ -145,8 +145,11 @@ class Scrub:
             raise UnavailableError("too few stores answer to tell what is lost")
         return min(filter(None, answers), key=lambda stored: stored.sequence, default=None)
 
-    async def _is_still_wanted(self, sequence: int) -> bool:
-        """A store that is behind may have shown us what retention has just deleted."""
+    async def _is_really_missing(self, sequence: int) -> bool:
+        """Our server may have had a bad moment, or retention may have just deleted the message."""
+        own_copy = await self._stream.message(self._own, sequence)
+        if own_copy is not None and is_good(own_copy):
+            return False
         barrier = await self._stream.barrier()
 
         async def ask(link: Link) -> Stored | None:

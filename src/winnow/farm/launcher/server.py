@@ -238,7 +238,7 @@ class Replica(Struct, frozen=True):
     messages: int
     last_sequence: int
     raft_group: str | None  # None until the server has joined the stream to its group
-    leads: bool
+    leader: str | None
 
 
 class Monitor:
@@ -259,7 +259,7 @@ class Monitor:
                 stream["state"]["messages"],
                 stream["state"]["last_seq"],
                 stream.get("stream_raft_group"),
-                leads=stream.get("cluster", {}).get("leader") == self._link.name,
+                stream.get("cluster", {}).get("leader"),
             )
             for account in answer.get("account_details") or []
             for stream in account.get("stream_detail") or []

@@ -109,7 +109,7 @@ class Store:
             in_touch=watch.in_touch,
             positions={name: replica.last_sequence for name, replica in watch.replicas.items()},
             wants_restart=watch.reason_to_restart is not None,
-            leads=tuple(name for name, replica in watch.replicas.items() if replica.leads),
+            leads=watch.leads,
             ledger_lost=watch.ledger_lost,
         )
 
@@ -198,11 +198,16 @@ class Store:
                 disk.note_dropped(await asyncio.to_thread(recovery.streams_with_losses))
                 await disk.remember()
                 async with company:
-                    disk.note_dropped(ledger_with_holes(await self._replicas_once_settled(server)))
+                    replicas = await self._replicas_once_settled(server)
+                    disk.note_dropped(ledger_with_holes(replicas))
                     disk.note_dropped(await asyncio.to_thread(recovery.raft_logs_with_losses))
                     await disk.remember()
         finally:
             await asyncio.to_thread(recovery.close)
+        for name, replica in replicas.items():
+            if replica.raft_group is None:
+                # This counts as its first failure, which halves the wait for a refill.
+                self._last_suspect = name
         if disk.has_forgotten:
             raise StopServerError(f"it dropped damaged messages of {', '.join(disk.damaged)}")
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import random
 import time
 from collections.abc import Callable
 
@@ -21,6 +22,7 @@ NEWEST_BLOCKS_EVERY_S = 2.0
 SCRUB_REST_S = 20.0
 # A replica that others are ahead of, and that has not moved for this long, is stuck.
 STUCK_S = 30.0
+LEADERLESS_S = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -60,6 +62,8 @@ class Watch:
         self._others = others
         self._has_routes = False
         self._cache_is_bad = False
+        self._led_at_s = self.began_s
+        self._leaderless_s = LEADERLESS_S * random.uniform(1, 2)  # so that stores take turns
         self._behind_since: dict[str, tuple[int, float]] = {}
         self._scrubbed: set[str] = set()
         self._files = {
@@ -69,6 +73,12 @@ class Watch:
     @property
     def in_touch(self) -> bool:
         return self._has_routes and len(self._others()) >= QUORUM - 1
+
+    @property
+    def leads(self) -> tuple[str, ...]:
+        return tuple(
+            name for name, replica in self.replicas.items() if replica.leader == self._name
+        )
 
     def complaint(self) -> str:
         if not self.in_touch:
@@ -147,6 +157,7 @@ class Watch:
                 raise StopServerError("it dropped damaged messages of the ledger")
             holed_before = holed
             self._require_progress()
+            self._require_leaders()
             await self._hand_over_damaged()
             self._restart_in_turn()
             await asyncio.sleep(CHECK_EVERY_S)
@@ -166,6 +177,13 @@ class Watch:
                 suspect = (stream.name if replica else EVERYTHING) if self.in_touch else None
                 raise StopServerError(f"its replica of {stream.name} is stuck", suspect)
 
+    def _require_leaders(self) -> None:
+        """A last resort against faults in NATS itself, of which one has been seen."""
+        if not self.in_touch or all(replica.leader for replica in self.replicas.values()):
+            self._led_at_s = time.monotonic()
+        elif time.monotonic() - self._led_at_s > self._leaderless_s:
+            raise StopServerError("it is in touch with a quorum, yet a stream has had no leader")
+
     @property
     def reason_to_restart(self) -> str | None:
         if refillable := [name for name in self._disk.damaged if self._sources(name)]:
@@ -178,8 +196,8 @@ class Watch:
     async def _hand_over_damaged(self) -> None:
         """The leader judges every compare-and-set, and is the source of every refill."""
         for stream in self._group.streams:
-            replica, sources = self.replicas.get(stream.name), self._sources(stream.name)
-            if stream.name in self._disk.damaged and replica and replica.leads and sources:
+            sources = self._sources(stream.name)
+            if stream.name in self._disk.damaged and stream.name in self.leads and sources:
                 await stream.change_leader(to=sources[0])
 
     def _restart_in_turn(self) -> None:
