@@ -34,8 +34,9 @@ No rule among the three can help, since to them this looks exactly like a power 
 outside: a coordinator that has itself seen that store serving. One that was only told of a stamp does not count. The
 operator can stand in with `winnow stores --vouch`.
 
-What is left: a coordinator that is as out of date as the three can vouch wrongly, if every better one is down. And a store
-that returns knowing more than the quorum is still overwritten. It could tell from its stamps and refuse; that is not built.
+What is left: a coordinator that is as out of date as the three can vouch wrongly, if every better one is down. For that
+case a store publishes the stamp that it resumed from. One that restarts, and remembers a later stamp of it, stays out and
+keeps its disk for salvage. One that was only frozen or cut off does not pass through admission, and is overwritten.
 
 ## Three stores that never elected a leader
 

@@ -85,12 +85,24 @@ async def test_a_coordinator_with_an_empty_folder_vouches_for_nobody(rig: Rig) -
         await assert_saved(storage, blob_id)
 
 
-async def test_the_operator_may_vouch_for_three_stores(rig: Rig) -> None:
+async def test_an_operator_who_vouches_wrongly_does_not_cost_the_last_good_disk(rig: Rig) -> None:
+    trio = ("store1", "store4", "store5")
+    await rig.kill("store4", "store5")
+    await asyncio.sleep(0.5)
+    rig.back_up("store1")
+    async with rig.client() as storage:
+        await save_things(storage)
+        await asyncio.sleep(1)
     await rig.kill(*STORES)
-    rig.start(*STORES[:3])
-    await rig.wait_for(lambda report: "only the silent" in report.detail, *STORES[:3])
+    rig.restore("store1")
+    rig.start(*trio)
+    await rig.wait_for(lambda report: "only the silent" in report.detail, *trio)
     await hear_from_stores(rig.farm.config().store.access, wait_s=3, vouch=True)
-    await rig.serving(*STORES[:3])
+    await rig.serving(*trio)
+
+    rig.start("store3")
+    await rig.wait_for(lambda report: "store1 went back in time" in report.detail, "store3")
+    assert rig.holds("store3", ENTRIES[-1])
 
 
 async def test_a_coordinator_refuses_a_quorum_that_has_gone_back_in_time(rig: Rig) -> None:
@@ -110,6 +122,14 @@ async def test_a_coordinator_refuses_a_quorum_that_has_gone_back_in_time(rig: Ri
 
 
 async def test_three_stores_come_back_from_a_power_cut_without_the_other_two(rig: Rig) -> None:
+    async with rig.client() as storage:
+        blob_id = await save_things(storage)
+        await rig.kill(*STORES)
+        rig.start("store1", "store3", "store5")
+        await assert_saved(storage, blob_id)
+
+
+async def test_a_coordinator_that_lost_power_too_vouches_from_its_disk(rig: Rig) -> None:
     async with rig.client() as storage:
         blob_id = await save_things(storage)
         await asyncio.sleep(1)

@@ -13,7 +13,7 @@ leader that lacks those writes. So there are only two ways in:
 A store that has neither waits.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from enum import Enum
 
 from msgspec import Struct
@@ -38,6 +38,21 @@ class Way(Enum):
 class Decision(Struct, frozen=True):
     way: Way
     reason: str
+
+
+def gone_back(others: Sequence[Report], stamps_when_running: Mapping[str, int]) -> list[str]:
+    """The stores that resumed from before a stamp of theirs that this disk remembers.
+
+    They were vouched for wrongly. To join them would be to overwrite what they have forgotten.
+    """
+    return [
+        other.name
+        for other in others
+        if any(
+            leap.last_stamp < stamps_when_running.get(other.name, 0) < leap.next_stamp
+            for leap in other.leaps
+        )
+    ]
 
 
 def decide(

@@ -15,6 +15,7 @@ from pathlib import Path
 from msgspec import Struct, structs
 
 from winnow.farm.store.memo import MemoFile, sync_folder
+from winnow.farm.store.roll_call import Leap
 from winnow.farm.store.streams import LEDGER
 from winnow.trace.errors import BadInputError
 
@@ -22,12 +23,16 @@ from winnow.trace.errors import BadInputError
 EVERYTHING = "everything"
 SETTINGS = "_meta_"  # NATS's name for the Raft group that holds the streams' settings
 
+LEAPS_KEPT = 4
+
 
 class _Stamp(Struct, frozen=True):
     farm_id: str
     store: str
     stamp: int = 0
     stamps: dict[str, int] = {}  # the highest heard of for each store
+    stamps_when_running: dict[str, int] = {}  # the same, as of this disk's own last stamp
+    leaps: tuple[Leap, ...] = ()
     raft_groups: dict[str, str] = {}  # of each stream that this disk is known to hold
     damaged: frozenset[str] = frozenset()  # to be fetched afresh
     has_forgotten: bool = False  # NATS has dropped messages from one of those
@@ -45,6 +50,7 @@ class Disk:
         self.stamps: dict[str, int] = {}  # shared with the roll call
         self.damaged: set[str] = set()
         self.has_forgotten = False
+        self.leaps: tuple[Leap, ...] = ()
         self.raft_groups: dict[str, str] = {}
         self._file = MemoFile(folder / "stamp", _Stamp)
         self._blank = self._saved = _Stamp(farm_id, name)
@@ -57,6 +63,10 @@ class Disk:
     def intact(self) -> bool:
         return not self.has_forgotten and self._saved.stamp >= self._highest_stamp()
 
+    @property
+    def stamps_when_running(self) -> Mapping[str, int]:
+        return self._saved.stamps_when_running
+
     def load(self) -> None:
         saved, expected = self._file.load() or self._blank, self._blank
         if (saved.farm_id, saved.store) != (expected.farm_id, expected.store):
@@ -66,6 +76,7 @@ class Disk:
             )
         self._saved = saved
         self.raft_groups = dict(saved.raft_groups)
+        self.leaps = saved.leaps
         self.damaged = set(saved.damaged)
         for name, stamp in [*saved.stamps.items(), (saved.store, saved.stamp)]:
             self.stamps[name] = max(stamp, self.stamps.get(name, 0))
@@ -93,11 +104,13 @@ class Disk:
         if self._record(self._saved.stamp) != self._saved:
             await self._save(self._saved.stamp)
 
-    async def stamp(self) -> None:
+    async def stamp(self, on_trust: bool = False) -> None:
         """Declares the disk up to date. Only for a store that has been admitted."""
         # The clock lifts a restored disk's stamps above those of its lost future, which a store
         # that is down just now may remember. A wrong clock can only make a store wait.
         stamp = max(time.time_ns() // 10**6, self._highest_stamp() + 1)
+        if on_trust:
+            self.leaps = (*self.leaps, Leap(self._saved.stamp, stamp))[-LEAPS_KEPT:]
         await self._save(stamp)
         # Nobody may hear of a stamp that a power cut could still take back.
         self.stamps[self._saved.store] = max(stamp, self._highest_stamp())
@@ -142,6 +155,10 @@ class Disk:
             self._blank,
             stamp=stamp,
             stamps=dict(self.stamps),
+            stamps_when_running=dict(
+                self.stamps_when_running if stamp == self._saved.stamp else self.stamps
+            ),
+            leaps=self.leaps,
             raft_groups=dict(self.raft_groups),
             damaged=frozenset(self.damaged),
             has_forgotten=self.has_forgotten,

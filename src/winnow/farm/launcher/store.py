@@ -12,9 +12,9 @@ from typing import TypeVar
 
 from msgspec import structs
 
-from winnow.farm.config import StoreAddress, StoreConfig, load_config
+from winnow.farm.config import REPLICAS, StoreAddress, StoreConfig, load_config
 from winnow.farm.launcher import admission
-from winnow.farm.launcher.admission import Way
+from winnow.farm.launcher.admission import Decision, Way
 from winnow.farm.launcher.disk import EVERYTHING, Disk
 from winnow.farm.launcher.recovery import Recovery
 from winnow.farm.launcher.server import (
@@ -42,6 +42,8 @@ LAST_SHARE_OF_RESERVE = 1 / 8
 FORGIVE_S = 600.0
 # How long a server on its own may take to open its Raft logs. A damaged one never opens.
 RAFT_LOGS_S = 5.0
+
+_FULL = Decision(Way.WAIT, "its disk is full")
 
 logger = logging.getLogger(__name__)
 Failure = TypeVar("Failure", bound=BaseException)
@@ -96,6 +98,7 @@ class Store:
             "waiting",
             self._waiting_for,
             intact=self._disk.intact,
+            leaps=self._disk.leaps,
             damaged=tuple(sorted(self._disk.damaged)),
             free_bytes=self._free_bytes,
             nearly_full=self._free_bytes < self._config.reserve_bytes,
@@ -130,30 +133,40 @@ class Store:
         began_s = time.monotonic()
         while True:
             self._require_same_disk()
-            if await self._has_room(spare=2):
-                await self._disk.remember()
-                decision = admission.decide(
-                    intact=self._disk.intact,
-                    blank=self._disk.blank,
-                    vouched=self._has_stamped or self._roll_call.is_vouched_for(self._address.name),
-                    others=self._others(),
-                    waited_s=time.monotonic() - began_s,
-                )
-                if decision.way is Way.OWN_DISK:
-                    logger.info("admitted on its own disk: %s", decision.reason)
-                    break
-                self._wait_for(decision.reason)
-                if decision.way is Way.THROUGH_OTHERS and await self._commit_through_others():
-                    logger.info("admitted through the others")
-                    self._set_aside_damaged()
-                    break
-            else:
-                self._wait_for("its disk is full")
+            decision = await self._decide(waited_s=time.monotonic() - began_s)
+            if decision.way is Way.OWN_DISK:
+                logger.info("admitted on its own disk: %s", decision.reason)
+                break
+            self._wait_for(decision.reason)
+            if decision.way is Way.THROUGH_OTHERS and await self._commit_through_others():
+                logger.info("admitted through the others")
+                self._set_aside_damaged()
+                break
+            if decision is _FULL:
                 began_s = time.monotonic()
             await asyncio.sleep(STAMP_EVERY_S)
         self._require_same_disk()
-        await self._disk.stamp()
+        is_anyone_silent = len(self._others()) < REPLICAS - 1
+        await self._disk.stamp(on_trust=decision.way is Way.OWN_DISK and is_anyone_silent)
         self._has_stamped = True
+
+    async def _decide(self, waited_s: float) -> Decision:
+        if not await self._has_room(spare=2):
+            return _FULL
+        await self._disk.remember()
+        if names := admission.gone_back(self._others(), self._disk.stamps_when_running):
+            return Decision(
+                Way.WAIT,
+                f"{', '.join(names)} went back in time while it was away, so it may have the only"
+                " copy of acknowledged writes (see docs/operations.md, A store that returns)",
+            )
+        return admission.decide(
+            intact=self._disk.intact,
+            blank=self._disk.blank,
+            vouched=self._has_stamped or self._roll_call.is_vouched_for(self._address.name),
+            others=self._others(),
+            waited_s=waited_s,
+        )
 
     async def _commit_through_others(self) -> bool:
         """One write to every Raft group: each stream's, and the one that holds their settings."""

@@ -28,6 +28,13 @@ RESOLVE_EVERY_S = 5.0
 State = Literal["waiting", "catching-up", "serving"]
 
 
+class Leap(Struct, frozen=True, array_like=True):
+    """A store started on its own disk while another was silent. It made no stamp between these."""
+
+    last_stamp: int
+    next_stamp: int
+
+
 class Report(Struct, frozen=True):
     """What a launcher says of its own store."""
 
@@ -35,6 +42,7 @@ class Report(Struct, frozen=True):
     state: State  # while waiting, its server is not running
     detail: str = ""
     intact: bool = False  # its disk has forgotten nothing, as far as anyone has said
+    leaps: tuple[Leap, ...] = ()
     free_bytes: int = 0
     nearly_full: bool = False
     in_touch: bool = False  # its server has routes to enough others for a quorum
