@@ -151,6 +151,15 @@ def test_replays_whose_process_dies_cost_only_time(tmp_path: Path) -> None:
     assert result_inputs(tmp_path) == CAUSE
 
 
+def test_a_replay_that_cannot_run_ends_the_search_with_its_reason(tmp_path: Path) -> None:
+    def refuse(subsequence: Subsequence, log: Path) -> Attempt:
+        raise BadInputError("the invariant cannot be loaded")
+
+    finished = minimize(tmp_path, refuse).finished
+    assert finished is not None
+    assert finished.reason == "its replays are inconclusive: the invariant cannot be loaded"
+
+
 def test_a_replay_that_hangs_is_inconclusive(tmp_path: Path) -> None:
     def hang(subsequence: Subsequence, log: Path) -> Attempt:
         while True:

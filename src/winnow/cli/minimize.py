@@ -158,7 +158,12 @@ def _tell_result(ledger: "Ledger", out: Path, cost: dict[str, float], as_json: b
         say(f"Not certified, after {spent}: {reason}.", as_json)
         return
     story = story_of(read_trace(out), ledger.best, str(out))
-    say("\n".join([f"Certified, after {spent}: {reason}.", "", *story]), as_json)
+    lines = [f"Certified, after {spent}: {reason}."]
+    standing = ledger.standings[ledger.best.subsequence]
+    if standing.misses:
+        tries = standing.hits + standing.misses
+        lines.append(f"It does not always come back: {standing.hits} of {tries} replays in all.")
+    say("\n".join([*lines, "", *story]), as_json)
 
 
 def _finish_search(

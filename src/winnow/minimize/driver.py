@@ -21,7 +21,6 @@ from winnow.minimize.ledger import LedgerError
 from winnow.minimize.pool import Pool, Replay
 from winnow.minimize.search import Search
 from winnow.minimize.work_folder import WorkFolder, write_whole
-from winnow.replay.attempt import Attempt
 
 _TICK_S = 0.25
 # A replay that takes this much longer than its estimate is taken to hang.
@@ -101,22 +100,15 @@ class Driver:
             self._pool.stop(number)
 
     def _collect(self) -> None:
-        ended = self._pool.collect(_TICK_S)
-        for number, attempt in ended.items():
-            self._deal_with_log(number, attempt)
-        self._record([Ended(number, attempt) for number, attempt in ended.items()])
-        findings = {finding.attempt_number for finding in self._ledger.findings.values()}
-        for number in ended:
-            if number in findings:
-                log = self._folder.log_path(number)
+        for number, attempt in self._pool.collect(_TICK_S).items():
+            log = self._folder.log_path(number)
+            if self._ledger.is_new_finding(attempt):
                 write_whole(finding_path(self._out, number), log.read_bytes())
-
-    def _deal_with_log(self, number: int, attempt: Attempt) -> None:
-        log = self._folder.log_path(number)
-        if self._ledger.running[number].running[number].in_batch and log.exists():
-            self._folder.keep_log(number)
-        elif not self._ledger.is_new_finding(attempt):
-            log.unlink(missing_ok=True)
+            if self._ledger.running[number].running[number].in_batch and log.exists():
+                self._folder.keep_log(number)
+            else:
+                log.unlink(missing_ok=True)
+            self._record([Ended(number, attempt)])
 
     def _write_result(self, certificate: Certificate, path: Path) -> None:
         paths = {

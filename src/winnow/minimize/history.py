@@ -3,12 +3,10 @@
 from dataclasses import dataclass
 
 from winnow.trace.events import Caught, Input, Settle, Trace
-from winnow.trace.lines import RECOVERY_OF, Action, Line, Selector
+from winnow.trace.lines import FAILURE_OF, RECOVERY_OF, Action, Line, Selector
 
 # The replicas count as one thing, since they take over from each other.
 REPLICAS = "replicas"
-
-_FAILURE_OF = {recovery: failure for failure, recovery in RECOVERY_OF.items()}
 
 
 @dataclass(frozen=True)
@@ -49,8 +47,8 @@ def read_steps(trace: Trace) -> list[Step]:
             failure = ended[0].number if ended else None
         elif line.do in RECOVERY_OF and record.changed:
             in_force[_subject(line.do, line)] = record.number
-        elif line.do in _FAILURE_OF:
-            failure = in_force.pop(_subject(_FAILURE_OF[line.do], line), None)
+        elif line.do in FAILURE_OF:
+            failure = in_force.pop(_subject(FAILURE_OF[line.do], line), None)
         at_s = max(0.0, record.time_us / 1e6 - trace.summary.startup_s)
         switches = _switches_of(line, home_of)
         things = _things_of(line, port_of)

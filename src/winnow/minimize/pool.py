@@ -16,6 +16,7 @@ from multiprocessing.connection import Connection, wait
 from pathlib import Path
 
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.errors import BadInputError
 
 Replay = Callable[[Subsequence, Path], Attempt]
 
@@ -115,4 +116,8 @@ def _serve(replay: Replay, connection: Connection, parent: int) -> None:
             subsequence, log = connection.recv()
         except EOFError:
             return
-        connection.send(replay(subsequence, log))
+        try:
+            attempt = replay(subsequence, log)
+        except (BadInputError, OSError) as error:
+            attempt = Attempt("inconclusive", subsequence.identity(), reason=str(error))
+        connection.send(attempt)

@@ -21,6 +21,7 @@ from winnow.minimize.entries import (
     Entry,
     Finished,
     Reported,
+    Sealed,
     Started,
 )
 from winnow.minimize.evidence import Evidence, Trial
@@ -32,7 +33,7 @@ from winnow.minimize.pacing import Timeline
 from winnow.minimize.topology_pass import TopologyPass
 
 # Every further batch is one more go at passing by luck, so they are few.
-_MOST_BATCHES_AT_THE_END = 7
+_MOST_BATCHES_AT_THE_END, _MOST_FAILED_BATCHES = 7, 12
 _TRIES_FOR_A_LEAD = 5
 _MOST_REPLACED = 15
 _REPLAYS_KEPT_FOR_THE_END = 15
@@ -74,6 +75,7 @@ class Search:
         self._evidence = Evidence()
         self._timeline = Timeline(outline)
         self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
+        self._failed_batches = 0
         self._spent_at_last_batch_s = 0.0
         self._reason_to_wrap_up: str | None = None
         self._topology_pass: TopologyPass | None = None
@@ -89,10 +91,9 @@ class Search:
             standing = self.ledger.running[entry.number]
             self._unsealed[standing.identity] = standing
             self._spent_at_last_batch_s = self._evidence.spent_s
-        elif not isinstance(entry, Started | Ended):
-            self._unsealed = {
-                identity: each for identity, each in self._unsealed.items() if not each.verdict
-            }
+        elif isinstance(entry, Sealed):
+            self._unsealed.pop(entry.subsequence, None)
+            self._failed_batches += entry.verdict == "flaky"
 
     def wrap_up(self, reason: str) -> None:
         """From now on, plans try nothing new: they certify the best lead, and finish."""
@@ -230,6 +231,8 @@ class Search:
         """Asks for a hit under this very identity, and then for the batch. False if it is over."""
         standing = self.ledger.standings.get(trial.subsequence)
         if trial.verdict is not None or not (self.ledger.finished or self._improves(trial)):
+            return False
+        if self._failed_batches >= _MOST_FAILED_BATCHES and not self._has_batch(trial):
             return False
         if standing is None or not standing.hits:
             misses = standing.misses if standing else 0

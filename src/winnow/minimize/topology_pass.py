@@ -13,7 +13,7 @@ from winnow.minimize.entries import Certificate
 from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
 from winnow.minimize.outline import Outline
 
-_MOST_REPLAYS = 45
+_MOST_REPLAYS = 90
 _TRIES_BEFORE_BATCH = 5
 _MOST_ROUTES = 30
 

@@ -21,7 +21,7 @@ class WorkFolder:
         self._entries_path = path / "entries.jsonl"
         try:
             path.mkdir(exist_ok=True)
-            self._file = self._entries_path.open("a+b")
+            self._file = self._entries_path.open("a+b", buffering=0)
         except OSError as error:
             raise BadInputError(f"{path}: cannot work in this folder: {error.strerror}") from error
         try:
@@ -76,9 +76,15 @@ class WorkFolder:
         return BadInputError(f"{self.path}: damaged: {how} (delete the folder to start afresh)")
 
     def _write(self, data: bytes) -> None:
-        self._file.write(data)
-        self._file.flush()
-        os.fdatasync(self._file.fileno())
+        try:
+            while data:
+                data = data[self._file.write(data) :]
+            os.fdatasync(self._file.fileno())
+        except OSError as error:
+            raise BadInputError(
+                f"{self._entries_path}: cannot write: {error.strerror} "
+                "(mend that, and the same command carries on)"
+            ) from error
 
     def _remove_logs(self) -> None:
         for log in self.path.glob("*attempt-*.trace*"):
