@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm.jobs import Job
+from winnow.farm.shared_read import SharedRead
 from winnow.farm.store.interface import (
     EMPTY,
     ConflictError,
@@ -68,16 +69,10 @@ class Catalog:
         self._database = sqlite3.connect("", isolation_level=None)
         self._database.execute("PRAGMA journal_mode = OFF")
         self._database.executescript(_SCHEMA)
-        self._reading = asyncio.Lock()
-        self._next_read: asyncio.Task[None] | None = None
+        self._reads = SharedRead(self._read)
 
     async def refresh(self) -> None:
-        """All who ask while one read is on its way share the next."""
-        if self._next_read is None:
-            self._next_read = asyncio.create_task(self._read())
-            # Everyone who waited for it may have given up by the time that it fails.
-            self._next_read.add_done_callback(lambda read: read.cancelled() or read.exception())
-        await asyncio.shield(self._next_read)
+        await self._reads.join()
 
     def get(self, job_id: str) -> Job | None:
         return self._look_up(job_id)[0]
@@ -136,15 +131,13 @@ class Catalog:
         return True
 
     async def _read(self) -> None:
-        async with self._reading:
-            self._next_read = None
-            while True:
-                page = await self._ledger.read("job.*", self.read_up_to, PAGE)
-                for append in page.appends:
-                    self._take(append.entries[-1], append.version)
-                self.read_up_to = page.version
-                if len(page.appends) < PAGE:
-                    return
+        while True:
+            page = await self._ledger.read("job.*", self.read_up_to, PAGE)
+            for append in page.appends:
+                self._take(append.entries[-1], append.version)
+            self.read_up_to = page.version
+            if len(page.appends) < PAGE:
+                return
 
     def _look_up(self, job_id: str) -> tuple[Job | None, int]:
         query = "SELECT record, last FROM jobs WHERE job = ?"

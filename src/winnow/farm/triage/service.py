@@ -4,13 +4,13 @@ A decision is checked against the whole triage log, and then appended by compare
 that clash, such as merging A into B and B into A, are judged one after the other.
 """
 
-import asyncio
 import time
 from collections.abc import Callable
 
 import msgspec
 
 from winnow.farm.catalog import Catalog, append_settled
+from winnow.farm.shared_read import SharedRead
 from winnow.farm.store.interface import EMPTY, ConflictError, Ledger
 from winnow.farm.triage.records import (
     LOG,
@@ -43,15 +43,11 @@ class Triage:
         self._catalog = catalog
         self._version = EMPTY
         self._by_key: dict[str, Decision] = {}
-        self._reading = asyncio.Lock()
-        self._next_read: asyncio.Task[None] | None = None
+        self._reads = SharedRead(self._read)
 
     async def refresh(self) -> None:
         """After it, the sorter knows all that any client had been told before it began."""
-        if self._next_read is None:
-            self._next_read = asyncio.create_task(self._read())
-            self._next_read.add_done_callback(lambda read: read.cancelled() or read.exception())
-        await asyncio.shield(self._next_read)
+        await self._reads.join()
 
     async def merge(self, bug: str, into: str, key: str, by: str) -> Bug:
         def decide() -> Decision | None:
@@ -119,16 +115,14 @@ class Triage:
         return self._by_key[key]
 
     async def _read(self) -> None:
-        async with self._reading:
-            self._next_read = None
-            # The log first: an entry may name any job that its writer had seen.
-            while True:
-                page = await self._ledger.read(LOG, self._version, _PAGE)
-                for append in page.appends:
-                    self._take(_decoder.decode(append.entries[0]), append.version)
-                if len(page.appends) < _PAGE:
-                    break
-            await self._catalog.refresh()
+        # The log first: an entry may name any job that its writer had seen.
+        while True:
+            page = await self._ledger.read(LOG, self._version, _PAGE)
+            for append in page.appends:
+                self._take(_decoder.decode(append.entries[0]), append.version)
+            if len(page.appends) < _PAGE:
+                break
+        await self._catalog.refresh()
 
     def _take(self, entry: Entry, version: int) -> None:
         if version > self._version:

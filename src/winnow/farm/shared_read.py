@@ -1,0 +1,26 @@
+"""A read of the ledger that many requests can share."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+
+class SharedRead:
+    """Each caller waits for a read that began after its call, and one read runs at a time."""
+
+    def __init__(self, read: Callable[[], Awaitable[None]]) -> None:
+        self._read = read
+        self._reading = asyncio.Lock()
+        self._next: asyncio.Task[None] | None = None
+
+    async def join(self) -> None:
+        """All who ask while one read is on its way share the next."""
+        if self._next is None:
+            self._next = asyncio.create_task(self._read_in_turn())
+            # Everyone who waited for it may have given up by the time that it fails.
+            self._next.add_done_callback(lambda read: read.cancelled() or read.exception())
+        await asyncio.shield(self._next)
+
+    async def _read_in_turn(self) -> None:
+        async with self._reading:
+            self._next = None
+            await self._read()
