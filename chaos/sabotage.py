@@ -170,7 +170,7 @@ SABOTAGES = {
     ),
     "a-takeover-takes-a-minute": Sabotage(
         "resumption-within-30-s",
-        ("lose-two",) * 4,
+        ("lose-two",) * 6,
         (Edit("farm/coordinator/admission.py", "TAKE_OVER_S = ", "TAKE_OVER_S = 52 + "),),
     ),
 }

@@ -1,0 +1,44 @@
+# Breaking the farm
+
+The farm passed its own tests and thousands of simulated crash schedules. Those were written by its
+authors, so they try what the authors had thought of. `chaos/` was written from the documents alone.
+[docs/guarantees.md](../docs/guarantees.md) has the promises and the final figures. This entry has what
+broke, in the farm and in the check.
+
+## Choices
+
+**Real partitions and real power loss on one machine.** `SIGKILL` keeps the page cache, so it cannot tell a
+store that syncs from one that does not. A TCP relay would not have carried the stores' UDP roll call. So each
+node gets a network namespace behind a router that drops packets, and an ext4 image that is shut down without a
+flush. That needs root. A farm whose stores do not sync loses every trace in one `blackout`.
+
+**A controller of 85 lines.** A replay of Kestrel takes three processes and some seconds, and under load a race
+may honestly fail to certify, which leaves "the right answer" vague. The tripwire takes 0.13 s of CPU and
+has exactly one cause. Eight cores get through some 9,000 attempts in a run of ten minutes.
+
+**Skew by whole hours.** "No replay starts after its verdict" compares the clocks of two machines, both of
+which the nemesis sets wrong. With whole hours, the true time can be worked out afterwards.
+
+## Bugs in the farm
+
+| | What happened | Cause | Cure, and its test |
+|---|---|---|---|
+| 1 | A third of the workers had full disks for 10 s, and 23 innocent jobs were `failed` for good. It happened in each of the first four runs | A worker that could not set up its sandbox blamed the task. It failed fast, so it took six tasks of one job in a row | A worker that is short of room takes the blame, and only a worker's first failure counts against a job. `test_broken_workers_fail_no_job`, `test_a_disk_that_was_full_for_a_while_is_not_blamed_on_the_job` |
+| 2 | **Twenty seconds of acknowledged traces, jobs and verdicts were destroyed**, though only two disks were lost (seed 11, `destroy-the-holders`). Eight checks failed | Two stores had missed those writes, a third came back with an old disk, and the coordinators had empty folders. After 10 s the three gave up waiting for the silent stores, and formed a quorum. The one store with all the data came back 6 s later, and was made to follow them | With any store silent, a cold start needs a coordinator that remembers that store, or an operator's word. `test_a_coordinator_with_an_empty_folder_vouches_for_nobody` |
+| 3 | A job was taken over 9 s after its coordinator died, and yet started no replay for 30.5 s | With 55 jobs on 12 workers, it went to the back of the queue | A job that is taken over goes first. `test_jobs_that_are_taken_over_go_first_on_a_crowded_farm` |
+| 4 | After that cure, a job stood still for 36 s | Jobs were charged for the workers that they held through a store's election, and paid it back at a fifth of a worker | Nobody is charged for a stalled ledger. `test_no_job_pays_for_the_time_that_the_ledger_was_stalled` |
+| 5 | `/metrics` answered 401, which its OpenAPI description left out | | `test_requests_made_from_the_openapi_description_get_the_answers_that_it_describes` |
+
+The second bug is the one to remember. The limit was written down ("a disk is known to be old only if someone who
+saw it newer is up"), and read as if it were about exotic restores. But a timeout turned "nobody can tell" into "go
+ahead", and coordinators that merely boot later than the stores would have done as well as wiped ones.
+
+## Mistakes in the check
+
+- A power cut hung on machines whose workers use the `unshare` sandbox. The sandbox keeps a private copy of every
+  mount, so an idle worker held a store's dead file system. Each node now sees only its own disk.
+- That hang ended a run before its audit, every trace was "not read back", and one sabotage seemed to be caught. A
+  sabotage now counts only if its run reaches a verdict.
+- A sabotage that delayed refusals got away, and rightly: a timeout in the coordinator cut the delay short, so the promise
+  held. It now delays the answer after that timeout.
+- A store that votes on any disk was expected to lose traces. It lost jobs, and the traces could all still be read.
