@@ -108,7 +108,7 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
         yield Remark("note", "invariants", 'it asks for the master role, so add "one-master"')
     if checkup.violation_after_faults:
         advice = "That is either your first bug, or `grace` is too short for this controller."
-        text = f"after some mild faults, {_described(checkup.violation_after_faults)}"
+        text = f"after some mild faults, {describe_violation(checkup.violation_after_faults)}"
         yield Remark("note", "faults", f"{text}\n{advice}")
     else:
         yield Remark(
