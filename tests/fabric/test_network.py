@@ -3,6 +3,7 @@ from math import inf
 from typing import Any, cast
 
 import pytest
+from msgspec.structs import replace
 
 from tests.fabric import messages as of
 from tests.fabric.messages import apply, flow_mod, match, output
@@ -12,6 +13,7 @@ from winnow.fabric.network import MAX_STORM_COPIES, MAX_WARNINGS, Network
 from winnow.fabric.storms import MAX_PASSES, STORM_WARNING
 from winnow.fabric.switch import Switch, SwitchLike
 from winnow.trace.target import Switches
+from winnow.trace.topology import EdgePort
 from winnow.trace.topology_file import load_topology
 
 TO_CONTROLLER = flow_mod(instructions=apply(output(of.CONTROLLER)), priority=0)
@@ -104,6 +106,13 @@ def test_a_storm_through_the_controller_ends_with_a_warning(rig: Rig) -> None:
         heard += rig.heard()
     assert len(heard) == MAX_PASSES
     assert list(rig.network.warnings) == [STORM_WARNING]
+
+
+def test_a_late_port_is_added_when_a_host_first_moves_to_it() -> None:
+    rig = Rig(replace(TOPOLOGY, spare_ports=(EdgePort(2, SPARE, late=True),)))
+    assert SPARE not in rig.network.wiring.port_states(2)
+    rig.network.move_host("red1", 2, SPARE, 0.0)
+    assert rig.heard()[0].startswith(f"2: PORT_STATUS port {SPARE} add")
 
 
 def test_flow_timeouts_follow_a_faster_clock() -> None:

@@ -130,3 +130,9 @@ def test_an_invariant_of_the_users_own_is_judged(tmp_path: Path) -> None:
     violation = run(tmp_path, target, LINK_DOWN).summary.violation
     assert violation
     assert (violation.invariant, violation.after_input) == ("rules.py:few", 0)
+
+
+def test_no_input_goes_in_before_the_warm_up_is_over(tmp_path: Path) -> None:
+    target = replace(toy(), check=replace(toy().check, warmup_s=1.0))
+    trace = run(tmp_path, target, LINK_DOWN)
+    assert all_of(trace, Input)[0].time_us - all_of(trace, Connection)[0].time_us >= 1e6

@@ -36,7 +36,8 @@ class Wiring:
         for switch, port in self.host_at:
             self.far_ends[switch][port] = None
         for spare in topology.spare_ports:
-            self.far_ends[spare.switch][spare.port] = None
+            if not spare.late:
+                self.far_ends[spare.switch][spare.port] = None
         self._addresses = {
             host.name: (bytes.fromhex(host.mac.replace(":", "")), IPv4Address(host.ip).packed)
             for host in topology.hosts

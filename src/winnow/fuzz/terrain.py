@@ -52,7 +52,8 @@ class Terrain:
     def __init__(self, chance: random.Random, topology: Topology) -> None:
         self._chance = chance
         self.places = {host.name: EdgePort(host.switch, host.port) for host in topology.hosts}
-        self.edge_ports = list(dict.fromkeys([*self.places.values(), *topology.spare_ports]))
+        spare_ports = [EdgePort(spare.switch, spare.port) for spare in topology.spare_ports]
+        self.edge_ports = list(dict.fromkeys([*self.places.values(), *spare_ports]))
         self._tenants = {host.name: host.tenant for host in topology.hosts}
         self._neighbours: dict[int, list[int]] = {switch: [] for switch in topology.switches}
         for link in topology.links:

@@ -13,6 +13,7 @@ from winnow.trace.violation import Violation
 from winnow.trace.words import describe_evidence, describe_speed, describe_violation
 
 _SLOW_START_S = 3.0
+_WARMUP_MARGIN = 1.5
 _NAMES_SHOWN = 12
 _WARNINGS_SHOWN = 10
 
@@ -34,6 +35,7 @@ class Remark(Struct, frozen=True):
 def remarks_on(checkup: Checkup, target: Target, topology: Topology) -> list[Remark]:
     return [
         *_start_up(checkup, target),
+        *_warm_up(checkup, target),
         *_connections(checkup, len(topology.switches)),
         *_messages(checkup),
         *_replication(checkup, target),
@@ -55,6 +57,16 @@ def _start_up(checkup: Checkup, target: Target) -> Iterator[Remark]:
             yield Remark("note", "start-up", f"{text}\n{advice}")
             return
     yield Remark("ok", "start-up", text + describe_speed(target.speed))
+
+
+def _warm_up(checkup: Checkup, target: Target) -> Iterator[Remark]:
+    if checkup.late_seconds:
+        warmup_s = target.check.warmup_s + _WARMUP_MARGIN * checkup.late_seconds
+        text = (
+            f"it seemed to have settled, but changed flows {checkup.late_seconds:.1f} s later. "
+            f"If that is part of its start, set `warmup = {warmup_s:.1f}` under [check]."
+        )
+        yield Remark("note", "start-up", text)
 
 
 def _connections(checkup: Checkup, switches: int) -> Iterator[Remark]:

@@ -36,6 +36,7 @@ class ReplicaReport(Struct, frozen=True):
 
 class Checkup(Struct, frozen=True):
     startup_seconds: float
+    late_seconds: float  # for how long after that it went on changing flows, with no input
     replicas: list[ReplicaReport]
     has_master: bool
     messages: dict[str, int]  # that the controller sent to switches, by type
@@ -65,6 +66,7 @@ def check_up(target: Target, topology: Topology) -> Checkup:
     states = Counter(each.name for each in trace.records if isinstance(each, StateChange))
     return Checkup(
         startup_seconds=round(summary.startup_s, 3),
+        late_seconds=0.0 if "FLOW_MOD add" in lore.periodic else _late_s(trace),
         replicas=[
             _replica_report(trace, replica, scenario.faults_began_at)
             for replica in range(target.replicas)
@@ -90,8 +92,8 @@ class _Scenario:
         self.faults_began_at: int | None = None  # a position in the trace
 
     def lines(self, testbed: Testbed) -> Iterator[Line]:
-        yield from self._traffic()
         yield Line("settle", wait_s=self._watch_s)
+        yield from self._traffic()
         self.faults_began_at = testbed.recording.next_position
         for link in self._topology.links[-1:]:
             yield from (Line("link-down", a=link.a, b=link.b), SETTLE)
@@ -117,6 +119,15 @@ class _Scenario:
             if fellows:
                 yield Line("host-send", host=sender.name, to=fellows[0].name)
         yield SETTLE
+
+
+def _late_s(trace: Trace) -> float:
+    """Between the first two settles, nothing was asked of the controller."""
+    settles = [at for at, each in enumerate(trace.records) if isinstance(each, Settle)]
+    watch = trace.records[settles[0] : settles[1]] if len(settles) > 1 else []
+    messages = (each for each in watch if isinstance(each, Message) and each.dest >= 0)
+    times_us = [each.time_us for each in messages if type_of(each.data) == "FLOW_MOD"]
+    return round((times_us[-1] - watch[0].time_us) / 1e6, 3) if times_us else 0.0
 
 
 def _replica_report(trace: Trace, replica: int, faults_began_at: int | None) -> ReplicaReport:

@@ -60,6 +60,7 @@ framing = "opaque"
 invariants = ["loop", "blackhole", "crash"]
 grace = 2.0     # the seconds that it may take to mend a violation
 startup = 30.0  # the seconds that it may take to start
+# warmup = 1.0  # the seconds for which its timers go on setting the network up, as with LLDP
 
 [fuzz]
 # Switch off the faults that it never claimed to survive.

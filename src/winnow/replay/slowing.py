@@ -14,7 +14,12 @@ def at_speed(target: Target, speed: float) -> Target:
     """It gets as many of its own seconds to mend a violation as before."""
     ratio = max(target.speed / speed, 1.0)
     check = target.check
-    check = replace(check, grace_s=check.grace_s * ratio, startup_s=check.startup_s * ratio)
+    check = replace(
+        check,
+        grace_s=check.grace_s * ratio,
+        startup_s=check.startup_s * ratio,
+        warmup_s=check.warmup_s * ratio,
+    )
     return replace(target, speed=speed, check=check)
 
 
@@ -22,6 +27,7 @@ def slowed(plan: Plan, trace: Trace, ratio: float) -> Plan:
     """Lets as much time pass between inputs, on the controller's clock, as passed in the trace."""
     gaps_s: dict[int | None, float] = {}
     latest_us = next((each.time_us for each in trace.records if isinstance(each, Connection)), 0)
+    latest_us += round(1e6 * trace.header.target.check.warmup_s)
     for record in trace.records:
         if isinstance(record, Input):
             gap_s, latest_us = (record.time_us - latest_us) / 1e6, record.time_us

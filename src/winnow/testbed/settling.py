@@ -39,6 +39,7 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     testbed.turn_until(is_decided, limit_s)
     _require_alive(testbed)
     _require_listening(testbed)
+    testbed.turn_until(lambda: False, testbed.target.check.warmup_s)
     left_s = max(deadline_s - testbed.now_s, testbed.target.check.grace_s)
     settled = settle(testbed, quiet_s, grace_s=left_s)
     if not settled.violation:

@@ -30,6 +30,8 @@ class Check(Struct, frozen=True, forbid_unknown_fields=True):
     startup_s: float = field(default=30.0, name="startup")
     # How long the controller may sit idle in the middle of its work. Learned, unless given.
     quiet_s: float | None = field(default=None, name="quiet")
+    # How long its own timers go on setting the network up, once the switches have connected.
+    warmup_s: float = field(default=0.0, name="warmup")
 
 
 class Switches(Struct, frozen=True, forbid_unknown_fields=True):

@@ -190,8 +190,9 @@ def _check_limits(target: Target) -> None:
     for key, seconds in (("grace", target.check.grace_s), ("startup", target.check.startup_s)):
         if not 0 < seconds < math.inf:
             raise FlawError(("check", key), f'"{key}" is {seconds} (give seconds, above 0)')
-    if not 0 <= (target.check.quiet_s or 0) < math.inf:
-        raise FlawError(("check", "quiet"), '"quiet" is out of range (give seconds, 0 or more)')
+    for key, seconds in (("quiet", target.check.quiet_s or 0), ("warmup", target.check.warmup_s)):
+        if not 0 <= seconds < math.inf:
+            raise FlawError(("check", key), f'"{key}" is out of range (give seconds, 0 or more)')
     if not 1 <= target.speed <= MAX_SPEED:
         raise FlawError(("speed",), f"choose a speed from 1 to {MAX_SPEED}")
     if target.fuzz_drops_per_burst < 0:

@@ -19,9 +19,10 @@ class Host(Struct, frozen=True, forbid_unknown_fields=True):
     tenant: str = "default"
 
 
-class EdgePort(Struct, frozen=True, forbid_unknown_fields=True):
+class EdgePort(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     switch: int
     port: int
+    late: bool = False  # the switch gets this port only when a host first moves to it
 
 
 class Topology(Struct, frozen=True, forbid_unknown_fields=True):
