@@ -24,6 +24,7 @@ from winnow.farm.store.interface import (
 
 SETTLE_TRIES = 3
 PAGE = 2000
+MEMORY_KIB = 32 * 1024
 
 _SCHEMA = """
 CREATE TABLE jobs (
@@ -65,9 +66,10 @@ class Catalog:
         self._ledger = ledger
         self.read_up_to = EMPTY
         self.newest_write = EMPTY  # of our own
-        # With no name, SQLite keeps a few pages in memory and the rest in a file that it deletes.
+        # With no name, SQLite spills what does not fit in memory to a file that it deletes.
         self._database = sqlite3.connect("", isolation_level=None)
         self._database.execute("PRAGMA journal_mode = OFF")
+        self._database.execute(f"PRAGMA cache_size = -{MEMORY_KIB}")
         self._database.executescript(_SCHEMA)
         self._reads = SharedRead(self._read)
 

@@ -70,6 +70,8 @@ class Outbox:
         self._folder = folder
         self._blobs = blobs
         self._offer = offer
+        for cut_short in folder.glob("*.partial"):
+            cut_short.unlink()
         self._has_mail = asyncio.Event()
         self._receipts: dict[Path, asyncio.Future[Receipt]] = {}
 
