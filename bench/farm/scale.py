@@ -46,14 +46,17 @@ def main() -> None:
         with rig.standins(arguments.workers):
             time.sleep(20)
             from_s, cpu_before_s = time.time(), [cpu_s(pid) for pid in pids]
-            memory_before = [memory_mib(pid) for pid in pids]
             until_s = from_s + arguments.seconds
             readers = [
                 pool.submit(_keep_reading, rig.new_client(), jobs, until_s) for _ in range(50)
             ]
+            memory = []
+            for _ in range(5):
+                time.sleep(arguments.seconds / 5)
+                memory.append(max(memory_mib(pid) for pid in pids))
             waits_s = [wait_s for reader in readers for wait_s in reader.result()]
             to_s, cpu_after_s = time.time(), [cpu_s(pid) for pid in pids]
-            memory_after, view = [memory_mib(pid) for pid in pids], rig.client.farm()
+            view = rig.client.farm()
             listed = sum(1 for _ in rig.client.jobs())
             listing_s = time.time() - to_s
         seconds = to_s - from_s
@@ -66,7 +69,7 @@ def main() -> None:
         )
         print(f"{len(view.shares)} jobs active; by state: {view.jobs}")
         print(f"coordinators: {', '.join(f'{load:.0%}' for load in loads)} of a core")
-        print(f"their memory went from {memory_before} to {memory_after} MiB")
+        print(f"the largest held {memory} MiB, after each fifth of the time")
         print(f"50 readers: status in {percentile(waits_s, 0.99):.2f} s at the 99th percentile")
         print(f"{listed} jobs listed in {listing_s:.2f} s; {machine()}")
 

@@ -1,0 +1,49 @@
+# Sharing workers among jobs
+
+Forty jobs whose replays cost from 0.5 to 15 s must each get within 20% of an equal share over any two
+minutes. They are spread over three coordinators, none of which is in charge, and a worker that changes
+job has to fetch and parse another trace.
+
+Each coordinator sends the others its jobs' demands ten times a second, and all work out the same max-min
+shares. A worker calls one coordinator, which gives it a task or refers it to another. Lending each
+coordinator a quota of workers was the other idea, and was not built: with 40 jobs on 8 workers, the
+quotas are fractions.
+
+## Which job gets a free worker
+
+`python -m bench.alternatives.scheduling`: simulated time, 1 s to load a trace. Each cell is the least
+and the most that any job got in any two minutes, and then the part of the workers' time spent in replays.
+
+| | 16 workers | 60 workers | 150 workers |
+|---|---|---|---|
+| the job most workers short of its share | 0-250%, 100% | 67-134%, 99% | 79-107%, 99% |
+| the job that is owed the most time | 81-140%, 80% | 91-110%, 89% | 97-103%, 97% |
+| owed the most half a task from now; a worker never stays | 45-162%, 69% | 56-129%, 76% | 68-124%, 78% |
+| the same; it stays unless another is owed 2 s more | 81-138%, 80% | 95-110%, 93% | 98-102%, 97% |
+| **the same, 6 s** | 70-135%, 91% | 95-107%, 97% | 98-103%, 99% |
+| the same, 15 s | 50-146%, 96% | 89-113%, 98% | 96-103%, 99% |
+
+We had guessed 2 s, the cost of a switch. 6 s is as fair with 60 workers, and wastes less than half as much.
+Nothing meets 20% with 16 workers: a share of two minutes is then 48 s, or three of the dearest replays.
+
+## What that broke
+
+With 55 jobs on 12 workers, an independent check saw a job stand still for over 30 s after its
+coordinator was killed: it was taken over in 9 s, and then waited its turn. A job that is taken over now
+goes first, and pre-empts after 5 s. The same check then failed again, at 36 s, with two stores lost and
+no coordinator. We blamed staying: at a fifth of a worker, 6 s more for one job is 30 s of waiting for it
+afterwards. That was the smaller part. The jobs that held workers during the stores' election were charged
+for those 6 s, and paid them back at a fifth of a worker. Now nobody is charged while the ledger is
+stalled, and staying is scaled down when shares are small (so the first column above no longer applies).
+The same faults then cost 22 s.
+
+## Planning is what fills a coordinator
+
+The first run with 1,000 stand-in workers planned a search again after each answer. The coordinators fell
+so far behind that they took all five stores for gone, and refused clients. Planning now gets at most 30%
+of a coordinator's time; a search that has had to wait plans further ahead. One plan is bounded too, or
+a huge trace would have had each coordinator in turn taken for dead. Looking at every job for each free
+worker took another 16% of the profile, so a worker now stays without a look if its job is at least as
+needy as the last one chosen.
+
+SCALE_RESULT
