@@ -211,6 +211,17 @@ def test_an_aimed_input_follows_the_controller_onto_another_path() -> None:
     assert (gate.tally.by_type, gate.tally.timed_out) == (1, 0)
 
 
+def test_the_log_shows_a_wait_that_ended_without_its_event_as_time() -> None:
+    scenario = [link_down(1), link_down(2, after=TO_SWITCH)]
+    trace = recording(scenario, answers(Send(0.005, MASTER, 1, flow_mod(1))))
+    stage, _ = replayed(plan_of(trace), answers())
+    logged = stage.records[stage.input_at(1)]
+    assert isinstance(logged, Input)
+    assert logged.line.after is None
+    assert logged.line.wait_s == pytest.approx(logged.time_us / 1e6)
+    assert logged.line.wait_s > 0
+
+
 def test_inputs_that_were_far_apart_stay_so_when_the_noise_between_them_goes() -> None:
     scenario = [link_down(1), SETTLE, link_down(2), replace(SETTLE, wait_s=1.0), link_down(3)]
     stage, _ = replayed(plan_of(recording(scenario, jittery), [0, 2]), jittery)

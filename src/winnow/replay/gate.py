@@ -86,7 +86,8 @@ class Gate:
         self._fenced_since = Moment()
         self._last_input_s = 0.0
         self._last_number = 0
-        self._paused_s = 0.0
+        # For the log: the next line's waiting, as a scenario would say it.
+        self._line_began_s = self._timed_until_s = 0.0
         self._after: Selector | None = None
         self.wake_at_s = float("inf")
 
@@ -197,7 +198,7 @@ class Gate:
         self._sorter.master = self._parts.live_replica(stage.master_before)
         is_new_line = self._plan.stages[self._next_stage - 1].line or not self._next_stage
         if is_new_line:
-            self._fence = stage.fence
+            self._fence, self._line_began_s = stage.fence, self._moment.now_s
         self._watches = [
             self.watch_type(
                 each,
@@ -221,7 +222,6 @@ class Gate:
             if stage.pause and not self._has_paused(self._began.now_s, stage.pause.seconds):
                 self._binding_ids.add(stage.pause.id)
                 return False
-            self._paused_s += stage.pause.seconds if stage.pause else 0.0
             # A line's `wait` came before its `after`, but beside all else that it is waiting for.
             has_trigger = any(each.is_trigger for each in stage.awaits)
             self._waits_began = self._moment if has_trigger else self._began
@@ -230,7 +230,7 @@ class Gate:
             self.tally.skipped += len(self._watches)
             self._watches = []
         self._binding_ids.update(each.awaited.id for each in self._watches)
-        return not self._watches and self._has_passed(self._last_input_s + stage.gap_s)
+        return not self._watches and self._has_passed(self._last_input_s, stage.gap_s)
 
     def _is_out_of_hand(self) -> bool:
         """A race that the trigger has opened closes by itself, unless the trigger is held."""
@@ -238,13 +238,17 @@ class Gate:
 
     def _has_paused(self, since_s: float, seconds: float) -> bool:
         """A short wait was aimed between two events, so it ends when the second one shows."""
-        is_overtaken = bool(self._fenced) and seconds <= self._plan.quiet_s
-        return is_overtaken or self._has_passed(since_s + seconds)
+        if self._fenced and seconds <= self._plan.quiet_s:
+            seconds = min(seconds, self._moment.now_s - since_s)
+        return self._has_passed(since_s, seconds)
 
-    def _has_passed(self, time_s: float) -> bool:
-        if self._moment.now_s < time_s:
-            self.wake_at_s = min(self.wake_at_s, time_s)
-        return self._moment.now_s >= time_s
+    def _has_passed(self, since_s: float, seconds: float) -> bool:
+        if self._moment.now_s - since_s < seconds:
+            self.wake_at_s = min(self.wake_at_s, since_s + seconds)
+            return False
+        if seconds:
+            self._timed_until_s = max(self._timed_until_s, since_s + seconds)
+        return True
 
     def _is_over(self, watch: Watch) -> bool:
         assert self._waits_began is not None
@@ -252,6 +256,8 @@ class Gate:
             watch.look(self._events, self._burst_start, self._printer, self._moment)
             if watch.found is None and not watch.is_overdue(self._waits_began, self._moment):
                 return False
+            if watch.found is None:
+                self._timed_until_s = self._moment.now_s
             watch.settle_for_less()
             if watch.found is None:
                 self._rule_out(watch.awaited)
@@ -263,14 +269,11 @@ class Gate:
         return self._has_paused(self._events[watch.found[0]].time_s, watch.awaited.then_s)
 
     def _note_match(self, watch: Watch, index: int, layer: Layer) -> None:
-        assert self._began is not None
         awaited, event = watch.awaited, self._events[index]
         count_match(self.tally, layer)
         if awaited.is_trigger:
             self._mark = max(self._mark, index + 1)
-        if awaited.then_s:
-            self._paused_s += max(event.time_s - self._began.now_s, 0) + awaited.then_s
-        elif event.fits(watch.selector) and (awaited.is_trigger or not self._has_trigger()):
+        if event.fits(watch.selector) and (awaited.is_trigger or not self._has_trigger()):
             self._after = watch.selector
         if awaited.speaker is not None and event.source < 0:
             self._parts.follow_candidate(awaited.speaker, ~event.source)
@@ -324,9 +327,9 @@ class Gate:
         if not self._has_trigger():
             self._mark = len(self._events)
         self.departures += [Departure(self._last_number, stage, each) for each in self._missing]
-        wait_s = max(self._paused_s, stage.gap_s)
+        wait_s = round(max(self._timed_until_s - self._line_began_s, 0.0), 6)
         line = replace(
             self._parts.take(recorded), wait_s=wait_s, after=self._after, within_s=None, alias=None
         )
-        self._missing, self._paused_s, self._after = [], 0.0, None
+        self._missing, self._after = [], None
         return Go(line, stage.number)
