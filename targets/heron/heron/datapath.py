@@ -27,6 +27,7 @@ class Datapath:
         self._wanted: dict[Slot, bytes] | None = None
         self._written: dict[Slot, bytes] | None = None
         self._groups_written = False
+        self.accepted_s = time.monotonic()
         self.number = 0
         self.uplinks: Iterable[int] = ()
         self.phase = "foreign"  # Then claiming, reading, idle, writing, reading, idle, ...

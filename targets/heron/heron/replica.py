@@ -202,10 +202,11 @@ class Replica:
     def _accept_switches(self) -> None:
         listener = socket.create_server(("127.0.0.1", self._settings.openflow_port))
         while True:
-            threading.Thread(target=self._serve_switch, args=(listener.accept()[0],)).start()
+            connection = listener.accept()[0]
+            datapath = Datapath(connection, self._fires)
+            threading.Thread(target=self._serve_switch, args=(connection, datapath)).start()
 
-    def _serve_switch(self, connection: socket.socket) -> None:
-        datapath = Datapath(connection, self._fires)
+    def _serve_switch(self, connection: socket.socket, datapath: Datapath) -> None:
         datapath.send(openflow.HELLO)
         datapath.send(openflow.FEATURES_REQUEST)
         # A handshake that loses a message starts over.
@@ -247,6 +248,9 @@ class Replica:
                 self._plan_soon("switch")
 
     def _welcome(self, datapath: Datapath, number: int) -> None:
+        known = self._datapaths.get(number)
+        if known and known.accepted_s > datapath.accepted_s:
+            return  # The thread of an old connection has come late.
         datapath.number, datapath.uplinks = number, self._map.cables[number]
         self._datapaths[number] = datapath
         log.info("switch %016x joined", number)
