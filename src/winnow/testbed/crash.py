@@ -5,7 +5,8 @@ from collections.abc import Sequence
 
 from winnow.trace.violation import Violation, Witness
 
-_ERROR = re.compile(r"error|exception|panic|fatal|assert|abort|fault", re.IGNORECASE)
+_FATAL = re.compile(r"exception|panic|fatal|assert|abort|(?<!de)fault", re.IGNORECASE)
+_ERROR = re.compile(r"error", re.IGNORECASE)
 _PYTHON_FRAME = re.compile(r'\s*File ".*", line \d+, in (\S+)')
 _VALUE = re.compile(r"""'[^']*'|"[^"]*"|[\w:./-]*\d[\w:./-]*""")
 _LINES_SEARCHED = 12
@@ -28,5 +29,9 @@ def _last_error(lines: Sequence[str]) -> tuple[str, str]:
         for line in lines[frames[-1] + 1 :]:
             if line and not line[0].isspace():
                 return line, function
-    errors = [line for line in lines[-_LINES_SEARCHED:] if _ERROR.search(line)]
+    # A controller lives through many an error, so one that it went on after says nothing.
+    said = [line for line in lines[-_LINES_SEARCHED:] if line.strip()]
+    last_words = [line for line in said if not line[0].isspace()][-1:]
+    errors = [line for line in said if _FATAL.search(line)]
+    errors += [line for line in last_words if _ERROR.search(line)]
     return (errors[-1].strip() if errors else ""), ""
