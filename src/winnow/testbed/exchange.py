@@ -32,6 +32,10 @@ class Exchange:
     def holds_any(self) -> bool:
         return bool(self._held)
 
+    def latest_at(self, replica: int) -> int:
+        """The position of the last message that reached it."""
+        return self._latest_at.get(~replica, NO_CAUSE)
+
     def send(self, channel: Channel, data: bytes, cause: int | None = None) -> None:
         recording = self._recording
         source, dest = channel.source, channel.dest
@@ -73,8 +77,7 @@ class Exchange:
         outbox.clear()
 
     def change_state(self, replica: int, name: str, groups: tuple[tuple[str, str], ...]) -> None:
-        cause = self._latest_at.get(~replica, NO_CAUSE)
-        change = StateChange(self.now_us, replica, name, groups, cause)
+        change = StateChange(self.now_us, replica, name, groups, self.latest_at(replica))
         self._recording.events += 1
         self._quiet.heard_state(replica, name, self._poller.now_s)
         self._policy.state_changed(self._recording.add(change), change)

@@ -3,52 +3,55 @@
 A process tree is idle if no thread of it is runnable, and its CPU clocks stood still while the
 threads were being looked at. Without the clocks, a thread that was looked at early could be woken
 by one that was looked at late. Timers cannot be seen this way; quiet.py allows for them.
+
+With a thread for each switch, looking at them all takes so long that some tick always moves the
+clocks meanwhile. Such a *crowd* is idle if it uses little CPU, and the threads that have lately
+been seen at work are asleep. All are looked at after it was sent something, and now and then.
 """
 
 import os
 import time
+from collections import deque
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
-
-from winnow.testbed.keeper import descendants
 
 _BUSY_STATES = b"RD"
 _STAT_BYTES = 512
 _THREAD_COUNT_FIELD = 17  # of /proc/PID/stat, counted from the state
 
+_CROWD_THREADS = 96
+_RESTLESS_THREADS = 16
+_BUSY_SHARE = 0.25
+_CENSUS_SHARE = 0.1  # of Winnow's time
 
-class _Process:
-    """The files that describe one process, kept open because opening costs more than reading."""
 
-    def __init__(self, pid: int) -> None:
-        self.clock = (~pid << 3) | 2  # as clock_getcpuclockid(3) makes it
-        self._stats: list[int] = []
-        self._child_lists: list[int] = []
+class _Thread:
+    """The files that describe one thread, kept open because opening costs more than reading."""
+
+    def __init__(self, folder: str) -> None:
+        self._stat = os.open(f"{folder}/stat", os.O_RDONLY)
+        self._children: int | None = None
         with suppress(OSError):
-            for thread in Path(f"/proc/{pid}/task").iterdir():
-                self._stats.append(os.open(thread / "stat", os.O_RDONLY))
-                with suppress(FileNotFoundError):
-                    self._child_lists.append(os.open(thread / "children", os.O_RDONLY))
+            self._children = os.open(f"{folder}/children", os.O_RDONLY)
 
     def is_runnable(self) -> bool:
-        for descriptor in self._stats:
-            stat = os.pread(descriptor, _STAT_BYTES, 0)
-            if stat[stat.rindex(b")") + 2] in _BUSY_STATES:
-                return True
-        return False
+        stat = os.pread(self._stat, _STAT_BYTES, 0)
+        return stat[stat.rindex(b")") + 2] in _BUSY_STATES
 
-    def has_new_threads(self) -> bool:
-        stat = os.pread(self._stats[0], _STAT_BYTES, 0)
-        count = stat[stat.rindex(b")") + 2 :].split(None, _THREAD_COUNT_FIELD + 1)
-        return int(count[_THREAD_COUNT_FIELD]) != len(self._stats)
+    def threads_in_its_process(self) -> int:
+        stat = os.pread(self._stat, _STAT_BYTES, 0)
+        fields = stat[stat.rindex(b")") + 2 :].split(None, _THREAD_COUNT_FIELD + 1)
+        return int(fields[_THREAD_COUNT_FIELD])
 
     def children(self) -> list[int]:
-        listings = (os.pread(descriptor, 4096, 0) for descriptor in self._child_lists)
-        return [int(pid) for listing in listings for pid in listing.split()]
+        listing = b"" if self._children is None else os.pread(self._children, 4096, 0)
+        return [int(pid) for pid in listing.split()]
 
     def close(self) -> None:
-        for descriptor in self._stats + self._child_lists:
-            os.close(descriptor)
+        os.close(self._stat)
+        if self._children is not None:
+            os.close(self._children)
 
 
 class IdleProbe:
@@ -56,50 +59,103 @@ class IdleProbe:
 
     def __init__(self, root_pid: int) -> None:
         self._root_pid = root_pid
-        self._processes: dict[int, _Process] = {}
+        self._threads: dict[int, _Thread] = {}
+        self._counts: dict[int, int] = {}  # of the threads in each process
         self._cpu_when_whole_ns = -1
+        self._restless: deque[int] = deque(maxlen=_RESTLESS_THREADS)
+        self._last_look_ns = self._cpu_at_last_look_ns = 0
+        self._census_due_ns = self._heard_at_census = 0
         self._look_again()
 
-    def is_idle(self) -> bool:
+    def is_idle(self, heard: int = 0) -> bool:
+        """`heard` is any number that changes whenever the tree is sent something."""
         try:
-            return self._is_idle()
-        except (OSError, ValueError, IndexError):
+            is_a_crowd = len(self._threads) > _CROWD_THREADS
+            return self._is_crowd_idle(heard) if is_a_crowd else self._is_idle()
+        except (OSError, ValueError, IndexError, KeyError):
             # A thread or a process has ended, which is work too.
             self._look_again()
             return False
 
     def _is_idle(self) -> bool:
         before_ns = self._cpu_ns()
-        for process in self._processes.values():
-            if process.is_runnable():
-                return False
+        if any(thread.is_runnable() for thread in self._threads.values()):
+            return False
         # Only a process that has run can have made a thread or a child.
         if before_ns != self._cpu_when_whole_ns:
-            if self._has_grown():
+            if self._has_grown(self._threads):
                 self._look_again()
                 return False
             self._cpu_when_whole_ns = before_ns
         return self._cpu_ns() == before_ns
 
-    def _cpu_ns(self) -> int:
-        return sum([time.clock_gettime_ns(each.clock) for each in self._processes.values()])
+    def _is_crowd_idle(self, heard: int) -> bool:
+        now_ns, cpu_ns = time.monotonic_ns(), self._cpu_ns()
+        has_worked = cpu_ns - self._cpu_at_last_look_ns > _BUSY_SHARE * (
+            now_ns - self._last_look_ns
+        )
+        self._last_look_ns, self._cpu_at_last_look_ns = now_ns, cpu_ns
+        suspects = {*self._counts, *self._restless}
+        if has_worked or any(self._threads[each].is_runnable() for each in suspects):
+            return False
+        if self._has_grown(suspects):
+            self._look_again()
+            return False
+        if heard == self._heard_at_census and now_ns < self._census_due_ns:
+            return True
+        for number, thread in self._threads.items():
+            if thread.is_runnable():
+                self._restless.append(number)
+                return False
+        if now_ns >= self._census_due_ns:
+            if self._has_grown(self._threads):
+                self._look_again()
+                return False
+            self._census_due_ns = now_ns + int((time.monotonic_ns() - now_ns) / _CENSUS_SHARE)
+        self._heard_at_census = heard
+        return True
 
-    def _has_grown(self) -> bool:
+    def _cpu_ns(self) -> int:
+        # The clock's id is made as clock_getcpuclockid(3) makes it.
+        return sum([time.clock_gettime_ns((~pid << 3) | 2) for pid in self._counts])
+
+    def _has_grown(self, parents: Iterable[int]) -> bool:
         return any(
-            process.has_new_threads()
-            or any(child not in self._processes for child in process.children())
-            for process in self._processes.values()
+            self._threads[pid].threads_in_its_process() != count
+            for pid, count in self._counts.items()
+        ) or any(
+            child not in self._counts
+            for parent in parents
+            for child in self._threads[parent].children()
         )
 
     def _look_again(self) -> None:
-        self.close()
-        pids = [self._root_pid, *descendants(self._root_pid)]
-        self._processes = {pid: _Process(pid) for pid in pids}
+        known, self._threads, self._counts = self._threads, {}, {}
+        pids = [self._root_pid]
+        for pid in pids:
+            for number in _threads_of(pid):
+                with suppress(OSError):
+                    thread = known.pop(number, None) or _Thread(f"/proc/{pid}/task/{number}")
+                    self._threads[number] = thread
+                    self._counts[pid] = self._counts.get(pid, 0) + 1
+                    pids += thread.children()
+        for thread in known.values():
+            thread.close()
+        alive = (each for each in self._restless if each in self._threads)
+        self._restless = deque(alive, maxlen=_RESTLESS_THREADS)
+        self._cpu_when_whole_ns, self._census_due_ns = -1, 0
 
     def close(self) -> None:
-        for process in self._processes.values():
-            process.close()
-        self._processes = {}
+        for thread in self._threads.values():
+            thread.close()
+        self._threads, self._counts = {}, {}
+
+
+def _threads_of(pid: int) -> list[int]:
+    try:
+        return [int(name) for name in os.listdir(f"/proc/{pid}/task")]  # noqa: PTH208 (for speed)
+    except OSError:
+        return []
 
 
 def cpu_waits_s(pids: list[int]) -> dict[str, float]:

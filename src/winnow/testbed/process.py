@@ -71,8 +71,8 @@ class Process:
         """Of the command itself, while it lives."""
         return next(iter(self.pids()), None)
 
-    def is_idle(self) -> bool:
-        return not self._is_watched or self._probe.is_idle()
+    def is_idle(self, heard: int) -> bool:
+        return not self._is_watched or self._probe.is_idle(heard)
 
     def send_signal(self, number: signal.Signals) -> None:
         if not self._news and self._is_watched:

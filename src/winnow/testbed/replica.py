@@ -110,9 +110,9 @@ class Replica:
         self.is_paused = paused
         return True
 
-    def is_idle(self, now_s: float) -> bool:
+    def is_idle(self, now_s: float, heard: int) -> bool:
         """A replica that spins tells nothing by being busy, so after `grace` it counts as idle."""
-        if not (self.process and self.is_running) or self.process.is_idle():
+        if not (self.process and self.is_running) or self.process.is_idle(heard):
             self._busy_since_s = None
             return True
         if self._busy_since_s is None:

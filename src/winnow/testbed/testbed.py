@@ -145,7 +145,8 @@ class Testbed:
         return True
 
     def _is_idle(self) -> bool:
-        return all(replica.is_idle(self.now_s) for replica in self.replicas)
+        heard = self.exchange.latest_at
+        return all(each.is_idle(self.now_s, heard(each.number)) for each in self.replicas)
 
     def tend(self) -> bool:
         """Does what is due, and sends what has been written. True if anything was sent."""
