@@ -274,7 +274,10 @@ class Gate:
         if awaited.is_trigger:
             self._mark = max(self._mark, index + 1)
         if event.fits(watch.selector) and (awaited.is_trigger or not self._has_trigger()):
-            self._after = watch.selector
+            # Every replica may report a change, and the moment that mattered was the master's.
+            is_masters_state = watch.selector.state is not None and event.sort.is_masters
+            teller = ~event.source if is_masters_state else watch.selector.replica
+            self._after = replace(watch.selector, replica=teller)
         if awaited.speaker is not None and event.source < 0:
             self._parts.follow_candidate(awaited.speaker, ~event.source)
 
