@@ -120,7 +120,8 @@ class Replay:
     ) -> None:
         self._plan = plan
         self._run: Run
-        self.gate = make_gate(plan, Parts(replicas, self._master))
+        self._parts = Parts(replicas, self._master)
+        self.gate = make_gate(plan, self._parts)
         self._input_times_s: dict[int, float] = {}
         self._disturbed_s: float | None = None
         self._last_master: int | None = None
@@ -136,6 +137,8 @@ class Replay:
         testbed, gate = run.testbed, self.gate
         run.start()
         self._last_master = self._master()
+        if self._plan.home_master is not None:
+            self._parts.fix(self._plan.home_master)
         while not (run.is_over or gate.is_finished):
             go = gate.due(testbed.moment)
             if go is None:

@@ -18,6 +18,7 @@ class Parts:
         self._live_master = live_master
         self._live = list(range(replicas))  # by recorded number
         self._recorded = list(range(replicas))
+        self._is_fixed = False
         self._touched: list[int] = []  # recorded numbers, the latest last
         # From a failure in force, with its recorded replica and its switch, to the live replica.
         self._failed: dict[tuple[Action, int, int | None], int] = {}
@@ -35,6 +36,11 @@ class Parts:
         live = self._live_master()
         if recorded is not None and live is not None:
             self._cast(recorded, live)
+
+    def fix(self, recorded_master: int) -> None:
+        """Casts the parts for good. Who has the most switches later only shows who is down."""
+        self.follow_master(recorded_master)
+        self._is_fixed = True
 
     def follow_candidate(self, recorded: int, live: int) -> None:
         """During an election, the replica that speaks up is the best guess at the next master."""
@@ -62,7 +68,7 @@ class Parts:
         return {live for (do, _, _), live in self._failed.items() if do != "channel-down"}
 
     def _cast(self, recorded: int, live: int) -> None:
-        if self._live[recorded] == live:
+        if self._is_fixed or self._live[recorded] == live:
             return
         out = self._out()
         # A master that is cut off is about to be replaced, in one run or the other.

@@ -125,3 +125,5 @@ class Plan(Struct, frozen=True):
     gaps: int = 0
     # Whether the recording shows that the master only changes when an input disturbs it.
     has_steady_master: bool = False
+    # If each replica has a fixed share of the switches, the one that began with the largest.
+    home_master: int | None = None

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from winnow.replay.driver import stored_plan
+from winnow.replay.shares import is_shared
 from winnow.trace.events import Input, Settle, Trace
 from winnow.trace.lines import FAILURE_OF, RECOVERY_OF, SETTLE, Action, Line, ReplicaName, Selector
 from winnow.trace.selecting import renamed_line, replica_of
@@ -14,7 +15,7 @@ _SHORTEST_TIMER_S = 0.02
 
 def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     steps = [record for record in trace.records if isinstance(record, Input | Settle)]
-    namer = _Namer(trace.header.target.replicas)
+    namer = _Namer(trace.header.target.replicas, is_shared(trace))
     lines: list[Line] = []
     line_of_input: dict[int, int] = {}
     master = None
@@ -71,11 +72,17 @@ def _with_one_ending(lines: list[Line], steps: list[Input | Settle], trace: Trac
     return kept if kept and kept[-1].do == "settle" else [*kept, SETTLE]
 
 
+def _with_two_ends(selector: Selector) -> Selector:
+    """Only one replica can be "backup", so a message between two backups goes by its sender."""
+    return replace(selector, receiver=None) if selector.sender == selector.receiver else selector
+
+
 class _Namer:
     """Names each replica by the part that it played, line by line."""
 
-    def __init__(self, replicas: int) -> None:
+    def __init__(self, replicas: int, is_shared: bool) -> None:
         self._replicas = replicas
+        self._is_shared = is_shared
         self._aliases: dict[int, str] = {}
         self._failures: set[tuple[Action, int, int | None]] = set()
         self._given = 0
@@ -100,7 +107,8 @@ class _Namer:
             self._failures.add((line.do, line.replica, line.switch))
         elif isinstance(line.replica, int) and is_recovery:
             self._failures.discard((FAILURE_OF[line.do], line.replica, line.switch))
-        return replace(named, after=after and self._loosened(after))
+        selector = named.selector and _with_two_ends(named.selector)
+        return replace(named, selector=selector, after=after and self._loosened(after))
 
     def _part(self, replica: ReplicaName, master: int | None, is_recovery: bool) -> ReplicaName:
         assert isinstance(replica, int)
@@ -111,8 +119,8 @@ class _Namer:
         if alias:
             self._used.add(alias)
             return alias
-        if master is None and not self._aliases:
-            return replica  # a controller with no master has no parts
+        if self._is_shared or (master is None and not self._aliases):
+            return replica  # with shares of their own, or no master, replicas are not alike
         # Two backups are alike until an input tells them apart, so either may be "the" backup.
         is_taken = any(
             other != master and self._is_running(other) and other < replica
@@ -127,7 +135,7 @@ class _Namer:
     def _loosened(self, after: Selector) -> Selector:
         """A state change is heard from any replica, so one that has no name need not be named."""
         is_nameless = after.state is not None and after.replica != "master"
-        return replace(after, replica=None) if is_nameless else after
+        return replace(after, replica=None) if is_nameless else _with_two_ends(after)
 
     def without_unused_aliases(self, lines: list[Line]) -> list[Line]:
         return [line if line.alias in self._used else replace(line, alias=None) for line in lines]

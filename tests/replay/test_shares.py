@@ -1,0 +1,51 @@
+import struct
+
+from tests.replay.stage import TOPOLOGY
+from winnow.replay.parts import Parts
+from winnow.replay.shares import home_master
+from winnow.report.scenario import scenario_of
+from winnow.trace.events import Fate, Header, Input, Message, Record, Settle, Summary, Trace
+from winnow.trace.lines import SETTLE, Line, Selector
+from winnow.trace.target import Target
+
+GRANTED = struct.pack("!BBHII4xQ", 4, 25, 24, 0, 2, 0)
+SHARED, LED = (0, 0, 1, 2), (0, 0, 0, 0)
+CRASH, START = Line("controller-crash", replica=0), Line("controller-start", replica=0)
+CUT = Line("link-down", a=1, b=2)
+
+
+def trace_of(masters: tuple[int, ...], *steps: tuple[Line, int]) -> Trace:
+    """Each line has the master just before it, and they are ten seconds apart."""
+    records: list[Record] = [
+        Message(0, switch, ~replica, GRANTED, 0, Fate.DELIVERED)
+        for switch, replica in enumerate(masters, start=1)
+    ]
+    records.append(Settle(1, SETTLE, 0, 0))
+    for number, (line, master) in enumerate(steps):
+        records.append(Input(10_000_000 * (number + 1), number, line, master, True))
+    header = Header("run", "record", 0.0, Target("made-up", ("true",), replicas=3), TOPOLOGY)
+    return Trace(header, records, Summary(0, 0, 100.0, 0.0, 0.02))
+
+
+def test_shares_are_fixed_if_the_first_master_comes_back() -> None:
+    assert home_master(trace_of(SHARED, (CRASH, 0), (START, 1), (CUT, 0))) == 0
+    assert home_master(trace_of(SHARED, (CRASH, 0), (START, 1), (CUT, 1))) is None
+    assert home_master(trace_of(LED, (CRASH, 0), (START, 1), (CUT, 0))) is None
+
+
+def test_with_fixed_shares_a_pruned_crash_does_not_swap_the_parts() -> None:
+    parts = Parts(3, lambda: 0)
+    parts.fix(0)
+    parts.follow_master(1)
+    assert parts.take(Line("partition", replica=1)).replica == 1
+
+
+def test_a_backup_with_a_share_of_its_own_is_exported_by_number() -> None:
+    line = Line("partition", replica=2)
+    assert scenario_of(trace_of(SHARED, (line, 0)))[0].replica == 2
+    assert scenario_of(trace_of(LED, (line, 0)))[0].replica == "backup"
+
+
+def test_a_message_between_two_backups_is_not_exported_as_one_from_a_replica_to_itself() -> None:
+    line = Line("drop", selector=Selector(sender=2, receiver=1))
+    assert scenario_of(trace_of(LED, (line, 0)))[0].selector == Selector(sender="backup")
