@@ -4,6 +4,7 @@ A decision is checked against the whole triage log, and then appended by compare
 that clash, such as merging A into B and B into A, are judged one after the other.
 """
 
+import asyncio
 import time
 from collections.abc import Callable
 
@@ -47,7 +48,7 @@ class Triage:
 
     async def refresh(self) -> None:
         """After it, the sorter knows all that any client had been told before it began."""
-        await self._reads.join()
+        await asyncio.gather(self._reads.join(), self._catalog.refresh())
 
     async def merge(self, bug: str, into: str, key: str, by: str) -> Bug:
         def decide() -> Decision | None:
@@ -115,14 +116,14 @@ class Triage:
         return self._by_key[key]
 
     async def _read(self) -> None:
-        # The log first: an entry may name any job that its writer had seen.
         while True:
             page = await self._ledger.read(LOG, self._version, _PAGE)
+            if page.appends:
+                await self._catalog.refresh()  # an entry may name any job that its writer had seen
             for append in page.appends:
                 self._take(_decoder.decode(append.entries[0]), append.version)
             if len(page.appends) < _PAGE:
-                break
-        await self._catalog.refresh()
+                return
 
     def _take(self, entry: Entry, version: int) -> None:
         if version > self._version:
