@@ -36,6 +36,12 @@ def test_frames_for_one_host_that_are_lost_in_one_way_are_one_fault_wherever_the
     assert same_violation(recorded, replace(blackhole("no-entry", "switch 2"), after_input=1))
 
 
+def test_one_host_sought_at_another_empty_port_is_the_same_but_another_host_is_not() -> None:
+    recorded = blackhole("empty-port", "port 1:3")
+    assert same_violation(recorded, blackhole("empty-port", "port 2:3"))
+    assert not same_violation(recorded, blackhole("empty-port", "port 2:3", after=8))
+
+
 def test_a_switch_that_an_input_named_is_no_accident_of_the_path() -> None:
     recorded = blackhole("no-entry", "switch 1", suspects=("switch 1",))
     assert not same_violation(recorded, blackhole("no-entry", "switch 2"))

@@ -6,8 +6,9 @@ change how the invariant breaks, nor the fault that breaks it.
 
 from winnow.trace.violation import Violation, Witness
 
+_SEEKS_A_HOST = frozenset(("empty-port", "wrong-host"))
 # The place of such a witness is a failure that an input made, so it cannot differ by chance.
-_NAMES_ITS_FAULT = frozenset(("dead-link", "dead-switch", "empty-port", "wrong-host"))
+_NAMES_ITS_FAULT = _SEEKS_A_HOST | {"dead-link", "dead-switch"}
 
 
 def same_violation(recorded: Violation, seen: Violation) -> bool:
@@ -20,6 +21,9 @@ def same_violation(recorded: Violation, seen: Violation) -> bool:
         if one.kind == other.kind
     ]
     if any(one.place == other.place for one, other in pairs):
+        return True
+    # With some of a host's moves pruned, the port at which it is wrongly sought is another.
+    if any(one.kind in _SEEKS_A_HOST and _have_one_addressee(one, other) for one, other in pairs):
         return True
     # A path that differs may end at another switch. That it is the same fault then shows in the
     # host that is cut off, or in the burst that led there.
