@@ -27,6 +27,15 @@ def test_a_replay_waits_for_flows_to_expire_only_if_one_did_before_the_violation
     assert plan_of(crash_after_a_removal(DELETE), [0]).ending.after_last_input_s < 0.1
 
 
+def test_a_timer_that_fired_during_the_last_settle_is_waited_for() -> None:
+    flow_mod = struct.pack("!BBHI48x", 4, 14, 56, 0)
+    writes = [Send(delay_s, ~0, 1, flow_mod) for delay_s in (0.02, 0.04, 0.06)]
+    trace = recording([Line("link-down", a=1, b=2)], lambda line, rng: writes)
+    violation = Violation("blackhole", (Witness("no-entry", "switch 1", ""),))
+    trace = replace(trace, summary=replace(trace.summary, violation=violation))
+    assert plan_of(trace).ending.after_inputs_s[0] > 0.06
+
+
 def test_at_real_speed_the_controller_gets_as_many_of_its_own_seconds() -> None:
     trace = crash_after_a_removal(IDLE_TIMEOUT)
     plan = plan_of(trace)

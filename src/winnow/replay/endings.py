@@ -16,7 +16,7 @@ from winnow.replay.bursts import Step
 from winnow.replay.plan import Ending
 from winnow.trace.events import Message, Trace
 from winnow.trace.lines import Line
-from winnow.trace.openflow_types import TYPE_NUMBERS
+from winnow.trace.openflow_types import TYPE_NUMBERS, type_of
 
 # Timers that are longer than this are left to the search, which can ask for a Gap.
 _LONGEST_IN_GRACES = 3
@@ -25,6 +25,8 @@ _EARLIER_IN_GRACES = 0.5
 _MARGIN = 1.2
 _EXPIRY_MARGIN = 2  # controllers jitter their timeouts
 _JUST_BEFORE_IN_GRACES = 0.25
+_PAUSE_IN_DELAYS = 2  # a delay is measured on the idle clock, which is slow
+_WRITES = ("FLOW_MOD", "GROUP_MOD")
 _FLOW_REMOVED = struct.Struct("!xB16xBxI")  # the type, the reason and the flow's age in seconds
 _TIMEOUT_REASONS = (0, 1)
 
@@ -39,7 +41,7 @@ class Endings:
         if not (violation and steps):
             return
         is_crash = violation.invariant == "crash"
-        end_s = trace.summary.seconds if is_crash else steps[-1].due_us / 1e6
+        end_s = trace.summary.seconds if is_crash else _onset_s(trace, steps[-1])
         lines = {step.number: step for step in reversed(steps) if step.number is not None}
         self._ago_s = {number: end_s - step.due_us / 1e6 for number, step in lines.items()}
         crashed_after_s = min(self._ago_s.values(), default=0.0) if is_crash else 0.0
@@ -75,6 +77,19 @@ class Endings:
             if number in kept and (ago_s <= reach_s or (is_unpruned and ago_s <= self._grace_s)):
                 after_inputs_s[number] = _MARGIN * ago_s
         return Ending(max(gap_s, self._after_last_input_s), after_inputs_s)
+
+
+def _onset_s(trace: Trace, last: Step) -> float:
+    """The violation may have come with any write that kept the last settle from ending."""
+    onset_us = last.due_us
+    longest_pause_us = 1e6 * _PAUSE_IN_DELAYS * trace.summary.quiet_s
+    latest_us = onset_us + 1e6 * _JUST_BEFORE_IN_GRACES * trace.header.target.check.grace_s
+    for record in trace.records[last.window_start : last.position]:
+        if record.time_us > min(onset_us + longest_pause_us, latest_us):
+            break
+        if isinstance(record, Message) and record.dest >= 0 and type_of(record.data) in _WRITES:
+            onset_us = max(onset_us, record.time_us)
+    return onset_us / 1e6
 
 
 def _expired_lifetime_s(trace: Trace, since_s: float, until_s: float) -> float:
