@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from winnow.replay.driver import stored_plan
 from winnow.replay.shares import is_shared
-from winnow.trace.events import Input, Settle, Trace
+from winnow.trace.events import Caught, Input, Message, Record, Settle, Trace
 from winnow.trace.lines import FAILURE_OF, RECOVERY_OF, SETTLE, Action, Line, ReplicaName, Selector
 from winnow.trace.selecting import renamed_line, replica_of
 
@@ -16,6 +16,7 @@ _SHORTEST_TIMER_S = 0.02
 def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     steps = [record for record in trace.records if isinstance(record, Input | Settle)]
     namer = _Namer(trace.header.target.replicas, is_shared(trace))
+    victims = _victims(trace) if trace.header.made_by == "replay" else {}
     lines: list[Line] = []
     line_of_input: dict[int, int] = {}
     master = None
@@ -25,10 +26,27 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
         if index == 0 and isinstance(step, Settle):
             continue  # the start-up
         if isinstance(step, Input):
+            line = _narrowed(line, victims.get(step.number), master)
             line_of_input[step.number] = len(lines)
         lines.append(line if numbered else namer.name(line, master_before, master))
     lines = _with_holds(namer.without_unused_aliases(lines), line_of_input, trace)
     return _with_one_ending(lines, steps, trace)
+
+
+def _victims(trace: Trace) -> dict[int, Record]:
+    catches = (each for each in trace.records if isinstance(each, Caught))
+    return {each.input_number: trace.records[each.message] for each in catches}
+
+
+def _narrowed(line: Line, victim: Record | None, master: int | None) -> Line:
+    """A replay picks the master's message out from the backups', and a selector must be told to."""
+    if not (line.selector and isinstance(victim, Message)) or master is None:
+        return line
+    if victim.source < 0 and victim.dest < 0:
+        is_vague = line.selector.sender is None and victim.source == ~master
+        return replace(line, selector=replace(line.selector, sender=master)) if is_vague else line
+    is_vague = line.selector.replica is None and ~master in (victim.source, victim.dest)
+    return replace(line, selector=replace(line.selector, replica=master)) if is_vague else line
 
 
 def _with_holds(lines: list[Line], line_of_input: dict[int, int], trace: Trace) -> list[Line]:
