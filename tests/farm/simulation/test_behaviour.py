@@ -20,6 +20,7 @@ from bench.farm.standin import (
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.world import Node, World
 from tests.minimize.planted import Bug
+from winnow.farm.coordinator import minimize_run
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Failed, Outcome, Replay, Task
 from winnow.farm.worker.node import Permit
@@ -249,5 +250,20 @@ def test_the_result_on_a_smaller_topology_arrives_after_the_job_is_done() -> Non
         await world.until(lambda: world.job(job).owner is None, within_s=120)
         assert world.job(job).small_result is not None
         assert (world.job(job).result, world.job(job).replays) == (done.result, done.replays)
+
+    world.run(story())
+
+
+def test_jobs_that_are_done_do_not_pile_up_on_a_busy_farm(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(minimize_run, "MOST_EXTRA_SEARCHES", 2)
+    world = World(seed=1, limits=Limits())
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=8)
+        await _submit_hungry(world, 5.0, "keeps every worker busy")
+        jobs = [await world.submit(standin_trace(EASY, "a", f"{n}"), f"{n}") for n in range(6)]
+        await world.until(lambda: not any(world.job(job).is_open for job in jobs), within_s=200)
+        await asyncio.sleep(2)
+        assert sum(world.job(job).owner is not None for job in jobs) == 2
 
     world.run(story())

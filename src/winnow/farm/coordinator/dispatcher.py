@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
-from winnow.farm.coordinator.minimize_run import MinimizeRun
+from winnow.farm.coordinator.minimize_run import MinimizeRun, cut_lingering_short
 from winnow.farm.coordinator.runs import Run
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
 from winnow.farm.jobs import CAMPAIGNS
@@ -150,6 +150,7 @@ class Dispatcher:
         earned_s = PLANNING_PART * (now_s - self._ticked_s)
         self._planning_credit_s = min(self._planning_credit_s + earned_s, MOST_PLANNING_CREDIT_S)
         self._ticked_s = now_s
+        cut_lingering_short(holding.run for holding in self._holdings.values())
         late = [self._holdings[run.job.job] for run in self._unplanned]
         for holding in dict.fromkeys([*late, *self._holdings.values()]):
             self._review(holding, now_s)

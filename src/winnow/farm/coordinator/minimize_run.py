@@ -1,5 +1,6 @@
 """The run of a minimization job: one search, with the farm's workers as its executor."""
 
+import math
 from collections import deque
 from collections.abc import Iterable
 
@@ -31,6 +32,13 @@ MOST_AHEAD = 4  # rounds of replays
 ASKS_TIMES_INPUTS = 300_000
 # The search for a result on a smaller topology lives on spare workers, and there may be none.
 EXTRA_SEARCH_S = 300.0
+MOST_EXTRA_SEARCHES = 20
+
+
+def cut_lingering_short(runs: Iterable[Run]) -> None:
+    lingering = [run for run in runs if isinstance(run, MinimizeRun) and run.close_at_s < math.inf]
+    for run in sorted(lingering, key=lambda run: run.close_at_s)[:-MOST_EXTRA_SEARCHES]:
+        run.close_at_s = -math.inf
 
 
 class MinimizeRun(Run):
@@ -52,7 +60,7 @@ class MinimizeRun(Run):
         self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}
         self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
         self._answers = 0  # since then
-        self._close_at_s = float("inf")
+        self.close_at_s = math.inf  # finite once only the extra result is being sought
 
     @property
     def is_over(self) -> bool:
@@ -84,7 +92,7 @@ class MinimizeRun(Run):
         is_due = now_s - planned_s >= PLAN_EVERY_S
         if self._answers:
             return is_due or not self._asks[False]
-        return is_due and (slots > planned_slots or now_s > self._close_at_s)
+        return is_due and (slots > planned_slots or now_s > self.close_at_s)
 
     def plan(self, slots: int, now_s: float, is_late: bool) -> list[int]:
         """Brings the asks up to date, and gives the attempts that should stop.
@@ -93,7 +101,7 @@ class MinimizeRun(Run):
         """
         search = self._search
         assert search is not None
-        if now_s > self._close_at_s:
+        if now_s > self.close_at_s:
             self._record(Closed())
         ahead = min(self._answers + 1, MOST_AHEAD * slots) if is_late else 0
         most = len(search.ledger.running) + self._most_asks
@@ -101,7 +109,7 @@ class MinimizeRun(Run):
             for entry in plan.entries:
                 self._record(entry)
         if search.ledger.finished is not None:
-            self._close_at_s = min(self._close_at_s, now_s + EXTRA_SEARCH_S)
+            self.close_at_s = min(self.close_at_s, now_s + EXTRA_SEARCH_S)
         self._planned, self._answers = (min(slots, most), now_s), 0
         for speculative in (False, True):
             self._asks[speculative] = deque(
