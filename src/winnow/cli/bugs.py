@@ -41,15 +41,18 @@ def bugs(
 
 @app.command(epilog=example("winnow merge 3f9a1c07b2de 81d0c4e6a975"))
 def merge(
-    bug: BugArgument,
-    into: Annotated[str, typer.Argument(metavar="INTO", help="The bug that it becomes part of.")],
+    bugs: Annotated[
+        list[str], typer.Argument(metavar="BUG...", help="As `winnow bugs` lists them.")
+    ],
+    into: Annotated[str, typer.Argument(metavar="INTO", help="The bug that they become part of.")],
     key: KeyOption = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Make two bugs one. Later failures of either go to it too."""
+    """Make several bugs one. Later failures of any of them go to it too."""
     key = key or uuid.uuid4().hex
     with at_the_farm(as_json, key) as client:
-        merged = client.merge(bug, into, key)
+        for bug in bugs:
+            merged = client.merge(bug, into, key)
     finish(describe_bug(merged), msgspec.structs.asdict(merged), as_json)
 
 

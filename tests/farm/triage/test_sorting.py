@@ -41,6 +41,13 @@ def test_one_shape_with_two_violations_is_two_bugs() -> None:
     assert len(sorter.bugs(0)) == 2
 
 
+def test_crashes_with_one_error_stay_apart_and_are_listed_side_by_side() -> None:
+    shapes = {"a": "flap", "b": "flap", "c": "flap", "d": "move"}
+    crashes = [failure(job, shapes[job], group="KeyError", invariant="crash") for job in shapes]
+    sorter = sorted_from(*crashes, failure("e", "flap"), failure("f", "flap"))
+    assert list(members(sorter).values()) == ["abc", "d", "ef"]
+
+
 def test_failures_with_no_result_are_never_called_a_bug() -> None:
     sorter = sorted_from(failure("a", None, state="not-certified"), failure("b", "flap"))
     assert [(bug.state, bug.failures) for bug in sorter.bugs(0)] == [("new", 1), ("unsorted", 1)]

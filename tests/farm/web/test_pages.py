@@ -1,10 +1,12 @@
 """The farm's pages, in headless Chromium."""
 
 import asyncio
+import json
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import httpx
 import pytest
@@ -12,11 +14,13 @@ from msgspec import msgpack
 from msgspec.structs import replace
 from playwright.sync_api import Page, expect
 from prometheus_client.parser import text_string_to_metric_families
+from typer.testing import CliRunner
 
 from tests.browsing import browsing
 from tests.farm.api.served import Served, served
 from tests.farm.triage.failures import failure, save
 from tests.report.examples import HOSTILE, result_of, trace_of
+from winnow.cli.main import app
 from winnow.farm.client import Client
 from winnow.farm.jobs import Job
 from winnow.farm.store.memory import Contents, MemoryStorage
@@ -145,6 +149,22 @@ def test_a_split_and_a_merge_on_one_coordinator_show_on_another(
 
         page.click("text=Undo the merges")
         expect(page.locator("#failures h2")).to_contain_text("1 failure ")
+
+
+def test_the_commands_merge_and_split_too(farm: Served) -> None:
+    def winnow(*arguments: str, status: int = 0) -> Any:
+        env = {"WINNOW_URL": farm.url, "WINNOW_TOKEN": "s"}
+        done = CliRunner().invoke(app, [*arguments, "--json"], env=env)
+        assert done.exit_code == status, done.output
+        return json.loads(done.stdout)
+
+    assert winnow("merge", FLAP, OLD, CRASH)["failures"] == 4
+    made = winnow("split", CRASH, "b", "c", "--key", "once")
+    assert winnow("split", CRASH, "b", "c", "--key", "once")["bug"] == made["bug"]
+    assert [each["job"] for each in winnow("bugs", made["bug"])["failures"]] == ["c", "b"]
+    assert winnow("split", CRASH)["failures"] == 1
+    assert "not a failure of" in winnow("split", CRASH, "e", status=2)["error"]
+    assert "may be several bugs" in winnow("merge", "dead-link", CRASH, status=2)["error"]
 
 
 def test_a_jobs_page_follows_it_and_says_when_it_cannot(farm: Served, contents: Contents) -> None:

@@ -54,6 +54,11 @@ class Bug(Struct, frozen=True, kw_only=True):
     check: FixCheck | None = None  # the latest
     checked_unix_s: float | None = None
 
+    @property
+    def family(self) -> str:
+        """Crashes with the same error are most likely one bug, so they are listed together."""
+        return self.group if self.invariant == "crash" else self.bug
+
 
 class BugListing(Struct, frozen=True):
     since_unix_s: float  # what counts as new and as recent

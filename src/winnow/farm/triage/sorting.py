@@ -12,7 +12,7 @@ which the two are read. So every coordinator gives the same one, also after a cr
 import hashlib
 import math
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from sys import intern
 from typing import get_args
@@ -121,7 +121,15 @@ class Sorter:
     def bugs(self, since_unix_s: float) -> list[Bug]:
         """Those that want attention first, and of those the commonest."""
         bugs = [self.bug(each, since_unix_s) for each in set(map(self.resolve, self._piles))]
-        return sorted(bugs, key=lambda bug: (_STATE_ORDER.index(bug.state), -bug.failures, bug.bug))
+        sizes: Counter[tuple[str, str]] = Counter()
+        for bug in bugs:
+            sizes[bug.state, bug.family] += bug.failures
+
+        def rank(bug: Bug) -> tuple[object, ...]:
+            family = (_STATE_ORDER.index(bug.state), -sizes[bug.state, bug.family], bug.family)
+            return (*family, -bug.failures, bug.inputs or 0, bug.bug)
+
+        return sorted(bugs, key=rank)
 
     def bug(self, bug: str, since_unix_s: float) -> Bug:
         summary = self._summary(bug)

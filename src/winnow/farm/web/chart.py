@@ -25,9 +25,12 @@ class Chart(Struct, frozen=True):
 
 
 def chart_of(job: Job, history: History, now_unix_s: float) -> Chart:
-    began_s = min((row.started_unix_s for row in history.attempts), default=now_unix_s)
-    span_s = max((job.ended_unix_s or now_unix_s) - began_s, 1.0)
-    largest = max([job.original_inputs or 0, 10, *(row.inputs for row in history.attempts)])
+    # Once a job is done, spare workers may go on to try smaller topologies. That is not drawn.
+    until_s = job.ended_unix_s or now_unix_s
+    attempts = [row for row in history.attempts if (row.ended_unix_s or now_unix_s) <= until_s]
+    began_s = min((row.started_unix_s for row in attempts), default=now_unix_s)
+    span_s = max(until_s - began_s, 1.0)
+    largest = max([job.original_inputs or 0, 10, *(row.inputs for row in attempts)])
 
     def x_of(unix_s: float) -> float:
         return round(LEFT + (RIGHT - LEFT) * min(max(unix_s - began_s, 0) / span_s, 1), 1)
@@ -37,8 +40,8 @@ def chart_of(job: Job, history: History, now_unix_s: float) -> Chart:
 
     ended = [
         (row.outcome, _GRID * round(x_of(row.ended_unix_s) / _GRID), round(y_of(row.inputs)))
-        for row in history.attempts
-        if row.ended_unix_s and row.outcome != "lost" and row.ended_unix_s <= began_s + span_s
+        for row in attempts
+        if row.ended_unix_s and row.outcome != "lost"
     ]
     reports = [row for row in history.reports if not row.extra]
     results = [(x_of(row.unix_s), y_of(row.inputs), row.inputs) for row in reports]
@@ -58,7 +61,7 @@ def chart_of(job: Job, history: History, now_unix_s: float) -> Chart:
             for inputs in (10**power, 3 * 10**power)
             if inputs <= largest
         ],
-        outcomes=Counter(row.outcome for row in history.attempts),
+        outcomes=Counter(row.outcome for row in attempts),
     )
 
 

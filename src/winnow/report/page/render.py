@@ -57,7 +57,7 @@ def duration(seconds: float) -> str:
         return f"{seconds * 1000:.1f} ms"
     if seconds < 1:
         return f"{seconds * 1000:.0f} ms"
-    if seconds < 100:
+    if seconds < 180:
         return f"{seconds:.2f} s" if seconds < 10 else f"{seconds:.0f} s"
     if seconds < 6000:
         return f"{seconds / 60:.0f} min"

@@ -1,0 +1,35 @@
+# Checking a fix
+
+**The problem.** A hit proves that a bug is there, and no number of misses proves that it is gone. Users of other farms
+complain of bugs that were wrongly called fixed. A replay can miss for reasons that have nothing to do with the fix: the bug
+is flaky, the machine is busy, the new build crashes earlier, or it no longer sends the message that the race is aimed at.
+
+## The options
+
+| Rule for *fixed* | An unchanged build passes, if the bug fires 10% / 30% / 60% of the time |
+|---|---|
+| not seen for some nights | always, in the end; a rare bug soonest |
+| five misses in a row | 59% / 17% / 1% |
+| ten misses in a row | 35% / 2.8% / 0.01% |
+| misses, and a control that hits so often that Fisher's test gives 0.01 | under 1% at each rate, in 2,000 simulated checks (`tests/fixes/test_checking.py`) |
+
+The first three rows are arithmetic. We took the last. The control is the build that the trace carries, so it costs the user
+nothing, and it is replayed in turns with the new one so that both meet the same load. A weak control gets up to four batches.
+
+It still passes a change that only makes a race rarer: at one in five, ten clean replays come 11% of the time. The guide says
+so, and the farm shows such a bug as `came-back`.
+
+## What went wrong
+
+- **Inconclusive replays were not replaced at first.** On a machine with a load of 144 on 32 cores, the guide's own example gave five
+  hits on the old build and five "overloaded" on the new one. The two are not symmetric: a hit counts however starved the run was,
+  and a miss does not. The verdict, inconclusive, was right but useless. Now they are made up for, and by default the replays run
+  one at a time when the machine is busy.
+- **Fisher's test alone asks too little of the new build.** Twenty hits of twenty on the old build against two clean replays gives 0.004.
+  Five clean replays are now the least.
+
+## Stepping
+
+`replay --step` could freeze the controller during a stop, or let it run. Its clock goes on either way, so a frozen one would wake
+to expired timers and hold an election. We let it run, and keep moving its messages. A stop can then still change the timing, so a
+stepped replay is never a miss, and inputs that race with each other go in together. Freezing was not built.
