@@ -1,5 +1,6 @@
 import os
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -28,7 +29,8 @@ def test_a_controller_finds_no_way_to_the_secrets(
         return
     monkeypatch.setenv("WINNOW_TOKEN", "hunter2")
     sandbox = Sandbox(kind, (secret, secret.parent), tmp_path / "worker")
-    if flaw := sandbox.flaw():
+    # Another user may be unable to run this Python, but the attack needs only a shell.
+    if kind != "user:nobody" and (flaw := sandbox.flaw()):
         pytest.skip(f"{kind} does not work on this machine: {flaw}")
     planted = Path(winnow.__file__).with_name("planted.py")
     attack = f"""
@@ -50,3 +52,13 @@ def test_a_controller_finds_no_way_to_the_secrets(
 def test_a_worker_refuses_a_named_sandbox_that_does_not_work(secret: Path, tmp_path: Path) -> None:
     with pytest.raises(BadInputError, match="does not work"):
         choose_sandbox("user:no-such-user", [secret], tmp_path / "worker")
+
+
+def test_a_user_who_may_not_run_winnow_s_python_is_no_sandbox(
+    secret: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    out_of_reach = secret.parent / "python"
+    out_of_reach.symlink_to(sys.executable)
+    monkeypatch.setattr(sys, "executable", str(out_of_reach))
+    monkeypatch.setenv("PYTHONPATH", str(Path(winnow.__file__).parents[1]))
+    assert Sandbox("user:nobody", (), tmp_path / "worker").flaw()

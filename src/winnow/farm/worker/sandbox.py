@@ -117,7 +117,9 @@ class Sandbox:
 
 
 _PROBE = """
-import os, socket, sys, winnow
+import os, socket, subprocess, sys, winnow
+# setpriv starts this Python with root's rights still in hand. A replay must start it without them.
+subprocess.run([sys.executable, "-S", "-c", ""], check=True)
 server = socket.create_server(("127.0.0.1", 0))
 socket.create_connection(server.getsockname())
 for path in sys.argv[1:]:
