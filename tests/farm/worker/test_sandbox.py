@@ -1,4 +1,5 @@
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -45,6 +46,7 @@ def test_a_controller_finds_no_way_to_the_secrets(
     scratch = sandbox.make_scratch()
     command, env = sandbox.command(scratch, ["sh", "-c", attack]), sandbox.environment(scratch)
     output = subprocess.run(command, env=env, capture_output=True, check=True).stdout
+    shutil.rmtree(scratch)
     assert b"hunter2" not in output
     assert output.endswith(b"mine\n")
 
