@@ -40,6 +40,8 @@ class Bug:
     chance_of_a_free_race: float = 0.5
     timer_s: float = 0.0  # must pass between the first and the last input of the cause
     another_bug: frozenset[int] | None = None
+    # Each of these inputs brings another violation, which ends the replay there.
+    derailers: frozenset[int] = frozenset()
     switches: frozenset[int] = frozenset([1, 2])
 
     def outline(self) -> Outline:
@@ -97,6 +99,9 @@ class Bug:
         seconds = (STARTUP_S + _times_s(subsequence)[END]) * chance.uniform(0.8, 1.5)
         if chance.random() < self.inconclusive_rate:
             return Attempt("inconclusive", identity, reason="starved of CPU", seconds=seconds)
+        if derailers := self.derailers.intersection(subsequence.inputs):
+            stray = msgspec.structs.replace(ANOTHER, after_input=min(derailers))
+            return Attempt("missed", identity, "", "another violation came", stray, seconds)
         if chance.random() >= self.true_rate(subsequence):
             strays = self.another_bug is not None and self.another_bug <= set(subsequence.inputs)
             violation = ANOTHER if strays else None

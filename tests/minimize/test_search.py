@@ -153,6 +153,17 @@ def test_an_input_that_only_makes_the_bug_dependable_is_kept() -> None:
     assert rates.count(1.0) >= 16
 
 
+def test_a_flaky_bug_keeps_the_input_without_which_it_would_seldom_come() -> None:
+    def helped(seed: int) -> Bug:
+        bug = replace(planted(seed, size=3, inputs=60), rate=0.85, chance_of_a_free_race=0.3)
+        return replace(bug, helper=min(bug.causes[0]) ^ 2)
+
+    bugs = [helped(seed) for seed in range(12)]
+    results = [result_of(Run(bug, seed)) for seed, bug in enumerate(bugs)]
+    rates = [bug.true_rate(best.subsequence) for bug, best in zip(bugs, results, strict=True)]
+    assert rates.count(0.85) >= 9
+
+
 def test_noise_that_only_passes_time_is_traded_for_a_gap() -> None:
     for seed in range(15):
         bug = Bug(1000, (frozenset([100 + seed, 900]),), timer_s=3.0)
@@ -167,6 +178,18 @@ def test_another_bug_is_kept_as_a_finding_and_never_followed() -> None:
     run = Run(bug, seed=1)
     assert set(result_of(run).subsequence.inputs) == bug.causes[0]
     assert [each.violation for each in run.search.ledger.findings.values()] == [ANOTHER]
+
+
+def test_another_bug_in_the_way_of_the_whole_trace_does_not_end_the_search() -> None:
+    for seed in range(10):
+        bug = planted(seed, size=5)
+        clear = [
+            number
+            for number in range(2, INPUTS - 10, 4)
+            if all(abs(number - needed) > 6 for needed in bug.causes[0])
+        ]
+        bug = replace(bug, derailers=frozenset(random.Random(seed).sample(clear, 6)))
+        assert set(result_of(Run(bug, seed)).subsequence.inputs) == bug.causes[0]
 
 
 @pytest.mark.parametrize("slots", [1, 15])

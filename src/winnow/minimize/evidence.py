@@ -14,6 +14,7 @@ from winnow.replay.attempt import Attempt, Subsequence
 MOST_TRIES = 24
 # A subsequence that is always inconclusive must not hold the search up for ever.
 _INCONCLUSIVE_AS_ONE_MISS = 3
+_MISSES_OF_A_FEEBLE_LEAD = 8
 # The odds, as a logarithm, at which a question counts as answered.
 _RULED_OUT = math.log(50)
 _TRUSTED = math.log(90)
@@ -54,6 +55,11 @@ class Trial:
     @property
     def tries(self) -> int:
         return self.hits + self.misses
+
+    @property
+    def is_feeble(self) -> bool:
+        """It is known to hit in no more than a third of its replays."""
+        return self.misses >= max(_MISSES_OF_A_FEEBLE_LEAD, 2 * self.hits)
 
     @property
     def is_spent(self) -> bool:
@@ -118,6 +124,7 @@ class Evidence:
         self.running: dict[int, Trial] = {}
         self.spent_s = 0.0
         self.has_missed = False
+        self.strayed_after: set[int] = set()  # inputs after which another violation came
         self.last_inconclusive: Attempt | None = None
         self._trials: dict[Subsequence, Trial] = {}
         self._by_identity: dict[str, Trial] = {}
@@ -152,6 +159,8 @@ class Evidence:
         trial.running -= 1
         if attempt.outcome == "missed":
             trial.missed += 1
+            if attempt.violation is not None and attempt.violation.after_input is not None:
+                self.strayed_after.add(attempt.violation.after_input)
             trial.last_reason = attempt.reason
             self.has_missed = True
         elif attempt.outcome == "inconclusive":

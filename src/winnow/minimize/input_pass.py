@@ -7,6 +7,7 @@ input, and every pair, is left out until it has missed often enough for this bug
 
 import math
 from collections.abc import Iterator
+from dataclasses import dataclass
 from enum import Enum
 
 from winnow.minimize.agenda import Agenda
@@ -18,7 +19,8 @@ from winnow.replay.attempt import Subsequence
 _OPENING_SIZES = (3, 6, 10, 16, 26)
 # The whole trace is the dearest replay, so it waits until so many guesses have been tried.
 _GUESSES_BEFORE_WHOLE = 12
-WHOLE_TRIES = 8
+_WHOLE_TRIES = 8
+_TRIES_PAST_ANOTHER_BUG = 150
 # So many inputs of any lead are expected to be needed for no reason that a guess can see.
 _UNFORESEEN_INPUTS = 0.7
 # One cut in so many keeps the lead's pace, in case the bug needs time.
@@ -29,9 +31,28 @@ _GAP_CAPS_S = (0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0)
 
 # A lead that has never missed in so many tries is taken to be dependable.
 _CLEAN_TRIES = 6
-# One that has is weak if it misses so often in so many tries, while a larger lead hardly ever does.
-_WEAK_MISSES, _WEAK_TRIES = 3, 11
-_STEADY_HITS, _STEADY_MISSES = 22, 1
+# Weighing rates is dear, so it stops after so many replays, with the lead that it has.
+_MOST_STRICT_REPLAYS = 700
+
+
+@dataclass(frozen=True)
+class _Contrast:
+    """Records of a lead and of a larger control that one and the same rate would seldom give."""
+
+    lead_misses: int
+    lead_tries: int
+    control_hits: int
+    control_misses: int
+
+    def fits_lead(self, lead: Trial) -> bool:
+        return lead.misses >= self.lead_misses * max(1.0, lead.tries / self.lead_tries)
+
+    def fits_control(self, control: Trial) -> bool:
+        allowed_misses = self.control_misses * control.hits / self.control_hits
+        return control.hits >= self.control_hits and control.misses <= allowed_misses
+
+
+_SLIGHT, _DEEP = _Contrast(3, 11, 22, 1), _Contrast(9, 16, 12, 4)
 
 
 class Stage(Enum):
@@ -55,12 +76,16 @@ class InputPass:
         trusted = (lead for lead in self.leads if strict is None or strict.trusts(lead))
         self.lead = next(trusted, None) or evidence.trial(Subsequence(tuple(self._inputs)))
         self._is_paced = bool(self.lead.gaps_s) and self._without_gaps().misses > 0
+        self._tries = sum(trial.tries for trial in evidence.input_trials)
+        self.has_given_up = self._is_strict and self._tries >= _MOST_STRICT_REPLAYS
         self._pace_s = self._time_to_allow_s()
         self._standard = strict or Standard(self._rate_so_far(), strict=False)
 
     def ask(self, agenda: Agenda) -> Stage:
         if not self.lead.hits:
             return self._ask_for_first_hit(agenda)
+        if self.has_given_up:
+            return Stage.DONE
         is_open = self._ask_for_shorter_gaps(agenda)
         if self._ask_for_cuts(agenda):
             return Stage.CUTTING
@@ -70,15 +95,27 @@ class InputPass:
 
     def _ask_for_first_hit(self, agenda: Agenda) -> Stage:
         whole = self.lead
-        if whole.misses >= WHOLE_TRIES or whole.is_spent:
+        has_failed = whole.misses >= _WHOLE_TRIES or whole.is_spent
+        detour = self._detour()
+        if has_failed and (detour is whole or self._tries >= _TRIES_PAST_ANOTHER_BUG):
             return Stage.HOPELESS
+        is_open = bool(whole.misses) and agenda.want(detour, 2)
         for kept in self._opening_guesses():
             agenda.want(self._trial_of(kept, is_paced=False), 1)
         if len(self._evidence.input_trials) >= _GUESSES_BEFORE_WHOLE:
-            agenda.want(whole, min(WHOLE_TRIES, 3 * whole.misses + 1))
-        if not self._ask_for_cuts(agenda):
-            agenda.want(whole, WHOLE_TRIES)
-        return Stage.GUESSING
+            agenda.want(whole, min(_WHOLE_TRIES, 3 * whole.misses + 1))
+        is_open |= self._ask_for_cuts(agenda) or agenda.want(whole, _WHOLE_TRIES)
+        return Stage.GUESSING if is_open else Stage.HOPELESS
+
+    def _detour(self) -> Trial:
+        """The whole trace, less the bursts at which another violation has cut a replay short."""
+        strayed = (self._inputs.get(number) for number in self._evidence.strayed_after)
+        bursts = {each.burst for each in strayed if each is not None}
+        bursts.discard(max((each.burst for each in self._inputs.values()), default=0))
+        if not bursts:
+            return self.lead
+        clear = (pair for pair in self._pairs() if self._inputs[min(pair)].burst not in bursts)
+        return self._trial_of(frozenset[int]().union(*clear), is_paced=False)
 
     def _opening_guesses(self) -> Iterator[frozenset[int]]:
         """The few most suspect faults. If the clues are good, no long replay is ever needed."""
@@ -139,14 +176,16 @@ class InputPass:
         lead = self.lead
         if self._is_strict:
             return False
-        if agenda.want(lead, _WEAK_TRIES if lead.misses else _CLEAN_TRIES):
+        tries = _SLIGHT.lead_tries if lead.misses else _CLEAN_TRIES
+        if agenda.want(lead, _DEEP.lead_tries if lead.misses > lead.hits else tries):
             return True
-        if not _is_weak(lead):
+        contrast = next((each for each in (_DEEP, _SLIGHT) if each.fits_lead(lead)), None)
+        if contrast is None:
             return False
         control = self._control()
-        if control is lead or control.misses > _STEADY_MISSES:
+        if control is lead or control.misses > contrast.control_misses:
             return False
-        return agenda.want(control, min(control.tries + 8, _STEADY_HITS + control.misses))
+        return agenda.want(control, min(control.tries + 8, contrast.control_hits + control.misses))
 
     def _control(self) -> Trial:
         """A larger candidate that is likely to hold whatever helped, and is not too dear."""
@@ -169,15 +208,12 @@ class InputPass:
 
     def _strict_standard(self) -> Standard | None:
         """Once a lead has proved weaker than a larger one, a single hit is no longer enough."""
-        weak = next((lead for lead in self.leads if _is_weak(lead)), None)
-        steady = [
-            lead
-            for lead in self.leads
-            if lead.hits >= _STEADY_HITS and lead.misses <= _STEADY_MISSES
-        ]
-        if weak is None or not steady or _size(steady[-1]) <= _size(weak):
-            return None
-        return Standard(measured_rate(steady, least=0.9, most=0.95), strict=True)
+        for contrast in (_SLIGHT, _DEEP):
+            weak = next(filter(contrast.fits_lead, self.leads), None)
+            steady = list(filter(contrast.fits_control, self.leads))
+            if weak is not None and steady and _size(steady[-1]) > _size(weak):
+                return Standard(measured_rate(steady, least=0.75, most=0.95), strict=True)
+        return None
 
     def _rate_so_far(self) -> float:
         complete = (
@@ -248,7 +284,3 @@ class InputPass:
 
 def _size(trial: Trial) -> tuple[int, float]:
     return len(trial.inputs), trial.gaps_s
-
-
-def _is_weak(lead: Trial) -> bool:
-    return lead.misses >= _WEAK_MISSES and lead.misses / lead.tries >= _WEAK_MISSES / _WEAK_TRIES

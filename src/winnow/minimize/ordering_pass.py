@@ -51,7 +51,8 @@ class OrderingPass:
     def ask(self, agenda: Agenda) -> bool:
         """False once there is nothing more to try."""
         replays = sum(trial.tries for _, trial in self._trials)
-        if self._is_final or replays >= _MOST_REPLAYS:
+        # In a lead that seldom hits, no loss of an ordering could be seen.
+        if self._is_final or self._full.is_feeble or replays >= _MOST_REPLAYS:
             return False
         if self._fenced and agenda.want(self._fenced, self._standard.tries_to_trust(self._fenced)):
             return True

@@ -146,7 +146,8 @@ class Search:
         if stage is Stage.CHECKING:
             orderings.ask(agenda)
             return []
-        if orderings.lead is inputs.lead or self._has_batch(inputs.lead):
+        is_due = orderings.lead is inputs.lead and not inputs.lead.is_feeble
+        if is_due or self._has_batch(inputs.lead):
             if report := self._report(inputs.lead):
                 return [report]
             self._certify(inputs.lead, agenda)
@@ -162,7 +163,9 @@ class Search:
             return [] if self.ledger.running and has_time else self._finish(reason or "")
         orderings = OrderingPass(inputs.lead, self._evidence)
         candidates = filter(self._improves, self._nearest_first(inputs, orderings))
-        for trial in islice(candidates, _MOST_BATCHES_AT_THE_END):
+        # One that is known to hit seldom could pass only by luck, so it comes last.
+        ranked = sorted(candidates, key=lambda each: each.is_feeble and not self._has_batch(each))
+        for trial in ranked[:_MOST_BATCHES_AT_THE_END]:
             self._show("certifying", trial)
             if report := self._report(trial):
                 return [report]
@@ -174,6 +177,8 @@ class Search:
             return self._finish("it comes back, but too seldom to pass 3 of 5 replays")
         if self.ledger.best.subsequence != orderings.lead.subsequence:
             return self._finish("the smallest lead did not pass, and this is the nearest that did")
+        if inputs.has_given_up:
+            return self._finish("with fewer inputs it comes back less often")
         return self._finish("no single input can go")
 
     def _nearest_first(self, inputs: InputPass, orderings: OrderingPass) -> Iterator[Trial]:
@@ -184,7 +189,12 @@ class Search:
             self._evidence.trial(replace(lead, inputs=tuple(sorted((*lead.inputs, each.number)))))
             for each in harmless[:_MOST_BATCHES_AT_THE_END]
         )
-        nearest = islice(orderings.neighbours(), _MOST_BATCHES_AT_THE_END - 3)
+        if inputs.lead.is_feeble:
+            # Whatever it lacks, no harmless input or ordering will make up for it.
+            larger = (each for each in inputs.leads if each.hits > each.misses)
+            nearest = [*islice(larger, _MOST_BATCHES_AT_THE_END - 3)]
+        else:
+            nearest = [*islice(orderings.neighbours(), _MOST_BATCHES_AT_THE_END - 3)]
         yield from dict.fromkeys(chain([orderings.lead], nearest, [inputs.lead]))
         yield from with_one_more
 
