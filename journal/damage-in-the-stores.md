@@ -24,7 +24,8 @@ So a replica with holes must not run for even a moment. A scrub that comes later
 | **Start it once on its own, and see which files it cuts** | chosen. Hard links tell a cut from a removal, and an empty server supplies the route. It adds about a second to a start |
 
 **What failed.** The first version called any cut a loss. At the next power cut, three undamaged stores declared themselves
-damaged and the farm stayed down. It was on the main branch for eight minutes. With `sync_interval: always`, NATS 2.15 syncs only the Raft
+damaged and the farm stayed down. It was on the main branch for eight minutes.
+With `sync_interval: always`, NATS 2.15 syncs only the Raft
 log at each write. On starting, it cuts each stream back to its last snapshot and replays the rest. So a cut in a stream is
 a loss only below that snapshot. This also means that the streams on a disk that lost power can lack their last
 minutes until the store has been started once, which matters to salvage.
@@ -48,4 +49,5 @@ Damage in a Raft log shows only at the next start. A store with such damage, and
 three bad stores: the farm waits, and needs salvage. The fault run did this to itself by counting a store as well again as soon
 as it said so. It now kills and restarts the stores whose bits it flipped before it goes on.
 
-A damaged snapshot took 84 to 105 s to mend, since the stream had to be seen stuck twice for 30 s.
+A damaged snapshot took 84 to 105 s to mend, since the stream had to be seen stuck twice for 30 s. A Raft log that
+fails to open on starting now counts as the first time.

@@ -180,6 +180,17 @@ def peak_memory_mib(rig: Rig) -> int:
     return max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses) // 1024
 
 
+def pin(rig: Rig, cores_per_group: int) -> None:
+    """Stands in for separate machines: each group gets its own cores, and the clients the rest."""
+    cores = sorted(os.sched_getaffinity(0))
+    for store in rig.farm.config().store.access.stores:
+        own = cores[store.group * cores_per_group :][:cores_per_group]
+        for pid in rig.server_pids(store.name):
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                os.sched_setaffinity(int(thread.name), own)
+    os.sched_setaffinity(0, cores[2 * cores_per_group :])
+
+
 PARTS = {"ledger": ledger, "ingest": ingest, "crowd": crowd, "refill": refill}
 
 
@@ -187,6 +198,8 @@ async def run(options: argparse.Namespace) -> None:
     async with running_stores(options.dir) as rig:
         for _ in range(options.groups - 1):
             await rig.add_group()
+        if options.cores_per_group:
+            pin(rig, options.cores_per_group)
         for part in options.parts:
             await PARTS[part](rig, options)
             print(f"  (load {os.getloadavg()[0]:.0f}; servers' peak {peak_memory_mib(rig)} MiB)")
@@ -200,6 +213,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--put-pause", type=float, default=0.1, help="between puts, in a refill")
     parser.add_argument("--groups", type=int, choices=[1, 2], default=1)
+    parser.add_argument("--cores-per-group", type=int)
     uvloop.run(run(parser.parse_args()))
 
 

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import random
+import re
 
 import pytest
 
@@ -12,7 +13,7 @@ from bench.storage.rig import STORES, Rig, patiently, until
 from winnow.farm.launcher.watch import NEWEST_BLOCKS_EVERY_S
 from winnow.farm.store import pieces
 from winnow.farm.store.blobs import good_copy, shelf_of
-from winnow.farm.store.interface import EMPTY, DamagedError, Storage
+from winnow.farm.store.interface import EMPTY, DamagedError, NoSuchBlobError, Storage
 from winnow.farm.store.links import NoAnswerError
 
 pytestmark = pytest.mark.anyio
@@ -127,3 +128,22 @@ async def test_damage_under_a_running_server_is_found_though_it_reads_from_memor
         while rig.holds("store2", spoilt) or not rig.holds("store2", b"verdict of late"):
             assert len((await patiently(lambda: storage.ledger.read("job.hurt"))).entries) == 2
             await asyncio.sleep(0.1)
+
+
+async def test_what_retention_deleted_is_neither_mended_nor_taken_for_damage(rig: Rig) -> None:
+    async with rig.client() as storage:
+        blob_ids = [await storage.blobs.put(b"trace %d" % number * 9999) for number in range(20)]
+        await rig.stop("store5")
+        for blob_id in blob_ids[::2]:
+            await patiently(functools.partial(storage.blobs.delete, blob_id))
+        await rig.kill(*STORES)
+        await rig.up()
+        await rig.serving(*STORES)
+        await asyncio.sleep(3)  # each store begins a scrub as soon as it serves
+        for blob_id in blob_ids[::2]:
+            with pytest.raises(NoSuchBlobError):
+                await storage.blobs.get(blob_id)
+        for blob_id in blob_ids[1::2]:
+            await storage.blobs.get(blob_id)
+    logs = "".join(rig.farm.log_of(name).read_text() for name in STORES)
+    assert not re.search("mended|afresh|damaged", logs)

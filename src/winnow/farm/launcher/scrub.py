@@ -23,6 +23,7 @@ from winnow.farm.store.streams import LEDGER, Stored, Stream
 # A pass runs flat out for a moment, which is all that a small store needs, and then slows down.
 FLAT_OUT_S = 1.0
 SHARE_OF_TIME = 0.05
+LONGEST_PAUSE_S = 2.0
 HEDGE_S = 1.0
 
 logger = logging.getLogger(__name__)
@@ -125,7 +126,6 @@ class Scrub:
         while start <= self._end:
             asked_s = time.monotonic()
             batch = await self._stream.batch(self._own, self._all, start)
-            busy_s = time.monotonic() - asked_s
             for stored in filter(is_good, batch):
                 if stored.sequence > expected:
                     yield range(expected, stored.sequence)
@@ -133,7 +133,9 @@ class Scrub:
             # The barrier is there to be found, so an empty batch has run into a bad message.
             start = batch[-1].sequence + 1 if batch else start + 1
             if asked_s - began_s > FLAT_OUT_S:
-                await asyncio.sleep(min(busy_s / SHARE_OF_TIME, 2))
+                # Asking the others about gaps counts too: retention leaves one for every trace.
+                busy_s = time.monotonic() - asked_s
+                await asyncio.sleep(min(busy_s / SHARE_OF_TIME, LONGEST_PAUSE_S))
 
     async def _first_elsewhere(self, start: int) -> Stored | None:
         async def ask(link: Link) -> Stored | None:
