@@ -13,6 +13,7 @@ from winnow.trace.lines import Action, ReplicaName, Selector
 
 MAX_SHAPE_LENGTH = 1000
 
+# A release is not among them: a settle would end its hold just as well.
 _PHRASES: dict[Action, str] = {
     "link-down": "{link} down",
     "link-up": "{link} up",
@@ -28,7 +29,6 @@ _PHRASES: dict[Action, str] = {
     "channel-up": "channel of {switch} to {replica} up",
     "drop": "{message} dropped",
     "hold": "{message} held",
-    "release": "released",
     "host-move": "{host} moves",
     "host-send": "{host} sends",
     "run": "{replica} runs {command}",

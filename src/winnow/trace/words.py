@@ -107,7 +107,7 @@ def describe_evidence(witness: Witness) -> list[str]:
 
 
 def _quoted(text: str) -> str:
-    return f"'{text}'" if '"' in text else f'"{text}"'
+    return text if text[0] == text[-1] == '"' else f'"{text}"'
 
 
 def _phrase(noun: str, *qualifiers: tuple[str, str | None]) -> str:

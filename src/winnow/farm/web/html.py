@@ -32,7 +32,7 @@ HEADERS = {
 
 def _ago(unix_s: float) -> str:
     seconds = time.time() - unix_s
-    return "just now" if seconds < 10 else f"{duration(seconds)} ago"
+    return "just now" if seconds < 180 else f"{duration(seconds)} ago"
 
 
 templates = make_environment(PackageLoader("winnow.farm.web"))
