@@ -23,6 +23,25 @@ def test_one_slow_repair_does_not_slow_every_settle() -> None:
     assert quiet.delay_s < 0.03
 
 
+def test_a_long_pause_before_each_write_is_a_habit_though_few_inputs_bring_one() -> None:
+    quiet = Quiet(longest_s=1.0, known_s=None)
+    for _ in range(3):
+        for _ in range(20):
+            _burst(quiet, 0.005)
+        quiet.restart()
+        quiet.idle_clock_s += 0.08
+        quiet.wrote()
+        quiet.learn()
+    assert quiet.delay_s > 0.08
+
+
+def test_a_dozen_inputs_that_bring_no_work_do_not_end_the_patience() -> None:
+    quiet = Quiet(longest_s=1.0, known_s=None)
+    for _ in range(12):
+        _burst(quiet, 0.0)
+    assert quiet.delay_s > 0.08
+
+
 def test_a_slow_controller_is_given_its_time() -> None:
     quiet = Quiet(longest_s=1.0, known_s=None)
     _burst(quiet, 0.3)

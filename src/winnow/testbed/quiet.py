@@ -11,7 +11,7 @@ happens.
 """
 
 from collections import deque
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
 
 from winnow.trace.shapes import shape_of
@@ -19,7 +19,9 @@ from winnow.trace.shapes import shape_of
 # The first settle waits this long. The next ones trust more and more in what they have seen.
 PATIENT_S = 0.12
 _SETTLES_TO_LEARN = 12
+_UNTELLING = 0.2  # of a settle
 _SETTLES_REMEMBERED = 200
+_NO_PAUSE_S = 0.002
 _QUANTILE = 0.95
 _OUTLIER_RATIO = 4
 _MARGIN = 1.3
@@ -43,6 +45,9 @@ class Quiet:
         self._known_s = known_s
         self._pauses: deque[tuple[float, Hashable]] = deque(maxlen=_SETTLES_REMEMBERED)
         self._longest_pause: tuple[float, Hashable] = (0.0, None)
+        self._pauses_before_writes_s: deque[float] = deque(maxlen=_SETTLES_REMEMBERED)
+        self._pause_before_write_s: float | None = None  # the longest since the last input
+        self._trust = 0.0
         self._beats: dict[Hashable, _Beat] = {}
         self._chatter: set[Hashable] = set()
         self._round = 0
@@ -58,6 +63,11 @@ class Quiet:
     def worked(self) -> None:
         self._round += 1
         self._end_pause(None)
+
+    def wrote(self) -> None:
+        """The controller has changed a switch."""
+        self._pause_before_write_s = max(self._pause_before_write_s or 0.0, self.pause_s)
+        self.worked()
 
     def heard_peer(self, source: int, dest: int, data: bytes, now_s: float) -> None:
         self._heard(shape_of(data), (source, dest), now_s)
@@ -92,24 +102,33 @@ class Quiet:
     def restart(self) -> None:
         """An input has gone in. The pause before it was not the controller's choice."""
         self.worked()
-        self._longest_pause = (0.0, None)
+        self._longest_pause, self._pause_before_write_s = (0.0, None), None
 
     def learn(self) -> None:
         """A settle has ended whose pauses were batching, and no timeout or election."""
         if self._known_s is not None:
             return
         self._pauses.append(self._longest_pause)
-        pauses = sorted(
-            pause_s
-            for pause_s, shape in self._pauses
-            if pause_s > _SHORTEST_BEAT_S and shape not in self._chatter
+        if self._pause_before_write_s is not None:
+            self._pauses_before_writes_s.append(self._pause_before_write_s)
+        # An input that gave the controller nothing to do says little about how long it batches.
+        is_telling = self._pause_before_write_s is not None or self._longest_pause[0] > _NO_PAUSE_S
+        self._trust = min(self._trust + (1 if is_telling else _UNTELLING) / _SETTLES_TO_LEARN, 1.0)
+        # In a large network few inputs change a route, so the pauses before writes, which may be
+        # the longest by far, would pass for accidents among the others.
+        usual_s = max(
+            _usual_s(pause_s for pause_s, shape in self._pauses if shape not in self._chatter),
+            _usual_s(self._pauses_before_writes_s),
         )
-        # A repair by a slow poll, or a stray election, is no habit.
-        limit_s = _OUTLIER_RATIO * _quantile(pauses, 0.7)
-        usual_s = _quantile([pause_s for pause_s in pauses if pause_s <= limit_s], _QUANTILE)
-        trust = min(len(self._pauses) / _SETTLES_TO_LEARN, 1.0)
-        floor_s = max(PATIENT_S * (1 - trust), _SHORTEST_S)
+        floor_s = max(PATIENT_S * (1 - self._trust), _SHORTEST_S)
         self.delay_s = min(max(usual_s * _MARGIN + 0.001, floor_s), self._longest_s)
+
+
+def _usual_s(pauses_s: Iterable[float]) -> float:
+    ordered = sorted(pause_s for pause_s in pauses_s if pause_s > _NO_PAUSE_S)
+    # A repair by a slow poll, or a stray election, is no habit.
+    limit_s = _OUTLIER_RATIO * _quantile(ordered, 0.7)
+    return _quantile([pause_s for pause_s in ordered if pause_s <= limit_s], _QUANTILE)
 
 
 def _quantile(ordered: list[float], share: float) -> float:

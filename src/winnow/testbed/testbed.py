@@ -165,7 +165,7 @@ class Testbed:
         self._peers.tend()
         if network.changes != self._changes:
             self._changes = network.changes
-            self.quiet.worked()
+            self.quiet.wrote()
         return has_acted
 
     def start_replica(self, number: int) -> bool:
