@@ -1,6 +1,6 @@
 import struct
 
-from tests.replay.stage import TOPOLOGY
+from tests.replay.stage import TOPOLOGY, plan_of
 from winnow.replay.parts import Parts
 from winnow.replay.shares import home_master
 from winnow.report.scenario import scenario_of
@@ -38,6 +38,11 @@ def test_with_fixed_shares_a_pruned_crash_does_not_swap_the_parts() -> None:
     parts.fix(0)
     parts.follow_master(1)
     assert parts.take(Line("partition", replica=1)).replica == 1
+
+
+def test_with_shares_a_new_master_of_the_most_switches_does_not_spoil_a_replay() -> None:
+    assert not plan_of(trace_of(SHARED, (CUT, 0))).has_steady_master
+    assert plan_of(trace_of(LED, (CUT, 0))).has_steady_master
 
 
 def test_a_backup_with_a_share_of_its_own_is_exported_by_number() -> None:

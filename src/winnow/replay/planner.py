@@ -17,7 +17,7 @@ from winnow.replay.causality import Causality, Causes
 from winnow.replay.endings import Endings
 from winnow.replay.learning import learn
 from winnow.replay.plan import Await, Fence, Pause, Plan, Race, Stage
-from winnow.replay.shares import home_master
+from winnow.replay.shares import home_master, is_shared
 from winnow.trace.events import Input, Message, Trace
 from winnow.trace.lines import SETTLE, Action, Line
 from winnow.trace.target import Fingerprints
@@ -56,7 +56,7 @@ class Planner:
         self.steps = [step for burst in self.reader.bursts for step in burst.steps]
         self.numbers = tuple(step.number for step in self.steps if step.number is not None)
         self._endings = Endings(trace, self.steps)
-        self._is_steady = self._has_steady_master()
+        self._is_steady = not is_shared(trace) and self._has_steady_master()
         self._home_master = home_master(trace)
         self.long_s = min(LONG_IN_DELAYS * self.quiet_s, 0.1)
         long_waits_s = sum(step.line.wait_s for step in self.steps if self.is_long(step))
