@@ -37,13 +37,13 @@ _ANSWER_BEFORE_SAVING = (
     Edit(
         "farm/desk.py",
         "blob = await self._put(msgspec.msgpack.encode(plan))",
-        "data = msgspec.msgpack.encode(plan); blob = pieces.blob_id(data); "
-        "asyncio.create_task(self._put(data))",
+        "data = msgspec.msgpack.encode(plan); blob = pieces.blob_id(data)",
     ),
     Edit(
         "farm/desk.py",
         "await self._create(jobs[0])",
-        "[asyncio.create_task(self._create(job)) for job in jobs]\n"
+        "async def save(): await self._put(data); [await self._create(job) for job in jobs]\n"
+        "        asyncio.create_task(save())\n"
         "        return [job.job for job in jobs]",
     ),
 )
