@@ -27,7 +27,8 @@ that never run out, status from the cache), and the schedules catch both.
 
 The first 600 schedules found one bug, twice: `cancel` on a coordinator that had not yet read the job
 failed an assertion. A further 3,000 (`python -m bench.farm.simulate --first-seed 1000 --schedules 3000`) had
-45,670 faults, 6,555 takeovers and 275,744 replays, and broke no promise.
+45,670 faults, 6,555 takeovers and 275,744 replays, and broke no promise; nor did 2,000 more, from seed
+10000, after the changes to the scheduler that followed.
 
 ## What the simulation could not find
 

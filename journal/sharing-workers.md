@@ -46,4 +46,13 @@ a huge trace would have had each coordinator in turn taken for dead. Looking at 
 worker took another 16% of the profile, so a worker now stays without a look if its job is at least as
 needy as the last one chosen.
 
-SCALE_RESULT
+It is still planning that sets the limit. `python -m bench.farm.scale` offers 2,200 attempts a second
+from 1,000 stand-in workers, and three coordinators get through 1,250 to 1,540 with traces of 2,000 inputs
+and about 1,670 with 200, at 60 to 85% of a core each. The aim was 2,000, at 70%. A plan costs about 0.8 ms
+for each replay that it asks for. Making Python's collector run less often changed nothing that we could
+measure, and was taken out again.
+
+Runs of 20 s had hidden a leak. In one of five minutes a coordinator grew steadily from 372 to 1,008 MiB:
+every job that was done stayed on for up to five minutes to look for a smaller topology, and on a full farm
+it never got a worker. Now at most 20 stay on in each coordinator, and the same run holds at 202 MiB. With
+2,000 inputs, the 110 open searches of a coordinator take 1.1 GB, which is flat but not small.
