@@ -1,5 +1,6 @@
 """`winnow export` and `winnow report`."""
 
+import json
 import sys
 from collections.abc import Iterable
 from pathlib import Path
@@ -44,9 +45,12 @@ def export(
     """Write a trace in a form that other commands and tools can read."""
     from winnow.trace.file import read_trace
 
-    if out is None and (as_json or (kind == "pcapng" and sys.stdout.isatty())):
+    if out is None and kind == "pcapng" and (as_json or sys.stdout.isatty()):
         raise BadInputError("name a file for it with -o")
     pieces = _exported(read_trace(trace_path), kind, numbered)
+    if out is None and as_json and kind == "scenario":
+        finish("", {"lines": [json.loads(piece) for piece in pieces]}, as_json)
+        return
     if out is None:
         sys.stdout.buffer.writelines(pieces)
         sys.stdout.flush()
