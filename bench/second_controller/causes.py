@@ -66,7 +66,7 @@ def torn_write(stage: Stage) -> list[list[Line]]:
 
 
 def thin_digest(stage: Stage) -> list[list[Line]]:
-    """The master of the host's old switch, which lies on a peer's new route, misses the move."""
+    """The master of a peer's switch misses the move, and steers frames to the old place."""
     old = stage.host.switch
     for spare, peer in itertools.product(stage.spares, stage.peers):
         teller, deaf = spare.switch % REPLICAS, peer.switch % REPLICAS
@@ -96,12 +96,12 @@ def early_move(stage: Stage) -> list[list[Line]]:
 
 
 def stale_barrier(stage: Stage) -> list[list[Line]]:
-    first, second = next(
-        (first, second)
-        for first, second in itertools.permutations(stage.spares, 2)
-        if first.switch != second.switch
-        and any(first.switch in stage.path(peer.switch, second.switch) for peer in stage.peers)
-    )
+    """The host passes through a peer's switch, whose stale entry then takes its frames."""
+    at_peers = {peer.switch for peer in stage.peers}
+    first = next((spare for spare in stage.spares if spare.switch in at_peers), None)
+    if first is None:
+        raise LookupError("no spare port on this topology is at a peer's switch")
+    second = next(spare for spare in stage.spares if spare.switch != first.switch)
     reply = {"switch": first.switch, "direction": "to-controller", "type": "BARRIER_REPLY"}
     hold = {"do": "hold", **reply, "wait": 0.3}
     onward = {**stage.move(second.switch, second.port), "after": reply}

@@ -24,7 +24,7 @@ def encode(fact: Fact, wire: str) -> bytes:
         words = (fact.kind, fact.subject, fact.stamp_us, *fact.values)
         return " ".join(map(str, words)).encode() + b"\n"
     body = fact.kind.encode() + struct.pack(
-        f"!IQ{len(fact.values)}I", fact.subject, fact.stamp_us, *fact.values
+        f"!QQ{len(fact.values)}I", fact.subject, fact.stamp_us, *fact.values
     )
     return (len(body).to_bytes(4) if wire == "u32" else len(body).to_bytes(2, "little")) + body
 
@@ -38,7 +38,7 @@ def read(stream: BinaryIO, wire: str) -> Fact:
         body = stream.read(int.from_bytes(stream.read(4)))
     else:
         body = stream.read(int.from_bytes(stream.read(2), "little"))
-    number, stamp, *values = struct.unpack(f"!IQ{(len(body) - 16) // 4}I", body[4:])
+    number, stamp, *values = struct.unpack(f"!QQ{(len(body) - 20) // 4}I", body[4:])
     return Fact(body[:4].decode(), number, stamp, tuple(values))
 
 
