@@ -80,7 +80,7 @@ class SearchDisplay:
         size = f"{progress.lead_inputs:,} of {counted(len(self._search.outline.inputs), 'input')}"
         if progress.lead_orderings is not None:
             size += f", {counted(progress.lead_orderings, 'ordering')}"
-        replays = f"{counted(ledger.replays, 'replay')} ({len(ledger.running)} running)"
+        replays = counted(ledger.replays, "replay")
         return f"{self._clock()}  {progress.doing}: {size}; {replays}"
 
     def _clock(self) -> str:
