@@ -20,7 +20,7 @@ Looking at the first pictures showed what no test had:
 
 ## Who draws it
 
-`winnow report` takes about 2 s on a 400-switch result, on a busy machine. On a coordinator that would be 2 s in which
+`winnow report` takes about 2 s on a 400-switch result, its start included. On a coordinator much of that would be time in which
 it schedules little, and it would parse hostile bytes outside the sandbox. So the worker that assembles a result also makes an
 `Explanation`, a small record of words and numbers. It holds no markup, so the coordinator need not trust it; templates escape every value,
 and a content security policy forbids inline scripts and anything from elsewhere. If making it fails, the result is published without it.
@@ -35,9 +35,10 @@ coordinator, and pick among the five kinds of page. Every answer was checked, an
 | the triage log read before the jobs | 32 cores, load 28 to 42 | 0.25 | 1.57 | job, 1.78 |
 | the two side by side | load 63 to 69 | 0.44 | 1.50 | job, 1.77 |
 | also an old chart served while the next is drawn (not kept) | load 65 | 0.36 | 2.01 | job, 2.85 |
+| **side by side, two runs** | **an 8-core VM of its own** | **0.11, 0.07** | **0.66, 0.71** | job, 0.75, 0.82 |
 
-A live page asks every 2 s. With no pause, one coordinator is saturated at about 110 pages a second, and the page of a running job misses
-the second: it reads the job's whole log. Reading side by side brought the other kinds from 1.4 s to 0.9 s. We guessed that serving an old chart would cure
+A live page asks every 2 s. With no pause, one coordinator is saturated, at 250 pages a second on the VM and 110 on the overloaded machine.
+There the page of a running job misses the second: it reads the job's whole log. Reading side by side brought the other kinds from 1.4 s to 0.9 s. We guessed that serving an old chart would cure
 the job's page, and it made it worse, probably because a first visit then waits behind redraws that nobody waits for.
 
 ## Exports

@@ -40,7 +40,7 @@ def main() -> None:
                 culprits = Counter(pool.map(_culprit, map(client.fetch, jobs)))
                 print(f"{bug.invariant}: {bug.shape}\n    {dict(culprits)}", flush=True)
             elif jobs:
-                print(f"{bug.invariant}: {len(jobs)} not sorted, {bug.open_jobs} of them at work")
+                print(f"{bug.invariant}: {len(jobs)} not sorted")
 
 
 if __name__ == "__main__":
