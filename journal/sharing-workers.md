@@ -33,9 +33,13 @@ coordinator was killed: it was taken over in 9 s, and then waited its turn. A jo
 goes first, and pre-empts after 5 s. The same check then failed again, at 36 s, with two stores lost and
 no coordinator. We blamed staying: at a fifth of a worker, 6 s more for one job is 30 s of waiting for it
 afterwards. That was the smaller part. The jobs that held workers during the stores' election were charged
-for those 6 s, and paid them back at a fifth of a worker. Now nobody is charged while the ledger is
+for those 6 s, and paid them back at a fifth of a worker. So nobody was charged while the ledger was
 stalled, and staying is scaled down when shares are small (so the first column above no longer applies).
 The same faults then cost 22 s.
+
+That mended one cause at the wrong depth. On 12 separate machines the check found jobs standing still for
+34 to 59 s, this time after their workers had waited for a blob. The test for a stalled ledger is gone
+from the scheduler. A task is charged the time of its replay and at most 1.5 s more, whatever held it up.
 
 ## Planning is what fills a coordinator
 

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from itertools import pairwise
 from typing import Any
+from unittest.mock import patch
 
 import pytest
 
@@ -52,6 +53,11 @@ async def _start_campaigns(world: World, count: int) -> list[str]:
 
 def _starts(world: World, job: str) -> int:
     return sum(each.job == job and each.event == "start" for each in world.sightings)
+
+
+def _longest_wait_s(world: World, job: str, from_s: float) -> float:
+    starts_s = sorted(start_s for start_s, _ in world.spans()[job] if start_s > from_s)
+    return max(later - each for each, later in pairwise([from_s, *starts_s]))
 
 
 def _owner(world: World, job: str) -> Node:
@@ -166,8 +172,25 @@ async def test_no_job_pays_for_the_time_that_the_ledger_was_stalled(world: World
     world.is_electing = False
     await asyncio.sleep(60)
     for job in jobs:
-        starts_s = sorted(start_s for start_s, _ in world.spans()[job] if start_s > stalled_s)
-        assert max(later - each for each, later in pairwise([stalled_s, *starts_s])) < 30
+        assert _longest_wait_s(world, job, stalled_s) < 30
+
+
+@simulated
+async def test_no_job_pays_for_the_time_that_its_worker_waited_for_a_blob(world: World) -> None:
+    await world.start(coordinators=3, workers=12)
+    jobs = [await _submit_hungry(world, 0.4, f"look{number}") for number in range(48)]
+    await asyncio.sleep(60)
+    stalled_s, perform = world.now_s, StandinPerformer.perform
+
+    async def slow_to_save(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome = await perform(self, task, permit)
+        await asyncio.sleep(stalled_s + 10 - world.now_s)
+        return outcome
+
+    with patch.object(StandinPerformer, "perform", slow_to_save):
+        await asyncio.sleep(70)
+    for job in jobs:
+        assert _longest_wait_s(world, job, stalled_s) < 30
 
 
 @simulated

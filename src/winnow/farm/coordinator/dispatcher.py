@@ -14,7 +14,18 @@ from winnow.farm.coordinator.minimize_run import MinimizeRun, cut_lingering_shor
 from winnow.farm.coordinator.runs import Run
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
 from winnow.farm.jobs import CAMPAIGNS
-from winnow.farm.messages import PERMIT_S, WRITE_OFF_S, Call, Failed, Order, Replay, Surveyed, Task
+from winnow.farm.messages import (
+    PERMIT_S,
+    WRITE_OFF_S,
+    Call,
+    Failed,
+    Order,
+    Outcome,
+    Replay,
+    Replayed,
+    Surveyed,
+    Task,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -27,7 +38,8 @@ FORGIVE_WITHIN_S = 300.0
 STARVING_S = 5.0
 # When more jobs are in a hurry than there are workers, each still gets as far as starting.
 SAFE_FOR_S = 2.0
-STALL_S = 0.5
+# A job is charged for its replay and this much more. The rest is a store or a worker that stalled.
+OVERHEAD_S = 1.5
 # Searches may take this part of a coordinator's time. Past that they plan less often and further
 # ahead, and it still gets round to its workers, its clients and the stores.
 PLANNING_PART = 0.3
@@ -64,9 +76,15 @@ class Holding:
     claim: Claim
     is_first_of_group: bool
     adopted_s: float
-    saved_s: float  # when it last had nothing to save, or saved something
     duties: dict[str, Duty] = field(default_factory=dict)
     counted: tuple[int, int] = (0, 0)  # its part of the claim's `waiting` and `spare_waiting`
+
+
+def _earned_s(outcome: Outcome) -> float:
+    """How much of a task's time was the job's own doing."""
+    if isinstance(outcome, Replayed):
+        return outcome.attempt.seconds
+    return math.inf if isinstance(outcome, Failed) and outcome.blame == "task" else 0.0
 
 
 class Dispatcher:
@@ -95,7 +113,7 @@ class Dispatcher:
         claim = self.scheduler.open_claim(key, job.group)
         claim.urgent += is_first_of_group
         claim.is_resuming = run.has_begun and job.group != CAMPAIGNS
-        self._holdings[job.job] = Holding(run, claim, is_first_of_group, now_s, now_s)
+        self._holdings[job.job] = Holding(run, claim, is_first_of_group, now_s)
         self._review(self._holdings[job.job], now_s)
 
     def drop(self, run: Run) -> None:
@@ -111,11 +129,10 @@ class Dispatcher:
         if holding.claim.key != self._campaigns_key:
             self.scheduler.close_claim(holding.claim.key)
 
-    def saved(self, run: Run, count: int, now_s: float) -> None:
+    def saved(self, run: Run, count: int) -> None:
         """The first `count` of the run's entries are in the ledger."""
         before, run.saved = run.saved, count
         if holding := self._holding_of(run):
-            holding.saved_s = now_s
             for duty in holding.duties.values():
                 if before < duty.permit_needs <= count:
                     self._answer(duty.worker)
@@ -166,8 +183,7 @@ class Dispatcher:
         return HeadCount(len(calls), len(self._idle) + len(self._stopping), sound)
 
     def _reckon(self, now_s: float) -> None:
-        is_stalled = any(now_s - each.saved_s > STALL_S for each in self._holdings.values())
-        self.scheduler.reckon(self._head_count(), now_s, is_stalled)
+        self.scheduler.reckon(self._head_count(), now_s)
         for claim in self.scheduler.own.values():
             is_starving = claim.share >= 1 and claim.owed_s > STARVING_S * claim.share
             if claim.is_resuming:
@@ -182,6 +198,7 @@ class Dispatcher:
             if duty.is_held or duty.stop_reason is not None or call.resting:
                 self._lose(duty, duty.stop_reason or "its worker let go of it", now_s)
         elif call.outcome is not None:
+            self._refund(duty, _earned_s(call.outcome), now_s)
             holding, outcome = self._release(duty, now_s), call.outcome
             # A broken worker fails whatever it gets. While there are others, ask them.
             if isinstance(outcome, Failed) and call.failures > 1 and self.scheduler.sound:
@@ -270,8 +287,6 @@ class Dispatcher:
 
     def _review(self, holding: Holding, now_s: float) -> None:
         run = holding.run
-        if run.saved == run.recorded:
-            holding.saved_s = now_s
         if isinstance(run, MinimizeRun):
             slots = self.scheduler.slots_for(holding.claim)
             if run.should_plan(slots, now_s):
@@ -320,7 +335,9 @@ class Dispatcher:
             if now_s > duty.safe_until_s
         ]
         if duties:
-            self._stop(max(duties, key=lambda duty: duty.began_s), "it was pre-empted")
+            youngest = max(duties, key=lambda duty: duty.began_s)
+            self._refund(youngest, pick.claim.cost_s, now_s)
+            self._stop(youngest, "it was pre-empted")
 
     def _stop(self, duty: Duty, reason: str) -> None:
         if duty.stop_reason is None:
@@ -341,11 +358,17 @@ class Dispatcher:
             if duty.run.strike(reason, duty.began_s, now_s):
                 self._written_off[name] = (duty.run, now_s)
             if not duty.speculative and (holding := self._holding_of(duty.run)):
-                holding.claim.owed_s += now_s - worker.heard_s
                 holding.claim.urgent += 1
         self._lose(duty, reason, now_s)
 
+    def _refund(self, duty: Duty, earned_s: float, now_s: float) -> None:
+        holding = self._holding_of(duty.run)
+        is_charged = not duty.speculative and duty.stop_reason is None
+        if holding is not None and is_charged and holding.claim.group != CAMPAIGNS:
+            holding.claim.owed_s += max(now_s - duty.began_s - earned_s - OVERHEAD_S, 0)
+
     def _lose(self, duty: Duty, reason: str, now_s: float) -> None:
+        self._refund(duty, 0, now_s)
         if holding := self._release(duty, now_s):
             with self._blaming(duty.run):
                 duty.run.lose(duty.task, reason)

@@ -162,7 +162,7 @@ class Keeper:
             raise ConflictError(f"job {run.job.job} has failed")
         for batch in _batches(encoded):
             await self._lease.append(batch)
-        self._dispatcher.saved(run, recorded, asyncio.get_running_loop().time())
+        self._dispatcher.saved(run, recorded)
         self._act()
 
     async def _show(self, progress: Progress, worker_s: float, is_over: bool) -> None:

@@ -123,14 +123,11 @@ class Scheduler:
         self._bulletins[bulletin.session] = (bulletin, now_s)
         self._gather()
 
-    def reckon(self, own: HeadCount, now_s: float, is_stalled: bool = False) -> None:
-        """Brings the debts up to date, and divides the farm anew.
-
-        While the ledger is stalled, a job gets nothing out of its workers, and is not charged.
-        """
+    def reckon(self, own: HeadCount, now_s: float) -> None:
+        """Brings the debts up to date, and divides the farm anew."""
         elapsed_s = 0.0 if self._reckoned_s is None else min(now_s - self._reckoned_s, 1.0)
         self._reckoned_s = now_s
-        for claim in () if is_stalled else self.own.values():
+        for claim in self.own.values():
             behind = claim.share - claim.running
             claim.owed_s += (behind - claim.owed_s / DEBT_FADES_S) * elapsed_s
         self._bulletins = {

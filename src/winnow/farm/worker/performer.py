@@ -121,7 +121,8 @@ class SandboxedPerformer:
             if not attempt.has_run:
                 raise ChildFailedError(attempt.reason)
             has_no_witness = attempt.violation is not None and not attempt.violation.witnesses
-            if has_no_witness or len(msgspec.msgpack.encode(attempt)) > MAX_ATTEMPT_BYTES:
+            is_malformed = has_no_witness or not 0 <= attempt.seconds <= task.limit_s
+            if is_malformed or len(msgspec.msgpack.encode(attempt)) > MAX_ATTEMPT_BYTES:
                 raise ChildFailedError("its report of the replay is malformed or far too long")
             ending = attempt.outcome
         finally:
