@@ -31,7 +31,8 @@ def slowed(plan: Plan, trace: Trace, ratio: float) -> Plan:
     for record in trace.records:
         if isinstance(record, Input):
             gap_s, latest_us = (record.time_us - latest_us) / 1e6, record.time_us
-            if gap_s >= _SHORTEST_FOR_A_TIMER_S:
+            # An input that was aimed at an event must not be made late for it.
+            if gap_s >= _SHORTEST_FOR_A_TIMER_S and not record.line.after:
                 gaps_s[record.number] = gap_s * ratio
     stages = (replace(each, gap_s=gaps_s.get(each.number, each.gap_s)) for each in plan.stages)
     after_inputs_s = {number: each * ratio for number, each in plan.ending.after_inputs_s.items()}

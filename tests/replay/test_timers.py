@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.replay.stage import Send, plan_of, recording
 from winnow.replay.slowing import at_speed, slowed
 from winnow.trace.events import Trace
-from winnow.trace.lines import Line
+from winnow.trace.lines import Line, Selector
 from winnow.trace.violation import Violation, Witness
 
 IDLE_TIMEOUT, DELETE = 0, 2
@@ -43,3 +43,10 @@ def test_at_real_speed_the_controller_gets_as_many_of_its_own_seconds() -> None:
     assert slow.stages[1].gap_s == pytest.approx(5, abs=0.1)
     assert slow.ending.after_last_input_s == 10 * plan.ending.after_last_input_s
     assert at_speed(trace.header.target, 1).check.grace_s == 20
+
+
+def test_at_real_speed_an_input_still_goes_in_on_the_event_that_it_was_aimed_at() -> None:
+    hello = Send(0.08, ~0, 1, struct.pack("!BBHI", 4, 0, 8, 0))
+    lines = [Line("link-down", a=1, b=2), Line("link-up", a=1, b=2, after=Selector(type="HELLO"))]
+    trace = recording(lines, lambda line, rng: [hello])
+    assert slowed(plan_of(trace), trace, ratio=10).stages[1].gap_s == 0
