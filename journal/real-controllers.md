@@ -31,6 +31,16 @@ first packet-in of that wave and went on, so on a busy machine the next input ca
 was taken for a later one from that switch, and held for 44 ms. With the gate waiting for a cascade that had ended in the
 recording, and such reflexes kept out of races, it replayed in 20 of 20. The two were not measured apart.
 
+## One frame, several packet-ins
+
+The dead-root trace replayed in 10 of 10 tries, but its three needed inputs in only two of three, and three searches that
+were stopped after 4 to 15 minutes had certified 8, 9 and 16 inputs. The traffic was lost every time. But a leaf and a spine each report the
+same frame, on their own connections, and if Faucet reads the spine's first, the spine learns nothing and goes on sending
+frames to the controller, which is no blackhole. Delivery was in the same order every time; the order of reading was not.
+The gate now hands such packet-ins over one by one, in the order in which the recording answered them. A scenario of 3 inputs
+that failed in 6 of 8 recordings then replayed in 12 of 12, at a load of 20. This is not counted as an ordering, on purpose: the search would find that
+the bug often comes back without it, and drop it.
+
 ## A timer that can be seen
 
 Faucet's crash comes when a flow expires, and the timeout is jittered differently in each process. A replay waited at its

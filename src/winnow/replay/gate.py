@@ -26,6 +26,7 @@ from winnow.replay.parts import Parts
 from winnow.replay.plan import Await, Fence, Layer, Plan, Stage
 from winnow.replay.races import BUSY_IN_DELAYS, Races
 from winnow.replay.snares import Snares
+from winnow.replay.turns import Turns
 from winnow.replay.watches import Watch
 from winnow.testbed.policy import Channel, Moment
 from winnow.testbed.queues import Queues
@@ -63,6 +64,7 @@ class Gate:
         self.tally = Tally()
         self._queues = Queues(on_freed=lambda position: self._races.went(position))
         self._races = Races(self._queues, plan.quiet_s, self.tally)
+        self._turns = Turns(self._queues)
         self.snares = Snares(self._queues, parts, self._printer, self.tally)
         self.orders = self._queues.orders
         self.departures: list[Departure] = []
@@ -105,6 +107,8 @@ class Gate:
         if self._aim and self._is_early(event, self._aim):
             self._early_since = self._early_since or self._moment
             return self._queues.admit(position, channel, _EARLY)
+        if self._is_putting_in and (turn := self._turns.reason_to_wait(source)):
+            return self._queues.admit(position, channel, turn)
         if sort.is_chatter:
             return self._queues.admit(position, channel)
         if self._fence and source < 0 and sort not in self._fence.passing:
@@ -141,6 +145,7 @@ class Gate:
         if moment.is_still:
             self.snares.choose()
         self._races.tick(moment)
+        self._turns.tick(moment)
 
     # What the driver asks of it.
 
@@ -163,7 +168,7 @@ class Gate:
             stage = self._plan.stages[self._next_stage]
             if self._began is None:
                 self._begin(stage)
-            if not self._is_ready(stage):
+            if not (self._is_ready(stage) and self._turns.is_over):
                 self._mind_the_fence()
                 return None
             self._began = None
@@ -321,6 +326,7 @@ class Gate:
         else:
             self._last_number, self._is_putting_in = stage.number, True
             self._races.begin(stage.races)
+            self._turns.begin(stage.turns, self._moment.now_s)
             self._parts.follow_master(stage.master)
             self._sorter.master = self._parts.live_replica(stage.master)
         if stage.victim and stage.number is not None:

@@ -105,6 +105,7 @@ class Stage(Struct, frozen=True):
     fence: Fence | None = None
     victim: Victim | None = None
     races: tuple[Race, ...] = ()  # among the messages that follow it
+    turns: tuple[int, ...] = ()  # the switches whose reports of its frame are read one by one
 
 
 class Ending(Struct, frozen=True):

@@ -18,6 +18,7 @@ from winnow.replay.endings import Endings
 from winnow.replay.learning import learn
 from winnow.replay.plan import Await, Fence, Pause, Plan, Race, Stage
 from winnow.replay.shares import home_master, is_shared
+from winnow.replay.turns import recorded_turns
 from winnow.trace.events import Input, Message, Trace
 from winnow.trace.lines import SETTLE, Action, Line
 from winnow.trace.target import Fingerprints
@@ -238,6 +239,7 @@ class _Draft:
             master=step.record.master,
             gap_s=0.0 if step.number is None else self._gaps_s.get(step.number, 0.0),
             victim=self._causality.victim(burst, step) if step.line.do in _TRAPS else None,
+            turns=recorded_turns(burst, step),
         )
         stages = [*passed_over, stage]
         trigger = next((each for each in stage.awaits if each.is_trigger), None)
