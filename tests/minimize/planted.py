@@ -39,6 +39,9 @@ class Bug:
     races: tuple[frozenset[int], ...] = ()
     chance_of_a_free_race: float = 0.5
     timer_s: float = 0.0  # must pass between the first and the last input of the cause
+    slowness: float = 1.0  # how much longer than recorded an input takes in a replay
+    # Without a gap of this length at the end, the bug comes only now and then.
+    last_timer_s: float = 0.0
     another_bug: frozenset[int] | None = None
     # Each of these inputs brings another violation, which ends the replay there.
     derailers: frozenset[int] = frozenset()
@@ -78,7 +81,7 @@ class Bug:
 
     def true_rate(self, subsequence: Subsequence) -> float:
         kept = frozenset(subsequence.inputs)
-        times_s = _times_s(subsequence)
+        times_s = _times_s(subsequence, self.slowness)
         if not any(
             cause <= kept
             and (not cause or times_s[max(cause)] - times_s[min(cause)] >= self.timer_s)
@@ -92,11 +95,13 @@ class Bug:
         ids = set(self.ordering_ids(subsequence))
         free_races = sum(ids.isdisjoint(race) for race in self.races)
         free_races += self.helper is not None and self.helper not in kept
+        end_gap_s = sum(gap.seconds for gap in subsequence.gaps if gap.before == END)
+        free_races += end_gap_s < self.last_timer_s
         return self.rate * self.chance_of_a_free_race**free_races
 
     def attempt(self, subsequence: Subsequence, chance: random.Random) -> Attempt:
         identity = subsequence.identity()
-        seconds = (STARTUP_S + _times_s(subsequence)[END]) * chance.uniform(0.8, 1.5)
+        seconds = (STARTUP_S + _times_s(subsequence, self.slowness)[END]) * chance.uniform(0.8, 1.5)
         if chance.random() < self.inconclusive_rate:
             return Attempt("inconclusive", identity, reason="starved of CPU", seconds=seconds)
         if derailers := self.derailers.intersection(subsequence.inputs):
@@ -117,11 +122,11 @@ class Bug:
         )
 
 
-def _times_s(subsequence: Subsequence) -> dict[int, float]:
+def _times_s(subsequence: Subsequence, slowness: float) -> dict[int, float]:
     gaps_s = {gap.before: gap.seconds for gap in subsequence.gaps}
     times_s, now_s = {}, 0.0
     for number in (*subsequence.inputs, END):
-        now_s += max(INPUT_S, gaps_s.get(number, 0.0))
+        now_s += max(slowness * INPUT_S, gaps_s.get(number, 0.0))
         times_s[number] = now_s
     return times_s
 

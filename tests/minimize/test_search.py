@@ -173,6 +173,22 @@ def test_noise_that_only_passes_time_is_traded_for_a_gap() -> None:
         assert 3.0 <= gap.seconds <= 6.0
 
 
+def test_filler_is_traded_for_a_gap_though_it_took_longer_than_in_the_recording() -> None:
+    for seed in range(15):
+        bug = Bug(1000, (frozenset([100 + seed, 900]),), timer_s=4.5, slowness=1.6)
+        assert set(result_of(Run(bug, seed, slots=4)).subsequence.inputs) == bug.causes[0]
+
+
+def test_a_lead_that_ends_just_as_its_timer_is_due_is_given_time_at_the_end() -> None:
+    bugs = [
+        replace(planted(seed, size=2), last_timer_s=0.9, chance_of_a_free_race=0.3)
+        for seed in range(20)
+    ]
+    results = [result_of(Run(bug, seed)) for seed, bug in enumerate(bugs)]
+    rates = [bug.true_rate(best.subsequence) for bug, best in zip(bugs, results, strict=True)]
+    assert rates.count(1.0) >= 16
+
+
 def test_another_bug_is_kept_as_a_finding_and_never_followed() -> None:
     bug = replace(planted(1), another_bug=frozenset([min(planted(1).causes[0])]))
     run = Run(bug, seed=1)

@@ -13,7 +13,13 @@ from enum import Enum
 from winnow.minimize.agenda import Agenda
 from winnow.minimize.cutting import Cutting, Part
 from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
-from winnow.minimize.pacing import Timeline, longest_gap_s, with_gaps_capped, with_latest_gaps
+from winnow.minimize.pacing import (
+    Timeline,
+    longest_gap_s,
+    with_gaps_capped,
+    with_latest_gaps,
+    with_time_at_the_end,
+)
 from winnow.replay.attempt import Subsequence
 
 _OPENING_SIZES = (3, 6, 10, 16, 26)
@@ -27,6 +33,7 @@ _UNFORESEEN_INPUTS = 0.7
 _PACED_EVERY, _PACED_EVERY_WHILE_GUESSING = 12, 4
 # Such cuts get this much time at first, and twice as much each time that so many have missed.
 _FIRST_PACE_S, _MISSES_FOR_EACH_PACE = 4.0, 6
+_SHORT_LEAD_S = 20.0  # its cuts get all the time that it takes
 _GAP_CAPS_S = (0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0)
 
 # A lead that has never missed in so many tries is taken to be dependable.
@@ -148,8 +155,11 @@ class InputPass:
             trial = self._trial_of(kept, self._is_paced)
             is_open |= agenda.want(trial, standard.tries_to_rule_out(trial))
             if len(group) == 1 and not self._is_paced:
-                # It may be filler that does nothing but take time.
-                is_open |= agenda.want(self._trial_of(kept, is_paced=True), 1)
+                # It may be filler that does nothing but take time, where it is or before the end.
+                paced = self._trial_of(kept, is_paced=True)
+                for each in (paced.subsequence, Subsequence(tuple(sorted(kept)))):
+                    patient = self._timeline.with_its_last_timers(each)
+                    is_open |= agenda.want(self._evidence.trial(patient), 1)
         return is_open
 
     def _ask_for_shorter_gaps(self, agenda: Agenda) -> bool:
@@ -182,10 +192,14 @@ class InputPass:
         contrast = next((each for each in (_DEEP, _SLIGHT) if each.fits_lead(lead)), None)
         if contrast is None:
             return False
-        control = self._control()
-        if control is lead or control.misses > contrast.control_misses:
-            return False
-        return agenda.want(control, min(control.tries + 8, contrast.control_hits + control.misses))
+        # The replay may be ending just as a timer is about to fire.
+        patient = with_time_at_the_end(lead.subsequence, self._timeline.last_timer_s)
+        controls = [(self._evidence.trial(patient), 3), (self._control(), 8)]
+        return any(
+            agenda.want(each, min(each.tries + at_once, contrast.control_hits + each.misses))
+            for each, at_once in controls
+            if each is not lead and each.misses <= contrast.control_misses
+        )
 
     def _control(self) -> Trial:
         """A larger candidate that is likely to hold whatever helped, and is not too dear."""
@@ -223,7 +237,8 @@ class InputPass:
 
     def _time_to_allow_s(self) -> float:
         """The most that the gaps of a paced cut may add up to."""
-        if self.lead.gaps_s:
+        is_short = self._timeline.cost_s(self.lead.subsequence) <= _SHORT_LEAD_S
+        if self.lead.gaps_s or (self.lead.hits and is_short):
             return math.inf
         paced = (trial for trial in self._evidence.input_trials if trial.gaps_s >= _FIRST_PACE_S)
         misses = sum(trial.misses for trial in paced)

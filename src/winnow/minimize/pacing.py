@@ -15,12 +15,17 @@ from winnow.replay.attempt import END, Gap, Subsequence
 _GAP_STEP_S = 0.05
 # A replay may take longer over the same inputs than the recording did.
 _SLACK = 1.2
+# A lead keeps only just enough filler for its timer, and on a busier machine the filler took longer
+# than the recording says. So a gap that replaces it is generous, and is shortened later.
+_FILLER_SLACK = 1.7
 _INPUTS_IN_THE_FIRST_ESTIMATE = 16
+_LAST_TIMER_OF_A_CRASH_S = 2.0
 
 
 class Timeline:
     def __init__(self, outline: Outline) -> None:
         self.inputs = {each.number: each for each in outline.inputs}
+        self.last_timer_s = outline.grace_s or _LAST_TIMER_OF_A_CRASH_S
         self.end_s = max(0.0, outline.end_s - outline.grace_s)
         began_s: dict[int, float] = {}
         for each in outline.inputs:
@@ -54,7 +59,8 @@ class Timeline:
         previous = last_kept = None
         elapsed_s = 0.0
         for number in (*lead.inputs, END):
-            elapsed_s += max(lead_gaps_s.get(number, 0.0), self._unforced_s(previous, number))
+            filler_s = _FILLER_SLACK * self._unforced_s(previous, number)
+            elapsed_s += max(lead_gaps_s.get(number, 0.0), filler_s)
             if number in kept or number == END:
                 seconds = lead_gaps_s.get(number, 0.0)
                 if previous != last_kept:
@@ -65,6 +71,14 @@ class Timeline:
                 last_kept, elapsed_s = number, 0.0
             previous = number
         return Subsequence(tuple(sorted(kept)), gaps=tuple(sorted(gaps, key=_position)))
+
+    def with_its_last_timers(self, subsequence: Subsequence) -> Subsequence:
+        """Ends no sooner after any of its latest inputs than the recording did."""
+        agos_s = (self.end_s - self._at_s(number) for number in subsequence.inputs)
+        ago_s = max((each for each in agos_s if each <= self.last_timer_s), default=0.0)
+        seconds = round(_SLACK * ago_s, 1)
+        is_longer = all(seconds > gap.seconds for gap in subsequence.gaps if gap.before == END)
+        return with_time_at_the_end(subsequence, seconds) if seconds and is_longer else subsequence
 
     def _at_s(self, number: int | None) -> float:
         if number is None:
@@ -89,6 +103,11 @@ def with_latest_gaps(subsequence: Subsequence, total_s: float) -> Subsequence:
         if seconds >= _GAP_STEP_S:
             gaps.append(Gap(gap.before, seconds))
     return replace(subsequence, gaps=tuple(sorted(gaps, key=_position)))
+
+
+def with_time_at_the_end(subsequence: Subsequence, seconds: float) -> Subsequence:
+    gaps = [gap for gap in subsequence.gaps if gap.before != END]
+    return Subsequence(subsequence.inputs, gaps=(Gap(END, seconds), *gaps))
 
 
 def longest_gap_s(subsequence: Subsequence) -> float:
