@@ -65,7 +65,7 @@ def run(blocks: list[Block], folder: Path) -> tuple[int, str]:
 @pytest.mark.parametrize("page", WITH_COMMANDS, ids=name_of)
 def test_its_commands_run(page: Path, tmp_path: Path) -> None:
     blocks = blocks_of(page.read_text())
-    for program in ("curl", "jq", "tshark"):
+    for program in ("curl", "jq", "tshark", "ovs-testcontroller"):
         if program in script_of(blocks) and not shutil.which(program):
             pytest.skip(f"{program} is not installed")
     status, output = run(blocks, tmp_path)
