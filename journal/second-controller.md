@@ -26,6 +26,7 @@ Each was an assumption that is true of Kestrel, and that nobody had noticed maki
 | Only a fault changes the master | A reboot changes who has the most switches | 173 of some 200 replays inconclusive | 0 of 70 |
 | A state change is one moment | Every replica logs it, and the race was with the master's | export fired in 9 of 15 runs | 13 of 15 |
 | A violation is there when the last settle begins | A timer fired during that settle, and replays ended too soon | 1 of 3 whole replays | 4 of 4 |
+| A settle takes as long in the next run | An export's last wait left out what the timer had run during a loaded replay's slow settles | export fired in 0 of 10 runs | 10 of 10 |
 | Filler takes as long as it did in the recording | A lead keeps just enough filler for its timer, so a gap of the recorded length is just too short. Now it is twice that, and is shortened later | one trace still at 12 inputs after 360 replays, another at 2 after 330 | 2 inputs after 39 and 30 |
 | An input that cannot go is a cause | Later inputs only kept the replay going until a timer fired. Now each check is also tried with time at the end | a fuzzed trace ended at 30 inputs; at 6 with the two fixes above | 2 |
 

@@ -34,6 +34,13 @@ def test_a_drop_that_caught_the_masters_message_in_a_replay_is_exported_as_the_m
     assert scenario_of(_trace("record", *records))[0] == DROP
 
 
+def test_the_wait_for_a_last_timer_does_not_count_on_slow_settles() -> None:
+    cut = Input(0, 0, Line("link-down", a=1, b=2), 2, True)
+    slow = Settle(900_000, SETTLE, 0, 2)
+    last = Settle(1_100_000, Line("settle", wait_s=0.2), 1_100_000, 2)
+    assert scenario_of(_trace("replay", cut, slow, last))[-1].wait_s > 1.1
+
+
 def test_a_recovery_names_the_replica_that_failed_and_not_the_new_master() -> None:
     crash, start = Line("controller-crash", replica=2), Line("controller-start", replica=2)
     trace = _trace("record", Input(1, 0, crash, 2, True), Input(2, 1, start, 0, True))

@@ -80,14 +80,25 @@ def _with_one_ending(lines: list[Line], steps: list[Input | Settle], trace: Trac
             violation is not None and violation.invariant == "crash"
         )
         wait_s = lines[-1].wait_s
-        if is_measured:
-            wait_s = round(wait_s * _TIMER_MARGIN, 2) if wait_s >= _SHORTEST_TIMER_S else 0.0
+        if is_measured and wait_s >= _SHORTEST_TIMER_S:
+            wait_s = round((wait_s + _settling_s(steps, trace)) * _TIMER_MARGIN, 2)
+        elif is_measured:
+            wait_s = 0.0
         lines[-1] = replace(lines[-1], wait_s=wait_s)
     kept: list[Line] = []
     for line in lines:
         if line != SETTLE or (kept and kept[-1].do != "settle"):
             kept.append(line)
     return kept if kept and kept[-1].do == "settle" else [*kept, SETTLE]
+
+
+def _settling_s(steps: list[Input | Settle], trace: Trace) -> float:
+    """What the last timer has run during settles, which on a quieter machine take next to none."""
+    settles = [step for step in steps[1:] if isinstance(step, Settle)]
+    if trace.summary.violation and trace.summary.violation.invariant != "crash":
+        settles = settles[:-1]  # the one that judged it
+    total_s = sum(settle.time_us - settle.began_us for settle in settles) / 1e6
+    return min(total_s, trace.header.target.check.grace_s)
 
 
 def _with_two_ends(selector: Selector) -> Selector:
