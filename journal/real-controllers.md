@@ -39,7 +39,8 @@ same frame, on their own connections, and if Faucet reads the spine's first, the
 frames to the controller, which is no blackhole. Delivery was in the same order every time; the order of reading was not.
 The gate now hands such packet-ins over one by one, in the order in which the recording answered them. A scenario of 3 inputs
 that failed in 6 of 8 recordings then replayed in 12 of 12, at a load of 20. This is not counted as an ordering, on purpose: the search would find that
-the bug often comes back without it, and drop it.
+the bug often comes back without it, and drop it. It helps only where the recording shows both answers; in the dead-root trace it does
+not, so that result came back in 15 of 20, and in 20 of 20 only once it had been minimized again.
 
 ## A timer that can be seen
 
@@ -62,3 +63,9 @@ rounds, with a warning (795 events). It was not made a violation, since the inva
   to reload. `{pid}` now names a replica only once it listens.
 - The first findings with moves all ended in two quick moves, so we took them for the fuzzer being unfair. Minimization showed
   that one move on a quiet network is enough. See [the case study](../docs/case-studies/an-hour-of-faucet.md).
+
+## What is still weak
+
+Three Faucets that write to the same switches race on every event, and the gate keeps only the order of the first message of each type.
+Of seven such traces, with about nine minutes and 4 to 7 replays at a time each, three shrank to a dozen inputs or fewer. Two had leads of 5 and 9
+inputs that came back too seldom, and ended at 59 and 56. One did not get under 132, and one never replayed.
