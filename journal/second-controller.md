@@ -24,7 +24,7 @@ Each was an assumption that is true of Kestrel, and that nobody had noticed maki
 | Most inputs bring work | In a large network few links carry a route. With no pause seen, the batching delay fell to 4 ms, and settles ended inside a 150 ms debounce. Now such inputs hardly count, and pauses before writes are judged by themselves | delay 4 ms | 63 ms of the idle clock; Kestrel's stays at 17 |
 | Two backups are alike | With shares of the switches they are not, and "backup" named the wrong one, or both ends of a message | export fired in 0 of 15 runs | 15 of 15 |
 | Only a fault changes the master | A reboot changes who has the most switches | 173 of some 200 replays inconclusive | 0 of 70 |
-| A state change is one moment | Every replica logs it, and the race was with the master's | export fired in 9 of 15 runs | 13 of 15 |
+| A state change is one moment | Every replica logs it, and the race was with the master's | export fired in 9 of 15 runs | 26 of 30 |
 | A violation is there when the last settle begins | A timer fired during that settle, and replays ended too soon | 1 of 3 whole replays | 4 of 4 |
 | A settle takes as long in the next run | An export's last wait left out what the timer had run during a loaded replay's slow settles | export fired in 0 of 10 runs | 10 of 10 |
 | Filler takes as long as it did in the recording | A lead keeps just enough filler for its timer, so a gap of the recorded length is just too short. Now it is twice that, and is shortened later | one trace still at 12 inputs after 360 replays, another at 2 after 330 | 2 inputs after 39 and 30 |
@@ -40,6 +40,9 @@ the crash, so a crash could have passed for another once its noise was pruned.
 
 - A fuzzed crash that needed a reboot within a millisecond of a 120 ms timer, inside one replica,
   came back in none of 11 whole replays. Nothing on any channel marks that moment.
+- `early-move` races a state change inside the master, which no gate can hold. Two of its last six
+  results fired in only 3 of 5 exports, about as often as the scenario that found them.
+- The flaky bug once kept 17 orderings where 2 will do, after some 370 replays.
 - A timer bug is slow to minimize, since each replay sits out its timer: 2 to 4 minutes at 4 replays
   at a time.
 - A debounce of more than 0.12 s is learned only once it delays a repair. `quiet` under `[check]` says it
