@@ -42,7 +42,7 @@ the crash, so a crash could have passed for another once its noise was pruned.
   came back in none of 11 whole replays. Nothing on any channel marks that moment.
 - `early-move` races a state change inside the master, which no gate can hold. Two of its last six
   results fired in only 3 of 5 exports, about as often as the scenario that found them.
-- The flaky bug once kept 17 orderings where 2 will do, after some 370 replays.
+- The flaky bug once kept 17 orderings where 2 will do, after 319 replays.
 - A timer bug is slow to minimize, since each replay sits out its timer: 2 to 4 minutes at 4 replays
   at a time.
 - A debounce of more than 0.12 s is learned only once it delays a repair. `quiet` under `[check]` says it
