@@ -63,7 +63,7 @@ def test_faucets_crash_on_an_idle_timeout_is_minimized_on_one_machine(tmp_path: 
     search = ("minimize", trace, "-o", out, "--jobs=3", "--no-topology")
     # How many replays it takes is a matter of luck, and the search carries on where it stopped.
     for budget in (60, 120, 240, 480):
-        winnow(*search, "--max-replays", budget, "--work", tmp_path / "work")
+        winnow(*search, "--max-replays", str(budget), "--work", tmp_path / "work")
         if out.exists() and as_json("verify", out)["inputs"] <= A_DOZEN:
             break
     result = as_json("verify", out)
