@@ -65,7 +65,8 @@ one-replica controller in `tests/fuzz/` it is 69. The fuzzer's own CPU is 2.8 mi
 a flow-mod and then six barriers in a row, which the controller sent again every 0.3 s. The blackhole outlasted `grace`, and no planted bug had
 fired. Two things changed. The sample controller now retries sooner, and `bench.clean_seeds` runs it with the bound lifted, so that
 its test is not made easier. And by default the fuzzer drops two kinds of message in a burst at most, since a controller that
-retries every 0.3 s is not wrong.
+retries every 0.3 s is not wrong. An independent check noticed that the same change also shortened the longest bursts, which the
+setting does not undo. So the fuzzer from before `10ce89b` was run on the final controller too: 100 of 100 seeds were clean, ten at full size.
 
 **Its own hold on an announcement.** After a host moves, a crash waits for the flow-mod that shows that the move was heard. But
 the fuzzer could hold the very packet-in that announced it; then the wait would time out, and the crash lose the announcement. Two

@@ -30,7 +30,7 @@ def plot(results: list[Result], path: Path) -> None:
         time_axes.set(xlabel="Events in the recording", yscale="log")
     rates[0].set_ylabel("Reproduced (%)")
     times[0].set_ylabel("Median time of a replay (s)")
-    rates[1].legend()
+    rates[1].legend(loc="lower right", bbox_to_anchor=(1, 0.06), fontsize="small")
     for axes in (*rates, *times):
         axes.grid(alpha=0.3)
     figure.suptitle("Five designs of replay (total-order is stopped after 300 s)")

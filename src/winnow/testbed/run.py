@@ -1,5 +1,6 @@
 """One run, from the controller's start to the finished trace. A driver says what goes in when."""
 
+import gc
 import os
 import secrets
 import time
@@ -163,6 +164,9 @@ def open_run(
     """The trace appears at `out` only once it is whole. A known `quiet_s` is not learned again."""
     install(header.target)
     with ExitStack() as resources:
+        # A full collection over a parsed trace would keep heartbeats waiting for too long.
+        gc.freeze()
+        resources.callback(gc.unfreeze)
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording = Recording(writer)
         testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
