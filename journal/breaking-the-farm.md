@@ -28,6 +28,15 @@ which the nemesis sets wrong. With whole hours, the true time can be worked out 
 | 3 | A job was taken over 9 s after its coordinator died, and yet started no replay for 30.5 s | With 55 jobs on 12 workers, it went to the back of the queue | A job that is taken over goes first. `test_jobs_that_are_taken_over_go_first_on_a_crowded_farm` |
 | 4 | After that cure, a job stood still for 36 s | Jobs were charged for the workers that they held through a store's election, and paid it back at a fifth of a worker | Nobody is charged for a stalled ledger. `test_no_job_pays_for_the_time_that_the_ledger_was_stalled` |
 | 5 | `/metrics` answered 401, which its OpenAPI description left out | | `test_requests_made_from_the_openapi_description_get_the_answers_that_it_describes` |
+| 6 | As root with no namespaces, and with Python under `/root`, every job failed | `auto` chose the sandbox `user:nobody`. Its trial passed, since `setpriv` starts the first Python with root's rights. No controller could start | The trial starts Python once more. `test_a_user_who_may_not_run_winnow_s_python_is_no_sandbox` |
+| 7 | On separate machines, two stores were destroyed. Work resumed in 5 s, but 6 of 39 jobs started nothing for 34 to 59 s | Bug 4 again, by another way: they were charged while their workers waited to save a certificate's log. The cure of bug 4 knew only of the ledger | A task costs its replay and at most 1.5 s more, whatever held it up. `test_no_job_pays_for_the_time_that_its_worker_waited_for_a_blob` |
+
+One more was seen only under sabotage, and is documented and not cured: a job whose blob is missing from every store is
+tried for ever (315 times in 7 minutes), and the campaigns behind it crawled. The stores' own fault runs found
+others: see [damage-in-the-stores.md](damage-in-the-stores.md) and [returning-stores.md](returning-stores.md).
+
+Bugs 3, 4 and 7 tempted us to call the check too strict, since the farm as a whole was at work again within 10 s each
+time. But the promise is made of each job, and each time there was a real unfairness behind it.
 
 The second bug is the one to remember. The limit was written down ("a disk is known to be old only if someone who
 saw it newer is up"), and read as if it were about exotic restores. But a timeout turned "nobody can tell" into "go
@@ -42,3 +51,8 @@ ahead", and coordinators that merely boot later than the stores would have done 
 - A sabotage that delayed refusals got away, and rightly: a timeout in the coordinator cut the delay short, so the promise
   held. It now delays the answer after that timeout.
 - A store that votes on any disk was expected to lose traces. It lost jobs, and the traces could all still be read.
+- A takeover that took a minute got away once, in four rounds of which only two hit a coordinator, with three jobs on the
+  farm. Run again as it was, it showed a standstill of 36 s. It now gets six rounds.
+- The first two runs on separate machines were meant to skew clocks, and did not: the script that drew the hours
+  read `-24` as an option. The list of faults had " h" with no number, which is how it was noticed.
+- The first timing of a long job's resumption was lost to the hang above.
