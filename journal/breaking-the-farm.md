@@ -30,10 +30,14 @@ which the nemesis sets wrong. With whole hours, the true time can be worked out 
 | 5 | `/metrics` answered 401, which its OpenAPI description left out | | `test_requests_made_from_the_openapi_description_get_the_answers_that_it_describes` |
 | 6 | As root with no namespaces, and with Python under `/root`, every job failed | `auto` chose the sandbox `user:nobody`. Its trial passed, since `setpriv` starts the first Python with root's rights. No controller could start | The trial starts Python once more. `test_a_user_who_may_not_run_winnow_s_python_is_no_sandbox` |
 | 7 | On separate machines, two stores were destroyed. Work resumed in 5 s, but 6 of 39 jobs started nothing for 34 to 59 s | Bug 4 again, by another way: they were charged while their workers waited to save a certificate's log. The cure of bug 4 knew only of the ledger | A task costs its replay and at most 1.5 s more, whatever held it up. `test_no_job_pays_for_the_time_that_its_worker_waited_for_a_blob` |
+| 8 | **Open.** With two stores cut off, nothing could be read or written for all 36 s (seed 13, `lose-two`) | Two of the other three had been stuck in NATS's catch-up since an earlier partition, and were still called whole. Restarting them elected no leader | None yet. A store that is behind and not moving should not count as whole; and why NATS is stuck is not known |
+| 9 | **Open.** A job that was taken over started its next replay 35.4 s after the loss (seed 12) | Probably that assembling a result used up its place at the front | None yet. It should keep that place until a replay has started |
 
 One more was seen only under sabotage, and is documented and not cured: a job whose blob is missing from every store is
 tried for ever (315 times in 7 minutes), and the campaigns behind it crawled. The stores' own fault runs found
 others: see [damage-in-the-stores.md](damage-in-the-stores.md) and [returning-stores.md](returning-stores.md).
+
+Seeds 12 and 13 had both kept that deadline before, so a seed that passes proves little by itself.
 
 Bugs 3, 4 and 7 tempted us to call the check too strict, since the farm as a whole was at work again within 10 s each
 time. But the promise is made of each job, and each time there was a real unfairness behind it.
