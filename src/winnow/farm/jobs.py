@@ -43,7 +43,7 @@ class Job(Struct, frozen=True, kw_only=True):
     kind: Kind
     state: State = "queued"
     version: int = 1
-    reason: str = ""  # why it ended as it did
+    reason: str = ""  # why it ended as it did; while it is open, why it cannot go on
     target: str
     group: str  # of look-alike failures, which share one turn
     invariant: str | None = None
@@ -70,6 +70,11 @@ class Job(Struct, frozen=True, kw_only=True):
     @property
     def is_open(self) -> bool:
         return self.state in OPEN_STATES
+
+    @property
+    def is_active(self) -> bool:
+        """Open, and not waiting for a blob that no store can give."""
+        return self.is_open and not self.reason
 
     def file(self) -> str:
         """The id of its best result yet; or, for a campaign, of the failing trace."""

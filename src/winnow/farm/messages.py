@@ -117,7 +117,8 @@ class Fuzzed(_Tagged, frozen=True):
 
 class Failed(_Tagged, frozen=True):
     reason: str
-    blame: Literal["task", "worker"]  # "task" if it may be the job's doing
+    # "task" if it may be the job's doing; "blob" if no store in reach has a good copy of one.
+    blame: Literal["task", "worker", "blob"]
 
 
 Outcome = Surveyed | Assembled | Replayed | Fuzzed | Failed
@@ -130,6 +131,7 @@ class Call(_Tagged, frozen=True):
     task: str | None = None
     outcome: Outcome | None = None
     wants_permit: bool = False
+    has_started: bool = False  # it has used a permit for that task
     warm_job: str | None = None  # whose trace it has parsed
     referrals: int = 0  # since its last task
     failures: int = 0  # of its latest tasks, in a row

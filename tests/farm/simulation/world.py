@@ -10,7 +10,7 @@ import msgspec
 
 from bench.farm import fairness, fleet
 from bench.farm.standin import Planted, StandinPerformer
-from tests.farm.simulation.clock import Machine, SimulatedLoop
+from tests.farm.simulation.clock import Machine, SimulatedLoop, current_machine
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Replay
@@ -112,6 +112,11 @@ class World:
         )
         worker = Worker(machine.name, storage.bus, self.chance)
         return Node(machine, storage.faults, machine.run(worker.serve(performer)))
+
+    def kill_current_machine(self) -> None:
+        machine = current_machine()
+        assert machine is not None
+        machine.is_dead = True
 
     async def ask(
         self, request: Callable[[Coordinator], Coroutine[Any, Any, Result]], patience_s: float = 5

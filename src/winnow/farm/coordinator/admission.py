@@ -64,7 +64,7 @@ def home_of(job_id: str, sessions: Collection[str]) -> str:
 
 def admit(held: Iterable[Job], waiting: Mapping[str, Collection[str]], workers: int) -> list[str]:
     """The waiting jobs that should begin: always from the group that has the fewest going."""
-    active = Counter(job.group for job in held if job.is_open)
+    active = Counter(job.group for job in held if job.is_active)
     campaign_room = max(workers + FIRST_FEW - active.pop(CAMPAIGNS, 0), 0)
     admitted = list(islice(waiting.get(CAMPAIGNS, ()), campaign_room))
 
@@ -86,7 +86,7 @@ def admit(held: Iterable[Job], waiting: Mapping[str, Collection[str]], workers: 
 
 
 def is_first_of_group(job: Job, held: Iterable[Job]) -> bool:
-    alike = [each for each in held if each.group == job.group and each.is_open]
+    alike = [each for each in held if each.group == job.group and each.is_active]
     return (
         job.group != CAMPAIGNS
         and all(each.state == "queued" for each in alike)

@@ -8,8 +8,8 @@ import logging
 import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
 
+from winnow.farm.coordinator.duties import Duty, Holding, Worker
 from winnow.farm.coordinator.minimize_run import MinimizeRun, cut_lingering_short
 from winnow.farm.coordinator.runs import Run
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
@@ -24,7 +24,6 @@ from winnow.farm.messages import (
     Replay,
     Replayed,
     Surveyed,
-    Task,
 )
 
 logger = logging.getLogger(__name__)
@@ -34,10 +33,8 @@ MAX_REFERRALS = 3
 # An idle worker that has missed a call is given nothing, since it may be gone.
 IDLE_TRUSTED_S = 1.5
 FORGIVE_WITHIN_S = 300.0
-# A job that is due a whole worker, or was taken over, pre-empts one after this long without.
+# A job that is due a whole worker, or was interrupted, pre-empts one after this long without.
 STARVING_S = 5.0
-# When more jobs are in a hurry than there are workers, each still gets as far as starting.
-SAFE_FOR_S = 2.0
 # A job is charged for its replay and this much more. The rest is a store or a worker that stalled.
 OVERHEAD_S = 1.5
 # Searches may take this part of a coordinator's time. Past that they plan less often and further
@@ -46,45 +43,11 @@ PLANNING_PART = 0.3
 MOST_PLANNING_CREDIT_S = 0.1
 
 
-@dataclass(eq=False)
-class Duty:
-    worker: "Worker"
-    task: Task
-    run: Run
-    speculative: bool
-    began_s: float
-    safe_until_s: float = -math.inf  # from pre-emption
-    permit_until_s: float | None = None
-    permit_needs: int = 0  # the permit counts once the run has saved this many entries
-    is_sent: bool = False
-    is_held: bool = False  # the worker has said so
-    stop_reason: str | None = None
-
-
-@dataclass(eq=False)
-class Worker:
-    call: Call  # its latest
-    heard_s: float
-    duty: Duty | None = None
-
-
-@dataclass(eq=False)
-class Holding:
-    """A run, and the workers that it has."""
-
-    run: Run
-    claim: Claim
-    is_first_of_group: bool
-    adopted_s: float
-    duties: dict[str, Duty] = field(default_factory=dict)
-    counted: tuple[int, int] = (0, 0)  # its part of the claim's `waiting` and `spare_waiting`
-
-
 def _earned_s(outcome: Outcome) -> float:
     """How much of a task's time was the job's own doing."""
     if isinstance(outcome, Replayed):
         return outcome.attempt.seconds
-    return math.inf if isinstance(outcome, Failed) and outcome.blame == "task" else 0.0
+    return math.inf if isinstance(outcome, Failed) and outcome.blame != "worker" else 0.0
 
 
 class Dispatcher:
@@ -112,9 +75,10 @@ class Dispatcher:
         key = self._campaigns_key if job.group == CAMPAIGNS else job.job
         claim = self.scheduler.open_claim(key, job.group)
         claim.urgent += is_first_of_group
-        claim.is_resuming = run.has_begun and job.group != CAMPAIGNS
-        self._holdings[job.job] = Holding(run, claim, is_first_of_group, now_s)
-        self._review(self._holdings[job.job], now_s)
+        holding = self._holdings[job.job] = Holding(run, claim, is_first_of_group)
+        if run.has_begun:
+            holding.interrupt(now_s)
+        self._review(holding, now_s)
 
     def drop(self, run: Run) -> None:
         """The job has ended, or is no longer ours."""
@@ -186,14 +150,20 @@ class Dispatcher:
         self.scheduler.reckon(self._head_count(), now_s)
         for claim in self.scheduler.own.values():
             is_starving = claim.share >= 1 and claim.owed_s > STARVING_S * claim.share
-            if claim.is_resuming:
-                is_starving |= now_s - self._holdings[claim.key].adopted_s > STARVING_S
             if is_starving and claim.waiting and not claim.running:
                 claim.urgent = max(claim.urgent, 1)
             if claim.urgent and claim.share:
                 claim.urgent = min(claim.urgent, max(math.ceil(claim.share) - claim.running, 0))
+            if claim.is_resuming and claim.waiting:
+                interrupted_s = self._holdings[claim.key].interrupted_s
+                if interrupted_s is not None and now_s - interrupted_s > STARVING_S:
+                    claim.urgent = max(claim.urgent, 1)
 
     def _hear_of(self, duty: Duty, call: Call, now_s: float) -> None:
+        if call.task == duty.task.id and call.has_started and not duty.has_started:
+            duty.has_started = True
+            if holding := self._holding_of(duty.run):
+                holding.interrupted_s = None
         if call.task != duty.task.id:
             if duty.is_held or duty.stop_reason is not None or call.resting:
                 self._lose(duty, duty.stop_reason or "its worker let go of it", now_s)
@@ -201,9 +171,12 @@ class Dispatcher:
             self._refund(duty, _earned_s(call.outcome), now_s)
             holding, outcome = self._release(duty, now_s), call.outcome
             # A broken worker fails whatever it gets. While there are others, ask them.
-            if isinstance(outcome, Failed) and call.failures > 1 and self.scheduler.sound:
+            is_suspect = call.failures > 1 and self.scheduler.sound
+            if isinstance(outcome, Failed) and outcome.blame == "task" and is_suspect:
                 outcome = Failed(outcome.reason, "worker")
             if holding is not None:
+                if isinstance(outcome, Failed) and outcome.blame == "worker":
+                    self._interrupt(holding, duty, now_s)
                 with self._blaming(holding.run):
                     duty.run.finish(duty.task, outcome, duty.began_s, now_s)
                 if holding.is_first_of_group and isinstance(call.outcome, Surveyed):
@@ -276,17 +249,19 @@ class Dispatcher:
         self._count_wants(holding)
         if task is None:
             return False
-        worker.duty = Duty(worker, task, holding.run, pick.speculative, now_s)
+        is_hurried = claim.precedence > 0
+        worker.duty = Duty(worker, task, holding.run, pick.speculative, now_s, is_hurried)
         holding.duties[task.id] = worker.duty
         self._count_running(claim, worker.duty, +1)
-        if claim.precedence:
-            worker.duty.safe_until_s = now_s + SAFE_FOR_S
         claim.served()
+        claim.is_resuming = holding.is_resuming
         self._ask_permit(worker.duty)
         return True
 
     def _review(self, holding: Holding, now_s: float) -> None:
         run = holding.run
+        run.retry_absent(now_s)
+        holding.claim.is_resuming = holding.is_resuming
         if isinstance(run, MinimizeRun):
             slots = self.scheduler.slots_for(holding.claim)
             if run.should_plan(slots, now_s):
@@ -332,7 +307,7 @@ class Dispatcher:
             if holding.claim is pick.claim
             for duty in holding.duties.values()
             if duty.speculative == pick.speculative and duty.stop_reason is None
-            if now_s > duty.safe_until_s
+            if not duty.is_safe(now_s)
         ]
         if duties:
             youngest = max(duties, key=lambda duty: duty.began_s)
@@ -354,10 +329,13 @@ class Dispatcher:
         if duty is None:
             return
         reason = f"nothing more was heard from its worker, {name}"
+        holding = self._holding_of(duty.run)
+        if holding is not None and not duty.speculative:
+            holding.interrupt(now_s)  # even if the task was pre-empted since: it may never have run
         if duty.is_sent and duty.stop_reason is None:
             if duty.run.strike(reason, duty.began_s, now_s):
                 self._written_off[name] = (duty.run, now_s)
-            if not duty.speculative and (holding := self._holding_of(duty.run)):
+            if holding is not None and not duty.speculative:
                 holding.claim.urgent += 1
         self._lose(duty, reason, now_s)
 
@@ -370,9 +348,16 @@ class Dispatcher:
     def _lose(self, duty: Duty, reason: str, now_s: float) -> None:
         self._refund(duty, 0, now_s)
         if holding := self._release(duty, now_s):
+            self._interrupt(holding, duty, now_s)
             with self._blaming(duty.run):
                 duty.run.lose(duty.task, reason)
             self._review(holding, now_s)
+
+    @staticmethod
+    def _interrupt(holding: Holding, duty: Duty, now_s: float) -> None:
+        """The task came to nothing, through no fault of its job's."""
+        if duty.stop_reason is None and not duty.speculative:
+            holding.interrupt(now_s)
 
     def _release(self, duty: Duty, now_s: float) -> Holding | None:
         duty.worker.duty = None

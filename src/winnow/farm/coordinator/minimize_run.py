@@ -120,14 +120,17 @@ class MinimizeRun(Run):
         return list(plan.stop)
 
     def _wants(self) -> tuple[int, int]:
+        if "trace" in self.absences:
+            return int(self._due_chore() is not None), 0
         return len(self._asks[False]) + (self._due_chore() is not None), len(self._asks[True])
 
     def _due_chore(self) -> Work | None:
         if self._chore is not None:
             return None
-        if self._search is None:
+        # A survey also tells whether a lost trace is back, and uses up no attempt.
+        if (self._search is None or "trace" in self.absences) and self._may_try("trace"):
             return Survey(self._trace)
-        for certificate in self._unpublished():
+        for certificate in self._unpublished() if self._may_try("logs") else ():
             numbers = [each.number for each in certificate.attempts + certificate.replaced]
             logs = {number: self._logs[number] for number in numbers if number in self._logs}
             return Assemble(certificate, logs)
@@ -158,7 +161,8 @@ class MinimizeRun(Run):
         match work, outcome:
             case Survey(), Surveyed(outline):
                 self._chore = None
-                self._record(Outlined(outline))
+                if self._search is None:
+                    self._record(Outlined(outline))
             case Assemble(certificate), Assembled(blob, shape, explanation):
                 self._chore = None
                 self._record(

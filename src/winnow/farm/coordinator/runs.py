@@ -5,12 +5,16 @@ an entry may leave the coordinator until that entry is saved: no permit, and no 
 """
 
 from abc import ABC, abstractmethod
+from dataclasses import dataclass
+from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from winnow.farm.history import Entry
 from winnow.farm.jobs import Job, State
 from winnow.farm.messages import (
+    Assemble,
     Failed,
     Fuzz,
     Fuzzed,
@@ -24,6 +28,27 @@ STRIKES_FOR_PROBATION = 2
 STRIKES_TO_FAIL = 6
 
 CHORE_LIMIT_S = 600.0
+
+# The first and the longest wait for a blob that cannot be read. Each is twice the one before.
+RETRY_ABSENT_S = (2.0, 300.0)
+
+Needs = Literal["trace", "logs", "plan"]
+
+
+@dataclass
+class Absence:
+    """No store in reach has a good copy of a blob. One may come back, so the job never fails."""
+
+    reason: str
+    found_s: float
+    wait_s: float = RETRY_ABSENT_S[0]
+    is_due: bool = False  # for one more try
+
+
+def _needs_of(work: Work) -> Needs:
+    if isinstance(work, Assemble):
+        return "logs"
+    return "plan" if isinstance(work, Fuzz) else "trace"
 
 
 class Progress(Struct, frozen=True):
@@ -53,6 +78,7 @@ class Run(ABC):
         self.tasks = 0  # that workers hold
         self.failure: str | None = None
         self.has_begun = job.state != "queued"
+        self.absences: dict[Needs, Absence] = {}
         self._strikes = 0
         self._struck_s = float("-inf")
         self._serial = 0
@@ -100,6 +126,7 @@ class Run(ABC):
         if not isinstance(outcome, Failed) and self._take_outcome(task.work, outcome):
             self.tasks -= 1
             self._strikes = 0
+            self.absences.pop(_needs_of(task.work), None)
             return
         if not isinstance(outcome, Failed):
             outcome = Failed("a worker's answer did not fit its task", "task")
@@ -107,6 +134,23 @@ class Run(ABC):
         self._give_back(task.work, outcome.reason, was_tried=outcome.blame == "task")
         if outcome.blame == "task":
             self.strike(outcome.reason, began_s, now_s)
+        elif outcome.blame == "blob":
+            self._back_off(_needs_of(task.work), outcome.reason, began_s, now_s)
+
+    def retry_absent(self, now_s: float) -> None:
+        for absence in self.absences.values():
+            absence.is_due = now_s >= absence.found_s + absence.wait_s
+
+    def _may_try(self, needs: Needs) -> bool:
+        return needs not in self.absences or self.absences[needs].is_due
+
+    def _back_off(self, needs: Needs, reason: str, began_s: float, now_s: float) -> None:
+        absence = self.absences.get(needs)
+        if absence is None:
+            self.absences[needs] = Absence(reason, now_s)
+        elif began_s >= absence.found_s:
+            wait_s = min(2 * absence.wait_s, RETRY_ABSENT_S[1])
+            self.absences[needs] = Absence(absence.reason, now_s, wait_s)
 
     def lose(self, task: Task, reason: str) -> None:
         """The task is fenced off: it has stopped, or can never start."""
@@ -128,7 +172,17 @@ class Run(ABC):
         self._strikes = max(self._strikes - 1, 0)
 
     def progress(self) -> Progress:
-        return self._progress() if self.failure is None else Progress("failed", self.failure)
+        if self.failure is not None:
+            return Progress("failed", self.failure)
+        progress = self._progress()
+        if progress.state != "running" or not self.absences:
+            return progress
+        needs, absence = next(iter(self.absences.items()))
+        reason = (
+            f"waiting for a good copy of its {needs} ({absence.reason});"
+            " bring back a store that has one, or cancel the job"
+        )
+        return replace(progress, reason=reason)
 
     def _open_state(self) -> State:
         return "running" if self.has_begun else "queued"
@@ -146,7 +200,7 @@ class CampaignRun(Run):
         return self._outcome is not None or self.failure is not None
 
     def _wants(self) -> tuple[int, int]:
-        return int(not self.tasks and not self.is_over), 0
+        return int(not self.tasks and not self.is_over and self._may_try("plan")), 0
 
     def _next_work(self, speculative: bool) -> tuple[Work, float]:
         campaign = self.job.campaign

@@ -43,7 +43,7 @@ class Claim(Struct, array_like=True, gc=False):
     cost_s: float = 0.0  # of its next task
     owed_s: float = 0.0
     urgent: int = 0  # tasks that may not wait for a worker to come free
-    is_resuming: bool = False  # it was taken over, and has had no worker since
+    is_resuming: bool = False  # it lost a coordinator or a worker, and awaits its next replay
     share: float = 0.0
 
     @property

@@ -23,7 +23,7 @@ from winnow.farm.messages import (
     Task,
     ToWorker,
 )
-from winnow.farm.store.interface import Bus, StoreError
+from winnow.farm.store.interface import Bus, DamagedError, NoSuchBlobError, StoreError
 
 logger = logging.getLogger(__name__)
 
@@ -57,6 +57,7 @@ class _Duty:
     outcome: Outcome | None = None
     permit_until_s: float = float("-inf")
     wants_permit: bool = False
+    has_started: bool = False
 
 
 class Worker:
@@ -118,6 +119,7 @@ class Worker:
             task=duty.task.id if duty else None,
             outcome=duty.outcome if duty else None,
             wants_permit=duty is not None and duty.wants_permit,
+            has_started=duty is not None and duty.has_started,
             warm_job=self._performer.warm_job,
             referrals=self._referrals,
             failures=self._failures,
@@ -206,6 +208,11 @@ class Worker:
     async def _run(self, duty: _Duty) -> None:
         try:
             outcome = await self._performer.perform(duty.task, lambda: self._permit(duty))
+        except (DamagedError, NoSuchBlobError) as error:
+            # Any worker would have met with the same, so this one has no cause to rest.
+            logger.warning("task %s must wait: %s", duty.task.id, error)
+            duty.outcome = Failed(str(error), "blob")
+            return
         except (StoreError, OSError) as error:
             outcome = Failed(f"worker {self.session}: {error}", "worker")
         except Exception as error:
@@ -233,7 +240,7 @@ class Worker:
                 self._has_news.set()
             self._permit_came.clear()
             await self._permit_came.wait()
-        duty.wants_permit = False
+        duty.wants_permit, duty.has_started = False, True
         return duty.permit_until_s
 
 

@@ -23,7 +23,7 @@ from winnow.farm.messages import (
     Task,
     pack_outline,
 )
-from winnow.farm.store.interface import MAX_APPEND_BYTES, Blobs, NoSuchBlobError, StoreError
+from winnow.farm.store.interface import MAX_APPEND_BYTES, Blobs, StoreError
 from winnow.farm.worker import chores
 from winnow.farm.worker.booth import Booth, ChildFailedError
 from winnow.farm.worker.chores import Answer, Chore
@@ -82,7 +82,7 @@ class SandboxedPerformer:
                     return await self._assemble(task, task.work)
                 case Fuzz():
                     return await self._fuzz(task, task.work)
-        except (BadInputError, ChildFailedError, NoSuchBlobError) as error:
+        except (BadInputError, ChildFailedError) as error:
             self._sandbox.require_room()
             return Failed(str(error)[-MAX_REASON_LENGTH:], "task")
 

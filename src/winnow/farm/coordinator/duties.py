@@ -1,0 +1,67 @@
+"""What a coordinator knows of its workers, and of the tasks that they hold."""
+
+from dataclasses import dataclass, field
+
+from winnow.farm.coordinator.runs import Run
+from winnow.farm.coordinator.scheduler import Claim
+from winnow.farm.jobs import CAMPAIGNS
+from winnow.farm.messages import Call, Replay, Task
+
+# When more jobs are in a hurry than there are workers, each still gets as far as starting: its
+# task is safe from pre-emption for the first of these times, or until it starts, up to the second.
+SAFE_FOR_S = (2.0, 10.0)
+
+
+@dataclass(eq=False)
+class Duty:
+    worker: "Worker"
+    task: Task
+    run: Run
+    speculative: bool
+    began_s: float
+    is_hurried: bool = False  # its job went before the others
+    permit_until_s: float | None = None
+    permit_needs: int = 0  # the permit counts once the run has saved this many entries
+    is_sent: bool = False
+    is_held: bool = False  # the worker has said so
+    has_started: bool = False  # a replay, by the worker's word
+    stop_reason: str | None = None
+
+    @property
+    def is_replay(self) -> bool:
+        return isinstance(self.task.work, Replay)
+
+    def is_safe(self, now_s: float) -> bool:
+        least_s, most_s = SAFE_FOR_S
+        return self.is_hurried and now_s - self.began_s <= (least_s if self.has_started else most_s)
+
+
+@dataclass(eq=False)
+class Worker:
+    call: Call  # its latest
+    heard_s: float
+    duty: Duty | None = None
+
+
+@dataclass(eq=False)
+class Holding:
+    """A run, and the workers that it has."""
+
+    run: Run
+    claim: Claim
+    is_first_of_group: bool
+    duties: dict[str, Duty] = field(default_factory=dict)
+    counted: tuple[int, int] = (0, 0)  # its part of the claim's `waiting` and `spare_waiting`
+    # When it lost a coordinator or a worker, if none of its replays has started since.
+    interrupted_s: float | None = None
+
+    def interrupt(self, now_s: float) -> None:
+        if self.interrupted_s is None and self.claim.group != CAMPAIGNS:
+            self.interrupted_s = now_s
+
+    @property
+    def is_resuming(self) -> bool:
+        """It goes first until a worker has one of its replays. A chore is no substitute."""
+        if self.interrupted_s is None or self.run.absences:
+            return False
+        return not any(duty.is_replay and not duty.stop_reason for duty in self.duties.values())
