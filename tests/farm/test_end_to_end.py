@@ -86,6 +86,11 @@ def test_a_trace_is_minimized_although_its_coordinator_and_a_worker_die(
     starts = Counter(e["attempt"] for e in logged if (e["event"], e["job"]) == ("start", job))
     assert set(starts.values()) == {1}
     assert set(ended["history"]["reports"][-1]["attempts"]) <= set(starts)
+    for row in ended["history"]["attempts"]:
+        if row["outcome"] == "reproduced":
+            assert sum(row["phases"].values()) == pytest.approx(row["seconds"])
+            assert row["seconds"] < row["timing"]["seconds"]["replay"]
+    assert {row["chore"] for row in ended["history"]["chores"]} == {"survey", "assemble"}
 
 
 def test_a_campaigns_failure_gets_a_job_and_its_code_sees_no_secret(rig: Rig) -> None:

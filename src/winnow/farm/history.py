@@ -6,8 +6,10 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from winnow.farm.messages import Timing
 from winnow.minimize import entries as search
 from winnow.minimize.entries import Verdict
+from winnow.replay.attempt import Phases
 
 
 class _Entry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
@@ -23,6 +25,7 @@ class Claimed(_Entry, frozen=True):
 
 class Outlined(_Entry, frozen=True):
     outline: bytes  # packed
+    timing: Timing | None = None
 
 
 class Permitted(_Entry, frozen=True):
@@ -37,6 +40,11 @@ class Logged(_Entry, frozen=True):
     blob: str
 
 
+class Timed(_Entry, frozen=True):
+    number: int
+    timing: Timing
+
+
 class Published(_Entry, frozen=True):
     """The file of a reported result is saved. Only now do clients hear of the result."""
 
@@ -44,9 +52,10 @@ class Published(_Entry, frozen=True):
     blob: str
     shape: str = ""
     explanation: str = ""
+    timing: Timing | None = None
 
 
-Entry = search.Entry | Claimed | Outlined | Permitted | Logged | Published
+Entry = search.Entry | Claimed | Outlined | Permitted | Logged | Timed | Published
 
 
 class Stamped(Struct, frozen=True, array_like=True):
@@ -85,6 +94,15 @@ class AttemptRow(Struct):
     cpu_s: float = 0.0
     invariant: str | None = None  # that it broke; after a miss, this is another bug
     log: str | None = None
+    timing: Timing | None = None
+    phases: Phases | None = None  # of `seconds`
+
+
+class ChoreRow(Struct):
+    chore: Literal["survey", "assemble"]
+    position: int
+    unix_s: float  # when its answer was recorded
+    timing: Timing | None
 
 
 class VerdictRow(Struct):
@@ -122,6 +140,7 @@ class History(Struct):
     verdicts: list[VerdictRow] = []
     reports: list[ReportRow] = []
     tenures: list[TenureRow] = []
+    chores: list[ChoreRow] = []
 
 
 def history_of(job_id: str, log: Iterable[bytes]) -> History:
@@ -138,6 +157,10 @@ def history_of(job_id: str, log: Iterable[bytes]) -> History:
                 attempts[number].worker = worker
             case Logged(number, blob):
                 attempts[number].log = blob
+            case Timed(number, timing):
+                attempts[number].timing = timing
+            case Outlined():
+                history.chores.append(ChoreRow("survey", position, unix_s, entry.timing))
             case search.Ended() | search.Lost():
                 _close(attempts[entry.number], entry, unix_s)
             case search.Sealed(subsequence, verdict, misses):
@@ -145,6 +168,7 @@ def history_of(job_id: str, log: Iterable[bytes]) -> History:
             case search.Reported():
                 history.reports.append(_report_row(entry, position, unix_s))
             case Published(subsequence, blob):
+                history.chores.append(ChoreRow("assemble", position, unix_s, entry.timing))
                 for report in history.reports:
                     if report.subsequence == subsequence:
                         report.result = blob
@@ -161,7 +185,7 @@ def _close(row: AttemptRow, entry: search.Ended | search.Lost, unix_s: float) ->
         return
     attempt = entry.attempt
     row.outcome, row.reason, row.run_id = attempt.outcome, attempt.reason, attempt.run_id
-    row.seconds, row.cpu_s = attempt.seconds, attempt.cpu_s
+    row.seconds, row.cpu_s, row.phases = attempt.seconds, attempt.cpu_s, attempt.phases
     row.invariant = attempt.violation.invariant if attempt.violation else None
 
 

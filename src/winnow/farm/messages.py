@@ -94,19 +94,36 @@ class Task(Struct, frozen=True):
     limit_s: float  # far more than it should take
 
 
+# "load" is starting a sandbox, parsing the trace and preparing its replays.
+Activity = Literal[
+    "idle", "fetch", "load", "permit", "replay", "save", "survey", "assemble", "fuzz"
+]
+
+
+class Timing(Struct, frozen=True):
+    """Where a task's time went, by its worker's clock. Nothing is decided by it."""
+
+    began_unix_s: float
+    ended_unix_s: float
+    seconds: dict[Activity, float]  # "idle" is the time since the worker's task before
+
+
 class Surveyed(_Tagged, frozen=True):
     outline: bytes  # packed
+    timing: Timing | None = None
 
 
 class Assembled(_Tagged, frozen=True):
     blob: str
     shape: str = ""  # these two are empty if the result could not be explained
     explanation: str = ""
+    timing: Timing | None = None
 
 
 class Replayed(_Tagged, frozen=True):
     attempt: Attempt
     log: str | None = None
+    timing: Timing | None = None
 
 
 class Fuzzed(_Tagged, frozen=True):
@@ -136,6 +153,7 @@ class Call(_Tagged, frozen=True):
     referrals: int = 0  # since its last task
     failures: int = 0  # of its latest tasks, in a row
     resting: bool = False  # it takes no task for now
+    spent_s: dict[Activity, float] = {}  # since its last call
 
 
 class Order(_Tagged, frozen=True):

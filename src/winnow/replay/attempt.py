@@ -50,6 +50,16 @@ class Tally(Struct):
     timed_out: int = 0
 
 
+class Phases(Struct, frozen=True):
+    """Where an attempt's seconds went."""
+
+    plan_s: float
+    startup_s: float  # until the network had first settled
+    inputs_s: float  # until the last input was in
+    ending_s: float  # until the outcome was known: for a hit, mostly `grace`
+    teardown_s: float
+
+
 class Attempt(Struct, frozen=True):
     """One replay of a subsequence, from a cold start."""
 
@@ -68,3 +78,4 @@ class Attempt(Struct, frozen=True):
     binding_ids: tuple[int, ...] | None = None
     has_run: bool = True  # False if the controller did not start, or flooded; it then has no log
     tally: Tally = msgspec.field(default_factory=Tally)
+    phases: Phases | None = None

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from winnow.replay.attempt import ATTEMPT, MAX_LISTED_ORDERINGS, Attempt, Subsequence
+from winnow.replay.attempt import ATTEMPT, MAX_LISTED_ORDERINGS, Attempt, Phases, Subsequence
 from winnow.replay.departures import explain_miss
 from winnow.replay.gate import Gate, Go
 from winnow.replay.parts import Parts
@@ -81,13 +81,25 @@ class Replayer:
             ordering_ids=plan.ordering_ids if is_listed else None,
         )
         replay = self._replay_of(plan)
+        planned_s = time.monotonic()
         try:
             with open_run(header, replay.gate, log, self._options, plan.quiet_s) as run:
                 replay.play(run)
                 attempt = replay.judge(attempt)
+                judged_s, played_s = time.monotonic(), run.testbed.poller.tick()
                 run.testbed.stop()  # only then is the controller's CPU time known
+                ended_s = time.monotonic()
+                inputs_s = replay.last_input_s - run.startup_s
+                ending_s = played_s - replay.last_input_s
+                phases = Phases(
+                    plan_s=planned_s - began_s,
+                    startup_s=judged_s - planned_s - inputs_s - ending_s,
+                    inputs_s=inputs_s,
+                    ending_s=ending_s,
+                    teardown_s=ended_s - judged_s,
+                )
                 cpu_s = _cpu_s() - cpu_before_s
-                attempt = replace(attempt, seconds=time.monotonic() - began_s, cpu_s=cpu_s)
+                attempt = replace(attempt, seconds=ended_s - began_s, cpu_s=cpu_s, phases=phases)
                 attachments = {ATTEMPT: msgspec.msgpack.encode(attempt)}
                 if keeps_plan:
                     attachments[PLAN] = msgspec.msgpack.encode(plan)
@@ -128,6 +140,10 @@ class Replay:
         self._drift = ""
         self._cpu_wait_before_s = own_cpu_wait_s()
         self._cpu_before_s = time.process_time()
+
+    @property
+    def last_input_s(self) -> float:
+        return max(self._input_times_s.values(), default=self._run.startup_s)
 
     def _master(self) -> int | None:
         return self._run.testbed.network.leading_replica()
@@ -175,9 +191,8 @@ class Replay:
     def _linger(self) -> None:
         """Gives timers the time that they had in the recording, unless the violation comes."""
         run, testbed, ending = self._run, self._run.testbed, self._plan.ending
-        last_input_s = max(self._input_times_s.values(), default=run.startup_s)
         until_s = max(
-            [last_input_s + ending.after_last_input_s]
+            [self.last_input_s + ending.after_last_input_s]
             + [
                 self._input_times_s[number] + seconds
                 for number, seconds in ending.after_inputs_s.items()

@@ -12,6 +12,7 @@ from winnow.farm.messages import Failed, Fuzz, Outcome, Task
 from winnow.farm.store.memory import MemoryStorage
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.trace.target import Target
@@ -27,7 +28,8 @@ async def _fuzz(command: str, folder: Path, limit_s: float = 120) -> Outcome:
 
     blobs, sandbox = MemoryStorage().blobs, Sandbox("none", (), folder)
     outbox = Outbox(folder / "outbox", blobs, offer)
-    performer = SandboxedPerformer(sandbox, Installer(sandbox, False), blobs, outbox, folder, "me")
+    installer = Installer(sandbox, False)
+    performer = SandboxedPerformer(sandbox, installer, blobs, outbox, folder, "me", Meter())
     plan = CampaignPlan(Target("test", ("sh", "-c", command)), load_topology("ring:4"))
     campaign = Campaign(await blobs.put(msgspec.msgpack.encode(plan)), seed=1, events=100)
     try:

@@ -62,6 +62,14 @@ class _FarmCollector(Collector):
             "waiting_tasks", "Tasks that want a worker.", sum(s.waiting for s in view.shares)
         )
         yield from _replay_metrics()
+        worker_time = CounterMetricFamily(
+            "winnow_worker_seconds",
+            "The time of the workers that call this coordinator, and whether tasks were waiting.",
+            labels=("activity", "tasks"),
+        )
+        for labels, seconds in self._coordinator.worker_time.seconds.items():
+            worker_time.add_metric(labels, seconds)
+        yield worker_time
 
 
 def _replay_metrics() -> Iterator[Metric]:

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Iterable
 
 from winnow.farm.coordinator.runs import CHORE_LIMIT_S, Progress, Run
-from winnow.farm.history import Claimed, Entry, Logged, Outlined, Permitted, Published
+from winnow.farm.history import Claimed, Entry, Logged, Outlined, Permitted, Published, Timed
 from winnow.farm.jobs import Job
 from winnow.farm.messages import (
     Assemble,
@@ -159,14 +159,14 @@ class MinimizeRun(Run):
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
-            case Survey(), Surveyed(outline):
+            case Survey(), Surveyed(outline, timing):
                 self._chore = None
                 if self._search is None:
-                    self._record(Outlined(outline))
-            case Assemble(certificate), Assembled(blob, shape, explanation):
+                    self._record(Outlined(outline, timing))
+            case Assemble(certificate), Assembled(blob, shape, explanation, timing):
                 self._chore = None
                 self._record(
-                    Published(certificate.subsequence.identity(), blob, shape, explanation)
+                    Published(certificate.subsequence.identity(), blob, shape, explanation, timing)
                 )
             case Replay(), Replayed():
                 return self._take_attempt(work, outcome)
@@ -183,6 +183,8 @@ class MinimizeRun(Run):
             self._record(Ended(replay.number, replayed.attempt))
         except LedgerError:
             return False
+        if replayed.timing is not None:
+            self._record(Timed(replay.number, replayed.timing))
         count_replay(replayed.attempt, in_batch=replay.keep_log)
         self._answers += 1
         self.cost_s += (replayed.attempt.seconds - self.cost_s) / 3
@@ -207,7 +209,7 @@ class MinimizeRun(Run):
 
     def _apply(self, entry: Entry) -> None:
         match entry:
-            case Claimed() | Permitted():
+            case Claimed() | Permitted() | Timed():
                 pass
             case Outlined(packed):
                 outline = unpack_outline(packed)

@@ -13,6 +13,7 @@ from winnow.farm.coordinator.admission import Peers, admit, home_of
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.keeper import RETRY_S, Keeper
 from winnow.farm.coordinator.scheduler import Bulletin
+from winnow.farm.coordinator.worker_time import WorkerTime
 from winnow.farm.desk import Desk
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Call, Found, Taken, ToCoordinator, ToWorker
@@ -48,6 +49,7 @@ class Coordinator:
         self.triage = Triage(storage.ledger, self.catalog)
         self.dispatcher = Dispatcher(session, campaign_share, _now_s)
         self.peers = Peers(session)
+        self.worker_time = WorkerTime(round(messages.CALL_EVERY_S / TICK_S))
         self._limits = limits
         self._keepers: dict[str, tuple[Keeper, asyncio.Task[None]]] = {}
         self._findings: set[str] = set()
@@ -96,6 +98,8 @@ class Coordinator:
         rolled_s, announced = float("-inf"), EMPTY
         while True:
             now_s = _now_s()
+            scheduler = self.dispatcher.scheduler
+            self.worker_time.look(sum(each.waiting for each in scheduler.claims), scheduler.idle)
             bulletin = self.dispatcher.tick(now_s)
             is_roll_due = now_s - rolled_s >= ROLL_EVERY_S
             if self.is_current and is_roll_due:
@@ -160,6 +164,7 @@ class Coordinator:
             logger.warning("a worker's message makes no sense (another version?): %s", error)
             return
         if isinstance(message, Call):
+            self.worker_time.count(message.spent_s)
             self.dispatcher.hear(message, _now_s())
             self._act()
         elif message.trace not in self._findings and len(self._findings) < MAX_FINDINGS_AT_ONCE:

@@ -36,7 +36,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             outbox = Outbox(folder / "outbox", storage.blobs, worker.offer)
             installer = Installer(sandbox, config.may_install)
             performer = SandboxedPerformer(
-                sandbox, installer, storage.blobs, outbox, folder, worker.session
+                sandbox, installer, storage.blobs, outbox, folder, worker.session, worker.meter
             )
             try:
                 async with asyncio.TaskGroup() as tasks:

@@ -10,20 +10,28 @@ from dataclasses import dataclass
 from typing import Protocol
 
 import msgspec
+from msgspec.structs import replace
 
 from winnow.farm import messages
 from winnow.farm.messages import (
     CALL_EVERY_S,
+    Activity,
+    Assemble,
     Call,
     Failed,
     Found,
+    Fuzz,
+    Fuzzed,
     Order,
     Outcome,
+    Replay,
+    Survey,
     Taken,
     Task,
     ToWorker,
 )
 from winnow.farm.store.interface import Bus, DamagedError, NoSuchBlobError, StoreError
+from winnow.farm.worker.meter import Meter
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +42,13 @@ ROLL_LASTS_S = 1.5
 FINDING_PATIENCE_S = 10.0
 REST_S = 0.5
 LONGEST_REST_S = 8.0
+
+_FIRST_ACTIVITY: dict[type, Activity] = {
+    Survey: "survey",
+    Replay: "load",
+    Assemble: "assemble",
+    Fuzz: "fuzz",
+}
 
 _decoder: msgspec.msgpack.Decoder[ToWorker] = msgspec.msgpack.Decoder(ToWorker)
 
@@ -63,6 +78,7 @@ class _Duty:
 class Worker:
     def __init__(self, session: str, bus: Bus, chance: random.Random) -> None:
         self.session = session
+        self.meter = Meter()
         self._bus = bus
         self._chance = chance
         self._roll: dict[str, float] = {}
@@ -124,6 +140,7 @@ class Worker:
             referrals=self._referrals,
             failures=self._failures,
             resting=now_s < self._rest_until_s,
+            spent_s=self.meter.tell(),
         )
         subject = messages.coordinator_subject(self._coordinator)
         await self._bus.publish(subject, msgspec.msgpack.encode(call))
@@ -206,6 +223,7 @@ class Worker:
             duty.runner.cancel()
 
     async def _run(self, duty: _Duty) -> None:
+        self.meter.turn_to(_FIRST_ACTIVITY[type(duty.task.work)])
         try:
             outcome = await self._performer.perform(duty.task, lambda: self._permit(duty))
         except (DamagedError, NoSuchBlobError) as error:
@@ -218,6 +236,10 @@ class Worker:
         except Exception as error:
             logger.exception("task %s", duty.task.id)
             outcome = Failed(f"worker {self.session}: {error!r}", "task")
+        finally:
+            timing = self.meter.end_task()
+        if not isinstance(outcome, Failed | Fuzzed):
+            outcome = replace(outcome, timing=timing)
         if isinstance(outcome, Failed):
             logger.warning("task %s failed: %s", duty.task.id, outcome.reason)
         # A broken worker fails fast, and would otherwise swallow more tasks than any other.
@@ -233,6 +255,7 @@ class Worker:
             self._has_news.set()
 
     async def _permit(self, duty: _Duty) -> float:
+        self.meter.turn_to("permit")
         # A permit that is about to run out would not survive the way to the sandbox.
         while _now_s() > duty.permit_until_s - 0.25:
             if not duty.wants_permit:
@@ -241,6 +264,7 @@ class Worker:
             self._permit_came.clear()
             await self._permit_came.wait()
         duty.wants_permit, duty.has_started = False, True
+        self.meter.turn_to("replay")
         return duty.permit_until_s
 
 

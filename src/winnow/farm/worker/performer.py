@@ -29,6 +29,7 @@ from winnow.farm.worker.booth import Booth, ChildFailedError
 from winnow.farm.worker.chores import Answer, Chore
 from winnow.farm.worker.disk import BlobCache, Outbox, ReplayLog
 from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.node import Permit
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.report.shape import MAX_SHAPE_LENGTH
@@ -55,11 +56,13 @@ class SandboxedPerformer:
         outbox: Outbox,
         folder: Path,
         worker: str,
+        meter: Meter,
     ) -> None:
         self._sandbox = sandbox
         self._installer = installer
         self._blobs = blobs
         self._outbox = outbox
+        self._meter = meter
         self._cache = BlobCache(folder / "cache", blobs)
         self._log = ReplayLog(folder / "replays.jsonl", worker)
         self._booth: Booth | None = None
@@ -130,7 +133,8 @@ class SandboxedPerformer:
         return Replayed(attempt, await self._save(answer.file) if answer.file else None)
 
     async def _assemble(self, task: Task, work: Assemble) -> Outcome:
-        logs = {number: await self._blobs.get(blob) for number, blob in work.logs.items()}
+        with self._meter.during("fetch"):
+            logs = {number: await self._blobs.get(blob) for number, blob in work.logs.items()}
         await self._enter(task)
         answer = await self._ask(task, chores.BuildResult(work.certificate, logs))
         if answer.file is None:
@@ -158,11 +162,12 @@ class SandboxedPerformer:
     async def _save(self, data: bytes) -> str:
         """Waits out a failure of storage, since a replay costs more than the wait."""
         give_up_s = time.monotonic() + SAVE_PATIENCE_S
-        while time.monotonic() < give_up_s:
-            with suppress(StoreError):
-                return await self._blobs.put(data)
-            await asyncio.sleep(0.5)
-        return await self._blobs.put(data)
+        with self._meter.during("save"):
+            while time.monotonic() < give_up_s:
+                with suppress(StoreError):
+                    return await self._blobs.put(data)
+                await asyncio.sleep(0.5)
+            return await self._blobs.put(data)
 
     async def _enter(self, task: Task) -> None:
         if self._job != task.job or self._booth is None or not self._booth.is_alive:
@@ -172,8 +177,11 @@ class SandboxedPerformer:
 
     async def _load(self, task: Task, trace: str) -> None:
         await self._enter(task)
-        if not self._is_loaded:
+        if self._is_loaded:
+            return
+        with self._meter.during("fetch"):
             data = await self._cache.get(trace)
+        with self._meter.during("load"):
             cover = await asyncio.to_thread(parse_cover, data)
             await self._installer.provide(cover.header.target)
             await self._ask(task, chores.Load(data))

@@ -1,0 +1,108 @@
+"""What one task costs a one-core worker: the real sandbox and replays, with storage in memory.
+
+For each trace, a worker that comes from another job replays the bare cause, which should hit, then
+the cause less its last input, which should miss, and then the cause again.
+"""
+
+import argparse
+import asyncio
+import math
+import os
+import statistics
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from bench.corpus import BUGS, SIZES, Case, make_case
+from bench.farm.rig import machine
+from bench.main import choose_mix
+from winnow.farm.messages import Replay, Replayed, Survey, Task, Work
+from winnow.farm.store.memory import MemoryStorage
+from winnow.farm.worker.disk import Outbox
+from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.meter import Meter
+from winnow.farm.worker.performer import SandboxedPerformer
+from winnow.farm.worker.sandbox import choose_sandbox
+from winnow.replay.attempt import Subsequence
+
+Row = dict[str, float]
+
+
+class Bench:
+    def __init__(self, folder: Path) -> None:
+        async def offer(campaign: str, trace: str) -> None:
+            return None
+
+        self.rows: dict[str, list[Row]] = {}
+        self._blobs = MemoryStorage().blobs
+        self._meter = Meter()
+        sandbox = choose_sandbox("auto", [], folder)
+        outbox = Outbox(folder / "outbox", self._blobs, offer)
+        self.performer = SandboxedPerformer(
+            sandbox, Installer(sandbox, False), self._blobs, outbox, folder, "bench", self._meter
+        )
+
+    async def visit(self, case: Case) -> None:
+        trace = await self._blobs.put(case.path.read_bytes())
+        cause, less_one = Subsequence(tuple(case.cause)), Subsequence(tuple(case.cause[:-1]))
+        await self._do("survey", case, f"{trace}-surveyed", Survey(trace))
+        await self._do("first, with a log", case, trace, Replay(trace, 0, cause, keep_log=True))
+        await self._do("less one", case, trace, Replay(trace, 1, less_one, keep_log=False))
+        await self._do("cause", case, trace, Replay(trace, 2, cause, keep_log=False))
+
+    async def _do(self, kind: str, case: Case, job: str, work: Work) -> None:
+        async def permit() -> float:
+            self._meter.turn_to("replay")
+            return math.inf
+
+        self._meter.turn_to("load")
+        outcome = await self.performer.perform(Task("task", job, work, 600), permit)
+        timing = self._meter.end_task()
+        row: Row = {name: spent_s for name, spent_s in timing.seconds.items() if name != "idle"}
+        row["all"] = timing.ended_unix_s - timing.began_unix_s
+        result = type(outcome).__name__
+        if isinstance(outcome, Replayed) and outcome.attempt.phases:
+            result = outcome.attempt.outcome
+            row |= msgspec.structs.asdict(outcome.attempt.phases) | {"cpu_s": outcome.attempt.cpu_s}
+        print(f"{case.bug:<18}{kind:<18}{result:<13}{_spelled(row)}", flush=True)
+        self.rows.setdefault(kind, []).append(row)
+
+
+def _spelled(row: Row) -> str:
+    return "  ".join(f"{name} {seconds:.2f}" for name, seconds in row.items())
+
+
+async def measure(cases: list[Case]) -> None:
+    with tempfile.TemporaryDirectory(prefix="winnow-bench-") as folder:
+        bench = Bench(Path(folder))
+        try:
+            for case in cases:
+                await bench.visit(case)
+        finally:
+            await bench.performer.close()
+    print(f"medians, in seconds ({machine()})")
+    for kind, rows in bench.rows.items():
+        medians = {name: statistics.median(row.get(name, 0) for row in rows) for name in rows[-1]}
+        print(f"{kind:<18}{_spelled(medians)}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--bugs", nargs="+", choices=BUGS, default=list(BUGS))
+    parser.add_argument("--size", choices=SIZES, default="full")
+    parser.add_argument("--seed", type=int, default=6000, help="as for bench.main")
+    parser.add_argument("--corpus", type=Path, default=Path("out/corpus"), help="keeps the traces")
+    parser.add_argument("--core", type=int, default=max(os.sched_getaffinity(0)))
+    arguments = parser.parse_args()
+
+    seeds = {
+        bug: seed for seed, bug in enumerate(choose_mix(len(BUGS), arguments.seed), arguments.seed)
+    }
+    cases = [make_case(bug, seeds[bug], arguments.size, arguments.corpus) for bug in arguments.bugs]
+    os.sched_setaffinity(0, {arguments.core})
+    asyncio.run(measure(cases))
+
+
+if __name__ == "__main__":
+    main()
