@@ -55,3 +55,12 @@ def test_with_a_store_silent_it_takes_a_witness() -> None:
 def test_three_empty_disks_never_found_a_new_farm_behind_the_backs_of_two() -> None:
     assert way(INTACT, INTACT, blank=True, waited_s=10**6) is Way.WAIT
     assert way(INTACT, INTACT, INTACT, INTACT, blank=True) is Way.OWN_DISK
+
+
+def test_a_launcher_that_only_restarts_its_server_does_not_wait_for_silent_stores() -> None:
+    others = [Report(name, "serving", intact=True) for name in ("store2", "store3")]
+    for intact, way in [(True, Way.OWN_DISK), (False, Way.WAIT)]:
+        decision = decide(
+            intact=intact, blank=False, vouched=False, others=others, waited_s=1, has_stamped=True
+        )
+        assert decision.way is way

@@ -56,9 +56,18 @@ def gone_back(others: Sequence[Report], stamps_when_running: Mapping[str, int]) 
 
 
 def decide(
-    *, intact: bool, blank: bool, vouched: bool, others: Sequence[Report], waited_s: float
+    *,
+    intact: bool,
+    blank: bool,
+    vouched: bool,
+    others: Sequence[Report],
+    waited_s: float,
+    has_stamped: bool = False,
 ) -> Decision:
-    """`others` are the reports of the group's other stores, of those that answer."""
+    """`others` are the reports of the group's other stores, of those that answer.
+
+    A launcher that `has_stamped` since it started knows the last stamp better than any witness.
+    """
     all_answer = len(others) == REPLICAS - 1
     if intact:
         # Stores that are still catching up may need this one's vote in order to finish.
@@ -83,6 +92,8 @@ def decide(
         return Decision(Way.WAIT, f"its disk is empty, and a new farm needs all {REPLICAS} stores")
     if sum(other.intact for other in others) < QUORUM - 1:
         return Decision(Way.WAIT, f"fewer than {QUORUM} stores with good disks answer")
+    if has_stamped:
+        return Decision(Way.OWN_DISK, "its launcher saw this disk get its last stamp")
     if waited_s < GRACE_S:
         return Decision(Way.WAIT, "giving the silent stores time to answer")
     if not vouched:

@@ -9,6 +9,7 @@ import bisect
 import os
 import re
 import struct
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -37,6 +38,10 @@ class Located(Struct, frozen=True):
     @property
     def end(self) -> int:
         return self.start + self.size_bytes + _CHECKSUM_BYTES
+
+    @property
+    def is_deleted(self) -> bool:
+        return bool(self.sequence & _DELETED)
 
     def data_in(self, content: bytes) -> bytes:
         return content[self.start : self.start + self.size_bytes]
@@ -75,7 +80,7 @@ def read_block(path: Path, stream: str) -> Block:
     offset = 0
     while offset < len(content):
         found = _locate(content, offset, path)
-        if found and found.sequence & _DELETED and not found.subject and not found.size_bytes:
+        if found and found.is_deleted and not found.subject and not found.size_bytes:
             block.deleted.add(found.sequence & ~_DELETED)
             offset = found.end
         elif found and is_good(Stored(found.sequence, found.subject, found.data_in(content))):
@@ -132,12 +137,17 @@ def is_one_torn_message(tail: bytes) -> bool:
     return True
 
 
-def highest_sequence(path: Path) -> int:
-    content = path.read_bytes()
-    highest = offset = 0
+def framed_in(content: bytes, path: Path) -> Iterator[Located]:
+    """A block's messages, good or not, up to the first frame that is spoilt."""
+    offset = 0
     while found := _locate(content, offset, path):
-        highest, offset = max(highest, found.sequence & ~_DELETED), found.end
-    return highest
+        yield found
+        offset = found.end
+
+
+def highest_sequence(path: Path) -> int:
+    messages = framed_in(path.read_bytes(), path)
+    return max((found.sequence & ~_DELETED for found in messages), default=0)
 
 
 def snapshot_sequence(raft_folder: Path) -> int:

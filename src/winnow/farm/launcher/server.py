@@ -241,6 +241,15 @@ class Replica(Struct, frozen=True):
     leader: str | None
 
 
+class RaftState(Struct, frozen=True):
+    """How far the server has got in one Raft group's log."""
+
+    last_term: int = msgspec.field(name="pterm")
+    last_index: int = msgspec.field(name="pindex")
+    committed: int
+    applied: int
+
+
 class Monitor:
     """Questions to our own server. Each may raise NoAnswerError."""
 
@@ -265,7 +274,14 @@ class Monitor:
             for stream in account.get("stream_detail") or []
         }
 
-    async def _ask(self, topic: str, **options: bool) -> dict[str, Any]:
+    async def raft_states(self) -> dict[str, RaftState]:
+        """By the name of the Raft group."""
+        groups: dict[str, object] = {}
+        for account in ("ledger", "blobs"):
+            groups |= (await self._ask("RAFTZ", account=account)).get(account) or {}
+        return msgspec.convert(groups, dict[str, RaftState])
+
+    async def _ask(self, topic: str, **options: bool | str) -> dict[str, Any]:
         request = {"server_name": self._link.name, "exact_match": True, **options}
         subject = f"$SYS.REQ.SERVER.PING.{topic}"
         reply = await self._link.ask(subject, msgspec.json.encode(request), timeout_s=2)

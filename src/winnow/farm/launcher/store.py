@@ -13,7 +13,7 @@ from typing import TypeVar
 from msgspec import structs
 
 from winnow.farm.config import REPLICAS, StoreAddress, StoreConfig, load_config
-from winnow.farm.launcher import admission
+from winnow.farm.launcher import admission, raft_log, standing
 from winnow.farm.launcher.admission import Decision, Way
 from winnow.farm.launcher.disk import EVERYTHING, Disk
 from winnow.farm.launcher.recovery import Recovery
@@ -26,7 +26,7 @@ from winnow.farm.launcher.server import (
     server_on_its_own,
     stream_settings,
 )
-from winnow.farm.launcher.watch import StopServerError, Watch, ledger_with_holes
+from winnow.farm.launcher.watch import DeadEndError, StopServerError, Watch, ledger_with_holes
 from winnow.farm.operate.ports import require_free
 from winnow.farm.store.interface import StoreError
 from winnow.farm.store.links import Link, NoAnswerError
@@ -42,6 +42,9 @@ LAST_SHARE_OF_RESERVE = 1 / 8
 FORGIVE_S = 600.0
 # How long a server on its own may take to open its Raft logs. A damaged one never opens.
 RAFT_LOGS_S = 5.0
+# How long a dead end must last before the server is restarted for it. Any follower may seem to have
+# one for a moment after an election.
+DEAD_END_S = 1.0
 
 _FULL = Decision(Way.WAIT, "its disk is full")
 
@@ -63,7 +66,9 @@ class Store:
         self._watch: Watch | None = None
         self._waiting_for = "starting"
         self._free_bytes = self._disk.free_bytes()
-        self._has_stamped = False  # then this process remembers every stamp, and needs no witness
+        self._has_stamped = False
+        self._dead_end_s = DEAD_END_S
+        self._stopped_for_dead_end = False
         self._last_suspect: str | None = None
         self._failed_twice: set[str] = set()
 
@@ -79,6 +84,7 @@ class Store:
                 try:
                     await self._be_admitted()
                     await self._inspect()
+                    await self._drop_dead_ends()
                     await self._serve()
                 except* StopServerError as stops:
                     self._note_stop(_first(stops))
@@ -111,6 +117,8 @@ class Store:
             detail=watch.complaint(),
             in_touch=watch.in_touch,
             positions={name: replica.last_sequence for name, replica in watch.replicas.items()},
+            applied_terms=watch.applied_terms,
+            behind=watch.behind,
             wants_restart=watch.reason_to_restart is not None,
             leads=watch.leads,
             ledger_lost=watch.ledger_lost,
@@ -123,6 +131,10 @@ class Store:
 
     def _note_stop(self, stop: StopServerError) -> None:
         logger.warning("the server was stopped: %s", stop)
+        self._stopped_for_dead_end = isinstance(stop, DeadEndError)
+        if self._stopped_for_dead_end:
+            # If it cannot be dropped, restarts must not keep the other streams down.
+            self._dead_end_s *= 2
         if stop.suspect is not None and stop.suspect == self._last_suspect:
             self._failed_twice.add(stop.suspect)
         self._last_suspect = stop.suspect
@@ -131,6 +143,9 @@ class Store:
         self._disk.load()
         self._wait_for("calling the roll")
         began_s = time.monotonic()
+        if self._stopped_for_dead_end:
+            # A write through the others may be waiting for this very store.
+            began_s -= admission.THROUGH_OTHERS_S
         while True:
             self._require_same_disk()
             decision = await self._decide(waited_s=time.monotonic() - began_s)
@@ -163,9 +178,10 @@ class Store:
         return admission.decide(
             intact=self._disk.intact,
             blank=self._disk.blank,
-            vouched=self._has_stamped or self._roll_call.is_vouched_for(self._address.name),
+            vouched=self._roll_call.is_vouched_for(self._address.name),
             others=self._others(),
             waited_s=waited_s,
+            has_stamped=self._has_stamped,
         )
 
     async def _commit_through_others(self) -> bool:
@@ -242,8 +258,26 @@ class Store:
             if is_settled or time.monotonic() > deadline_s:
                 return replicas
 
+    async def _drop_dead_ends(self) -> None:
+        """See `standing`. Judged by the files: the log may have grown since the server was asked.
+
+        The inspection has just checked them, and its server took a snapshot as it stopped.
+        """
+        for stream, group in self._disk.raft_groups.items():
+            folder = self._disk.raft_folder(group)
+            last = await asyncio.to_thread(raft_log.last_entry, folder)
+            kept = raft_log.snapshot(folder)
+            if last is None or kept is None or kept.index < last.committed:
+                continue
+            count = last.index - kept.index
+            if standing.is_dead_end(stream, last.term, count, self._others()):
+                logger.warning("dropping a dead end of %d entries from %s", count, stream)
+                self._disk.set_aside_raft_log(stream)
+
     async def _serve(self) -> None:
-        watch = Watch(self._bus, self._group, self._monitor, self._disk, self._others)
+        watch = Watch(
+            self._bus, self._group, self._monitor, self._disk, self._others, self._dead_end_s
+        )
         async with server_in_farm(self._config, self._address, self._disk.folder) as server:
             self._watch = watch
             try:
@@ -254,6 +288,8 @@ class Store:
             finally:
                 self._watch = None
                 self._wait_for("its server is stopping")
+                if watch.caught_up:
+                    self._dead_end_s = DEAD_END_S
                 if watch.caught_up and time.monotonic() - watch.began_s > FORGIVE_S:
                     self._last_suspect = None
                 if self._disk.has_forgotten or self._disk.was_replaced():

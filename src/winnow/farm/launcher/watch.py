@@ -8,9 +8,10 @@ import time
 from collections.abc import Callable
 
 from winnow.farm.config import QUORUM
+from winnow.farm.launcher import raft_log, standing
 from winnow.farm.launcher.disk import EVERYTHING, Disk
 from winnow.farm.launcher.scrub import ReplicaFiles, Scrub
-from winnow.farm.launcher.server import Monitor, Replica, stream_settings
+from winnow.farm.launcher.server import Monitor, RaftState, Replica, stream_settings
 from winnow.farm.store.bus import BEACON, BEACON_EVERY_S
 from winnow.farm.store.interface import StoreError
 from winnow.farm.store.links import Link, NoAnswerError
@@ -35,6 +36,10 @@ class StopServerError(Exception):
         self.suspect = suspect  # the stream whose files may be at fault, or EVERYTHING
 
 
+class DeadEndError(StopServerError):
+    """A Raft log ends in writes that a later leader has overruled (see `standing`)."""
+
+
 def ledger_with_holes(replicas: dict[str, Replica]) -> set[str]:
     """Nothing is deleted from the ledger, so counting tells whether NATS has dropped any of it."""
     ledger = replicas.get(LEDGER)
@@ -49,10 +54,12 @@ class Watch:
         monitor: Monitor,
         disk: Disk,
         others: Callable[[], list[Report]],
+        dead_end_s: float,
     ) -> None:
         self.began_s = time.monotonic()
         self.caught_up = False
         self.replicas: dict[str, Replica] = {}
+        self.applied_terms: dict[str, int] = {}
         self.ledger_lost = 0
         self._bus = bus
         self._name = bus.name
@@ -65,6 +72,10 @@ class Watch:
         self._led_at_s = self.began_s
         self._leaderless_s = LEADERLESS_S * random.uniform(1, 2)  # so that stores take turns
         self._behind_since: dict[str, tuple[int, float]] = {}
+        self._pace = standing.Pace([stream.name for stream in group.streams])
+        self._raft: dict[str, RaftState] = {}  # by stream; empty while the server does not answer
+        self._dead_end_s = dead_end_s
+        self._dead_end_since_s: dict[str, float] = {}
         self._scrubbed: set[str] = set()
         self._files = {
             stream.name: ReplicaFiles(disk.stream_folder(stream.name)) for stream in group.streams
@@ -80,6 +91,16 @@ class Watch:
             name for name, replica in self.replicas.items() if replica.leader == self._name
         )
 
+    @property
+    def behind(self) -> tuple[str, ...]:
+        others = self._others()
+        superseded = {
+            name
+            for name, state in self._raft.items()
+            if standing.is_superseded(name, state.last_term, others)
+        }
+        return tuple(sorted(superseded | self._pace.behind(time.monotonic())))
+
     def complaint(self) -> str:
         if not self.in_touch:
             return "it is in touch with too few other stores"
@@ -87,6 +108,8 @@ class Watch:
             return f"no store has a good copy of message {self.ledger_lost} of the ledger"
         if self._disk.damaged:
             return f"to be fetched afresh, being damaged: {', '.join(sorted(self._disk.damaged))}"
+        if behind := self.behind:
+            return f"behind the others in {', '.join(behind)}"
         return self.reason_to_restart or ""
 
     async def run(self) -> None:
@@ -144,8 +167,11 @@ class Watch:
     async def _keep_checking_replicas(self) -> None:
         holed_before: set[str] = set()
         while True:
-            with contextlib.suppress(NoAnswerError):
+            try:
                 self.replicas = await self._monitor.replicas()
+                await self._take_standing()
+            except NoAnswerError:
+                self._raft = {}
             for name, replica in self.replicas.items():
                 if replica.raft_group and replica.last_sequence:
                     self._disk.raft_groups[name] = replica.raft_group
@@ -156,11 +182,50 @@ class Watch:
                 self._disk.note_dropped(holed)
                 raise StopServerError("it dropped damaged messages of the ledger")
             holed_before = holed
+            self._require_no_dead_end()
             self._require_progress()
             self._require_leaders()
             await self._hand_over_damaged()
             self._restart_in_turn()
             await asyncio.sleep(CHECK_EVERY_S)
+
+    async def _take_standing(self) -> None:
+        positions = {name: replica.last_sequence for name, replica in self.replicas.items()}
+        self._pace.compare(positions, self._others(), time.monotonic())
+        states = await self._monitor.raft_states()
+        groups = {name: group for name, group in self._disk.raft_groups.items() if group in states}
+        self._raft = {name: states[group] for name, group in groups.items()}
+        for name, state in self._raft.items():
+            known = self.applied_terms.get(name, 0)
+            if known < state.last_term:
+                term = await self._applied_term(groups[name], state)
+                self.applied_terms[name] = max(known, term)
+
+    async def _applied_term(self, group: str, state: RaftState) -> int:
+        if state.applied == state.last_index:
+            return state.last_term
+        folder = self._disk.raft_folder(group)
+        try:
+            term = await asyncio.to_thread(raft_log.term_at, folder, state.applied)
+        except FileNotFoundError:
+            return 0
+        # Others drop their logs on this word, and a higher term can only be damage.
+        return term if term <= state.last_term else 0
+
+    def _require_no_dead_end(self) -> None:
+        """This does not wait its turn: the quorum may be waiting for just this replica."""
+        now_s = time.monotonic()
+        others = self._others()
+        self._dead_end_since_s = {
+            name: self._dead_end_since_s.get(name, now_s)
+            for name, state in self._raft.items()
+            if standing.is_dead_end(
+                name, state.last_term, state.last_index - state.committed, others
+            )
+        }
+        for name, since_s in self._dead_end_since_s.items():
+            if now_s - since_s >= self._dead_end_s:
+                raise DeadEndError(f"its log of {name} ends in writes that were overruled")
 
     def _require_progress(self) -> None:
         """NATS answers a failed write or a bad file by freezing a stream until a restart."""
@@ -205,7 +270,8 @@ class Watch:
         serving = self._serving()
         is_next = all(self._name < other.name for other in serving if other.wants_restart)
         is_calm = len(serving) == len(self._others())
-        if self.reason_to_restart and is_next and is_calm and len(serving) >= QUORUM:
+        current = sum(not other.behind for other in serving)
+        if self.reason_to_restart and is_next and is_calm and current >= QUORUM:
             raise StopServerError(self.reason_to_restart)
 
     def _found_damaged(self, stream: str, evidence: str) -> None:

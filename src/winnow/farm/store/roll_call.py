@@ -47,6 +47,8 @@ class Report(Struct, frozen=True):
     nearly_full: bool = False
     in_touch: bool = False  # its server has routes to enough others for a quorum
     positions: dict[str, int] = {}  # the last sequence number of each stream
+    applied_terms: dict[str, int] = {}  # for each stream, a Raft term of which it applied an entry
+    behind: tuple[str, ...] = ()  # the streams whose replicas are not known to be current
     leads: tuple[str, ...] = ()
     wants_restart: bool = False
     damaged: tuple[str, ...] = ()  # the streams whose replicas are due to be fetched afresh
@@ -58,7 +60,8 @@ class Report(Struct, frozen=True):
 
     @property
     def is_whole(self) -> bool:
-        return self.is_serving and not (self.damaged or self.wants_restart or self.ledger_lost)
+        faults = (self.behind, self.damaged, self.wants_restart, self.ledger_lost)
+        return self.is_serving and not any(faults)
 
 
 class _Datagram(Struct, frozen=True):

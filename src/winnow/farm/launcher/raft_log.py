@@ -1,0 +1,58 @@
+"""A Raft group's files, as far as we must know them to drop a dead end (see `standing`).
+
+The log is kept in blocks, as a stream is, and an entry's sequence number is its index. An entry
+begins with its leader's id (8 bytes), its term (8), and the index that was committed by then (8).
+A snapshot stands for all entries up to some index, and is named `snap.TERM.INDEX`.
+"""
+
+import re
+import struct
+from pathlib import Path
+
+from msgspec import Struct
+
+from winnow.farm.launcher import blocks
+
+_ENTRY_HEAD = struct.Struct("<8xQQ")
+
+
+class Entry(Struct, frozen=True):
+    index: int
+    term: int
+    committed: int
+
+
+def last_entry(folder: Path) -> Entry | None:
+    """Of the log proper, which may be empty."""
+    for path in reversed(blocks.blocks_in(folder)):
+        if entries := _entries_in(path):
+            return entries[-1]
+    return None
+
+
+def snapshot(folder: Path) -> Entry | None:
+    """The last entry that the newest snapshot stands for."""
+    names = (path.name for path in folder.glob("snapshots/*"))
+    matches = filter(None, (re.fullmatch(r"snap\.(\d+)\.(\d+)", name) for name in names))
+    entries = (Entry(int(match[2]), int(match[1]), int(match[2])) for match in matches)
+    return max(entries, key=lambda entry: entry.index, default=None)
+
+
+def term_at(folder: Path, index: int) -> int:
+    """Never too high, but it may be too low if the server is rewriting these files."""
+    snapped = snapshot(folder)
+    if snapped is not None and index <= snapped.index:
+        return snapped.term if index == snapped.index else 0
+    for path in reversed(blocks.blocks_in(folder)):
+        if earlier := [entry for entry in _entries_in(path) if entry.index <= index]:
+            return earlier[-1].term
+    return 0
+
+
+def _entries_in(path: Path) -> list[Entry]:
+    content = path.read_bytes()
+    return [
+        Entry(found.sequence, *_ENTRY_HEAD.unpack_from(content, found.start))
+        for found in blocks.framed_in(content, path)
+        if found.size_bytes >= _ENTRY_HEAD.size and not found.is_deleted
+    ]
