@@ -32,7 +32,8 @@ def random_rounds(seed: int) -> Iterator[str]:
         lanes = [
             [f"{name}:{role}" for name in rng.sample([*FAULTS], len(FAULTS))] for role in ROLES
         ]
-        rounds = ["+".join(together) for together in zip(*lanes, strict=True)] + [*PLOTS]
+        rounds = ["+".join(together) for together in zip(*lanes, strict=True)]
+        rounds += [name for name, plot in PLOTS.items() if plot.is_drawn]
         yield from rng.sample(rounds, len(rounds))
 
 

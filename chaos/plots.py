@@ -18,6 +18,7 @@ class Plot(NamedTuple):
 
     play: Callable[[Stage], None]
     needs_root: bool = False
+    is_drawn: bool = True  # if not, it is played only by name, and old seeds keep their rounds
 
 
 def _stores_led_by_the_leader(stage: Stage) -> list[Machine]:
@@ -149,6 +150,17 @@ def _split(stage: Stage) -> None:
         stage.wait(10, 22)
 
 
+def _split_then_lose_two(stage: Stage) -> None:
+    """As a split heals, two of the three that went on are lost. The old leader is needed again."""
+    stores = _stores_led_by_the_leader(stage)
+    minority = [*stores[:2], *stage.rng.sample(stage.lab.coordinators, 1)]
+    with stage.partitioned(minority, stage.others(minority)):
+        stage.wait(18, 24)
+    stage.wait(0, 3)
+    with _out_of_reach(stage, stores[-2:]):
+        stage.hold_a_spell("two-lost", stores[-2:], _TWO_LOST_S)
+
+
 def _bridge(stage: Stage) -> None:
     """Two pairs of stores cannot reach each other, and both reach the fifth."""
     stores = stage.rng.sample(stage.lab.stores, 5)
@@ -166,5 +178,6 @@ PLOTS = {
     "lose-two": Plot(_lose_two),
     "kill-whoever-acknowledged": Plot(_kill_whoever_acknowledged),
     "split": Plot(_split, needs_root=True),
+    "split-then-lose-two": Plot(_split_then_lose_two, needs_root=True, is_drawn=False),
     "bridge": Plot(_bridge, needs_root=True),
 }
