@@ -153,9 +153,9 @@ def _split(stage: Stage) -> None:
 def _split_then_lose_two(stage: Stage) -> None:
     """As a split heals, two of the three that went on are lost. The old leader is needed again."""
     stores = _stores_led_by_the_leader(stage)
-    minority = [*stores[:2], *stage.rng.sample(stage.lab.coordinators, 1)]
-    with stage.partitioned(minority, stage.others(minority)):
-        stage.wait(18, 24)
+    # Everyone else still reaches the old leader, and fills its log with writes that cannot commit.
+    with stage.partitioned(stores[:2], stores[2:]):
+        stage.wait(10, 20)
     stage.wait(0, 3)
     with _out_of_reach(stage, stores[-2:]):
         stage.hold_a_spell("two-lost", stores[-2:], _TWO_LOST_S)

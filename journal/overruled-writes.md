@@ -32,21 +32,24 @@ Only the last was built.
 | Have the leader take a snapshot, which a follower adopts whole | we know of no way to ask for one but a restart. That takes down the stores that work, each in turn as it comes to lead, for the sake of those that do not |
 | Fetch the replica afresh, as after damage | safe only after a write through three others, and there are none. NATS also ignores the vote of an empty log |
 | Send NATS a forged Raft message that cuts the log | one wrong guess at its internals deletes committed entries on a running server |
-| **Stop the server, and drop the log after its snapshot** | chosen |
+| **Stop the server, and cut its log back to what it knows to be committed** | chosen |
 
 ## Why that loses nothing
 
-The entries after the snapshot may include a few that were committed. They are dropped only if another store, which is up
+The entries that go may include a few that were committed, unknown to this store. They are dropped only if another store, which is up
 and knows of no damage, has *applied* an entry of a later term than any in this log. That entry was committed without this
 store, so three others had it, and all that came before it. Every election includes one of the three. It is the proof that
-admits an empty disk, but it needs no quorum now, only one store that remembers one. The snapshot, the vote and the
-stream's messages stay, so the store's vote still counts.
+admits an empty disk, but it needs no quorum now, only one store that remembers one. The rest of the log
+stays, so the store's vote still counts.
 
 The proof is there whenever it is needed. A leader takes no write until its first entry is committed, so if the new leader's
 log holds more than an entry for each election, a later term has a commit. If it holds no more, NATS's own walk is that short.
 
 The decision is made from the files, once the server is down. Between a look at the running server and its stop, it could
 have caught up, and acknowledged something new.
+
+The first version did not cut a file. It moved the whole log aside, and relied on the snapshot that NATS takes as it stops.
+That passed the tests. In the first round under load, a server stopped without taking one, and the log rightly stayed.
 
 ## Two more changes
 

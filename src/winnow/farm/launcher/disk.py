@@ -2,7 +2,7 @@
 
 stamp        see `store.roll_call`
 jetstream/   NATS's own
-set-aside/   damaged replicas and dead ends, kept until their replacements are whole
+set-aside/   damaged replicas, kept until their replacements are whole
 recovery/    links to blocks, while the server starts
 """
 
@@ -130,26 +130,19 @@ class Disk:
             doomed = [self.folder / "jetstream"]
             self.raft_groups.clear()
         for folder in filter(Path.exists, doomed):
-            self._set_aside(folder)
+            moved = self.folder / "set-aside" / folder.relative_to(self.folder)
+            shutil.rmtree(moved, ignore_errors=True)
+            moved.parent.mkdir(parents=True, exist_ok=True)
+            folder.replace(moved)
+            sync_folder(folder.parent)
         for stream in self.damaged:
             self.raft_groups.pop(stream, None)
         self.damaged.clear()
         self.has_forgotten = False
 
-    def set_aside_raft_log(self, stream: str) -> None:
-        """Its snapshot, its vote and the stream's messages stay."""
-        self._set_aside(self.raft_folders()[stream] / "msgs")
-
     async def drop_set_aside(self) -> None:
         if (self.folder / "set-aside").exists():
             await asyncio.to_thread(shutil.rmtree, self.folder / "set-aside", ignore_errors=True)
-
-    def _set_aside(self, folder: Path) -> None:
-        moved = self.folder / "set-aside" / folder.relative_to(self.folder)
-        shutil.rmtree(moved, ignore_errors=True)
-        moved.parent.mkdir(parents=True, exist_ok=True)
-        folder.replace(moved)
-        sync_folder(folder.parent)
 
     def _owners(self) -> Mapping[Path, str]:
         """The folders that this disk should have, and the stream that each belongs to."""

@@ -259,20 +259,20 @@ class Store:
                 return replicas
 
     async def _drop_dead_ends(self) -> None:
-        """See `standing`. Judged by the files: the log may have grown since the server was asked.
+        """See `standing`. Judged by the files, which the inspection has just checked.
 
-        The inspection has just checked them, and its server took a snapshot as it stopped.
+        What the running server said will not do: it may have caught up just before it stopped.
         """
         for stream, group in self._disk.raft_groups.items():
             folder = self._disk.raft_folder(group)
             last = await asyncio.to_thread(raft_log.last_entry, folder)
-            kept = raft_log.snapshot(folder)
-            if last is None or kept is None or kept.index < last.committed:
+            if last is None:
                 continue
-            count = last.index - kept.index
-            if standing.is_dead_end(stream, last.term, count, self._others()):
-                logger.warning("dropping a dead end of %d entries from %s", count, stream)
-                self._disk.set_aside_raft_log(stream)
+            kept = max(last.committed, raft_log.snapshot(folder).index)
+            # NATS ignores the vote of an empty log.
+            if kept and standing.is_dead_end(stream, last.term, last.index - kept, self._others()):
+                logger.warning("dropping entries %d to %d of %s", kept + 1, last.index, stream)
+                await asyncio.to_thread(raft_log.cut_after, folder, kept)
 
     async def _serve(self) -> None:
         watch = Watch(
