@@ -19,6 +19,7 @@ from winnow.farm.messages import Outcome, Replay, Task
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.node import Permit
 from winnow.minimize.agenda import Ask
+from winnow.minimize.outline import Outline
 from winnow.minimize.search import Plan, Search
 from winnow.replay.attempt import Gap, Subsequence
 from winnow.trace.events import Header, Summary, Trace
@@ -37,6 +38,20 @@ class Planted(Struct, frozen=True):
     bug: Bug
     replay_s: float  # each takes this long, give or take a fifth
     load_s: float = 0.0  # for a worker that has not parsed the trace
+    # The kinds of a few inputs, by number, which are then suspect too. Without, it is never probed.
+    suspects: dict[int, str] = {}
+
+    def outline(self) -> Outline:
+        outline = self.bug.outline()
+        if not self.suspects:
+            return outline
+        inputs = (
+            replace(each, kind=self.suspects[each.number], suspicion=0.5)
+            if each.number in self.suspects
+            else replace(each, kind="noise", suspicion=each.suspicion / 4)
+            for each in outline.inputs
+        )
+        return replace(outline, inputs=tuple(inputs))
 
 
 def standin_trace(planted: Planted, look: str, run_id: str, padding: bytes = b"") -> bytes:
@@ -69,7 +84,7 @@ class StandinPerformer:
     async def perform(self, task: Task, permit: Permit) -> Outcome:
         match task.work:
             case messages.Survey(trace):
-                outline = (await self._load(task.job, trace)).bug.outline()
+                outline = (await self._load(task.job, trace)).outline()
                 return messages.Surveyed(messages.pack_outline(outline))
             case Replay():
                 return await self._replay(task.job, task.work, permit)

@@ -181,6 +181,7 @@ def describe(job: Job) -> str:
         best = "no result" if job.inputs is None else f"{job.inputs:,}"
         what = f"{job.invariant} in {job.target}, {counted(job.original_inputs or 0, 'input')}"
         what, found = f"{what} -> {best} after {counted(job.replays, 'replay')}", ""
+        found = f"; {job.standing()}" if job.standing() else ""
     return f"{job.job}  {job.state:<13}  {what}{': ' if job.reason else ''}{job.reason}{found}"
 
 

@@ -59,10 +59,8 @@ async def append_settled(ledger: Ledger, log: str, entry: bytes, after: int) -> 
 class Catalog:
     def __init__(self, ledger: Ledger) -> None:
         self.held: dict[str, Job] = {}  # those that have an owner
-        # The ids of open jobs that have none, for each group, oldest first.
-        self.waiting: dict[str, dict[str, None]] = {}
         self.on_claim: Callable[[str], None] = lambda owner: None
-        self.on_change: Callable[[Job], None] = lambda job: None
+        self.on_change: list[Callable[[Job], None]] = []
         self._ledger = ledger
         self.read_up_to = EMPTY
         self.newest_write = EMPTY  # of our own
@@ -156,16 +154,10 @@ class Catalog:
         ).rowcount
         if not is_news:
             return
-        self.on_change(job)
+        for take in self.on_change:
+            take(job)
         before = self.held.pop(job.job, None)
         if job.owner is not None:
             self.held[job.job] = job
             if before is None or before.tenure != job.tenure:
                 self.on_claim(job.owner)
-        queue = self.waiting.setdefault(job.group, {})
-        if job.is_open and job.owner is None:
-            queue[job.job] = None
-        else:
-            queue.pop(job.job, None)
-        if not queue:
-            del self.waiting[job.group]

@@ -35,6 +35,12 @@ class Permitted(_Entry, frozen=True):
     worker: str
 
 
+class Probed(_Entry, frozen=True):
+    """The attempt was chosen with the help of another job's result."""
+
+    number: int
+
+
 class Logged(_Entry, frozen=True):
     number: int
     blob: str
@@ -55,7 +61,7 @@ class Published(_Entry, frozen=True):
     timing: Timing | None = None
 
 
-Entry = search.Entry | Claimed | Outlined | Permitted | Logged | Timed | Published
+Entry = search.Entry | Claimed | Outlined | Permitted | Probed | Logged | Timed | Published
 
 
 class Stamped(Struct, frozen=True, array_like=True):
@@ -86,6 +92,7 @@ class AttemptRow(Struct):
     position: int  # of its start in the job's log; verdicts and reports have theirs too
     started_unix_s: float
     outcome: Literal["running", "reproduced", "missed", "inconclusive", "lost"] = "running"
+    is_probe: bool = False
     worker: str | None = None
     ended_unix_s: float | None = None
     reason: str = ""
@@ -155,6 +162,8 @@ def history_of(job_id: str, log: Iterable[bytes]) -> History:
                 )
             case Permitted(number, worker):
                 attempts[number].worker = worker
+            case Probed(number):
+                attempts[number].is_probe = True
             case Logged(number, blob):
                 attempts[number].log = blob
             case Timed(number, timing):

@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from winnow.minimize.causes import Cause
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
@@ -12,11 +13,21 @@ from winnow.trace.violation import Violation
 
 Kind = Literal["minimize", "campaign"]
 State = Literal["queued", "running", "done", "not-certified", "failed", "cancelled"]
+# A group's share is divided among its lanes. All its jobs are ordinary unless some have to wait.
+Lane = Literal["ordinary", "probing", "front"]
+Line = Literal["unprobed", "novel", "duplicate", "set-aside"]
 
 OPEN_STATES = ("queued", "running")
 
 # Campaigns take their turns together, whatever their targets.
 CAMPAIGNS = "campaigns"
+
+_WAITS: dict[Line, str] = {
+    "unprobed": "it waits for a place among the active jobs",
+    "novel": "it waits ahead of the duplicates",
+    "duplicate": "it waits behind those that may be new",
+    "set-aside": "it has been set aside",
+}
 
 
 class NotFoundError(BadInputError):
@@ -34,6 +45,15 @@ class Campaign(Struct, frozen=True):
     plan: str  # the blob that holds its CampaignPlan
     seed: int
     events: int
+
+
+class Ranking(Struct, frozen=True):
+    """Why a job waits where it does. It bears on the order of work, and on no result."""
+
+    line: Line
+    why: str
+    like: str | None = None  # the job whose cause it seems to share
+    probed_for: tuple[str, ...] = ()  # the identities of causes
 
 
 class Job(Struct, frozen=True, kw_only=True):
@@ -54,6 +74,7 @@ class Job(Struct, frozen=True, kw_only=True):
     orderings: int | None = None
     result: str | None = None
     shape: str | None = None  # of that result: what was done, whichever switches it was done to
+    cause: Cause | None = None  # of the final result, for probing the group's other jobs
     explanation: str | None = None  # the blob that its page is drawn from
     small_result: str | None = None  # on a smaller topology; it may arrive after the job is done
     replays: int = 0
@@ -64,6 +85,8 @@ class Job(Struct, frozen=True, kw_only=True):
     submitted_unix_s: float
     started_unix_s: float | None = None
     ended_unix_s: float | None = None
+    lane: Lane = "ordinary"  # in its latest tenure
+    ranking: Ranking | None = None
     owner: str | None = None  # the coordinator that is at work on it
     tenure: int = 0  # how many times a coordinator has taken it
 
@@ -75,6 +98,19 @@ class Job(Struct, frozen=True, kw_only=True):
     def is_active(self) -> bool:
         """Open, and not waiting for a blob that no store can give."""
         return self.is_open and not self.reason
+
+    def standing(self) -> str:
+        """Why it waits, or has been moved up; empty if there is nothing to tell."""
+        why = f": {self.ranking.why}" if self.ranking else ""
+        if not self.is_open or self.kind == "campaign":
+            return ""
+        if self.owner is None:
+            return _WAITS[self.ranking.line if self.ranking else "unprobed"] + why
+        if self.lane == "probing":
+            return "a probe is looking for a known cause in it"
+        if self.lane == "front":
+            return "it was moved to the front" + (why or ": its group has no known cause yet")
+        return ""
 
     def file(self) -> str:
         """The id of its best result yet; or, for a campaign, of the failing trace."""

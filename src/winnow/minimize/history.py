@@ -20,6 +20,7 @@ class Step:
     switches: tuple[int, ...]  # those that it names, and those where its hosts began
     touched: tuple[str, ...]  # named as a witness names its place: "link 7-9", "port 7:3"
     nearby: tuple[str, ...]
+    kind: str  # what was done, whichever thing it was done to
 
 
 def read_steps(trace: Trace) -> list[Step]:
@@ -52,7 +53,8 @@ def read_steps(trace: Trace) -> list[Step]:
         at_s = max(0.0, record.time_us / 1e6 - trace.summary.startup_s)
         switches = _switches_of(line, home_of)
         things = _things_of(line, port_of)
-        steps.append(Step(record.number, line, burst, at_s, had_effect, failure, switches, *things))
+        facts = (had_effect, failure, switches, *things, _kind_of(record))
+        steps.append(Step(record.number, line, burst, at_s, *facts))
         if line.do == "host-move" and line.host and line.switch and line.port and record.changed:
             port_of[line.host] = line.switch, line.port
     return steps
@@ -60,6 +62,15 @@ def read_steps(trace: Trace) -> list[Step]:
 
 def link_name(one: int, other: int) -> str:
     return f"link {min(one, other)}-{max(one, other)}"
+
+
+def _kind_of(record: Input) -> str:
+    line = record.line
+    if line.selector is not None:
+        return f"{line.do} {line.selector.type or 'message'}"
+    if line.replica is not None and line.do not in FAILURE_OF:
+        return f"{line.do} {'master' if line.replica == record.master else 'backup'}"
+    return line.do
 
 
 def _things_of(

@@ -19,6 +19,9 @@ class OutlinedInput(Struct, frozen=True, array_like=True):
     switches: tuple[int, ...] = ()  # without which it could not be applied
     had_effect: bool = True
     wait_s: float = 0.0
+    # These two are for knowing a cause again. An outline that an older version saved has neither.
+    kind: str = ""
+    touched: tuple[str, ...] = ()
 
 
 class Outline(Struct, frozen=True):
@@ -48,6 +51,8 @@ def outline_of(trace: Trace) -> Outline:
             switches=step.switches,
             had_effect=step.had_effect,
             wait_s=step.line.wait_s,
+            kind=step.kind,
+            touched=step.touched,
         )
         for step, suspicion in zip(steps, suspicions, strict=True)
     )

@@ -1,36 +1,58 @@
+from tests.farm.coordinator.waiting import backlog_of, job_in, novel, results
 from winnow.farm.coordinator.admission import (
     FIRST_FEW,
     LEAST_ACTIVE,
+    LEAST_IN_FRONT,
     TAKE_OVER_S,
     Peers,
     admit,
     home_of,
 )
-from winnow.farm.jobs import Job
+from winnow.farm.jobs import Job, Lane
 
 
 def _held(group: str, count: int) -> list[Job]:
-    return [
-        Job(
-            job=f"{group}{n}",
-            kind="minimize",
-            target="t",
-            group=group,
-            submitted_by="me",
-            submitted_unix_s=0,
-        )
-        for n in range(count)
-    ]
+    return [job_in(group, f"{group}{number}", owner="someone") for number in range(count)]
+
+
+def _waiting(group: str, count: int) -> list[Job]:
+    return [job_in(group, f"{group[0]}{number}") for number in range(1, count + 1)]
+
+
+def _in_lane(admitted: dict[str, Lane], lane: Lane) -> list[str]:
+    return [job for job in admitted if admitted[job] == lane]
 
 
 def test_the_group_with_the_fewest_going_is_admitted_first() -> None:
     held = _held("flood", LEAST_ACTIVE - 12) + _held("rare", 10)
-    assert admit(held, {"flood": ["f1", "f2"], "rare": ["r1", "r2", "r3"]}, 8) == ["r1", "r2"]
+    backlog = backlog_of(
+        *results("flood"), *results("rare"), *_waiting("flood", 2), *_waiting("rare", 3)
+    )
+    assert _in_lane(admit(held, backlog, 8), "ordinary") == ["r1", "r2"]
 
 
 def test_a_new_group_gets_its_first_few_going_on_a_full_farm() -> None:
-    waiting = {"flood": ["f1"], "rare": [f"r{number}" for number in range(10)]}
-    assert admit(_held("flood", LEAST_ACTIVE), waiting, 8) == waiting["rare"][:FIRST_FEW]
+    backlog = backlog_of(*_waiting("flood", 9), *_waiting("rare", FIRST_FEW))
+    admitted = admit(_held("flood", LEAST_ACTIVE), backlog, 8)
+    assert _in_lane(admitted, "ordinary") == ["r1", "r2", "r3"]
+
+
+def test_nothing_is_probed_or_moved_up_while_there_is_room() -> None:
+    admitted = admit([], backlog_of(*results("flood"), *_waiting("flood", 200)), 600)
+    assert len(_in_lane(admitted, "ordinary")) == len(admitted) == 200
+
+
+def test_jobs_with_no_room_are_probed_once_a_cause_is_known() -> None:
+    held, waiting = _held("flood", LEAST_ACTIVE), _waiting("flood", 100)
+    before = admit(held, backlog_of(*waiting), 8)
+    assert list(before.values()) == ["front"] * LEAST_IN_FRONT
+    after = admit(held, backlog_of(*results("flood"), *waiting), 8)
+    assert after == dict.fromkeys(["f1", "f2", "f3", "f4"], "probing")
+
+
+def test_a_novel_job_begins_at_once_behind_any_flood() -> None:
+    backlog = backlog_of(*results("flood"), *_waiting("flood", 100), novel("flood", "rare"))
+    assert _in_lane(admit(_held("flood", LEAST_ACTIVE), backlog, 8), "front") == ["rare"]
 
 
 def test_only_the_jobs_of_a_coordinator_that_goes_get_a_new_home() -> None:

@@ -61,13 +61,13 @@ class _Schedule:
             assert not reader.done(), reader.exception()
             reader.cancel()
         for job in jobs:
-            _check_records(world, job)
+            check_records(world, job)
         for job in self._campaigns:
             assert world.job(job).state == "done", world.job(job)
         for job, cause in self._causes.items():
-            _check_starts(world, job)
+            check_starts(world, job)
             if job not in self._cancelled:
-                _check_answer(world, job, cause)
+                check_answer(world, job, cause)
         replays = sum(sighting.event == "start" for sighting in world.sightings)
         takeovers = sum(max(world.job(job).tenure - 1, 0) for job in jobs)
         return Tally(len(self._faults), replays, takeovers)
@@ -154,7 +154,7 @@ def _afflict(node: Node, kind: str, is_on: bool) -> None:
             node.faults.max_delay_s = 2.0 if is_on else 0.005
 
 
-def _check_records(world: World, job_id: str) -> None:
+def check_records(world: World, job_id: str) -> None:
     appends = world.contents.logs[f"job.{job_id}"]
     records = [msgspec.json.decode(append.entries[-1], type=Job) for append in appends]
     for before, after in pairwise(records):
@@ -166,7 +166,7 @@ def _check_records(world: World, job_id: str) -> None:
             assert after.inputs is not None and after.inputs <= before.inputs, "a result grew"
 
 
-def _check_starts(world: World, job_id: str) -> None:
+def check_starts(world: World, job_id: str) -> None:
     """Against the ledger as it stood at the moment of each start."""
     ended_at: dict[int, int] = {}
     sealed_at: dict[str, int] = {}
@@ -188,7 +188,7 @@ def _check_starts(world: World, job_id: str) -> None:
         assert sealed_at.get(identity, later) >= later, "a start after a verdict"
 
 
-def _check_answer(world: World, job_id: str, cause: frozenset[int]) -> None:
+def check_answer(world: World, job_id: str, cause: frozenset[int]) -> None:
     job = world.job(job_id)
     assert job.state == "done" and job.result is not None, job
     certificate = msgspec.json.decode(world.contents.blobs[job.result], type=Certificate)

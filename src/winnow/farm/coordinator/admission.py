@@ -7,10 +7,11 @@ job, and the ledger lets one win.
 import hashlib
 import heapq
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping
-from itertools import islice
+from collections.abc import Collection, Iterable
+from itertools import filterfalse, islice
 
-from winnow.farm.jobs import CAMPAIGNS, Job
+from winnow.farm.coordinator.backlog import Backlog
+from winnow.farm.jobs import CAMPAIGNS, Job, Lane
 
 TAKE_OVER_S = 8.0
 PRESENT_S = 2.5
@@ -20,6 +21,11 @@ LEAST_ACTIVE = 64
 WORKERS_FOR_EACH_JOB = 3
 # However long the queue, a group gets this many jobs going.
 FIRST_FEW = 3
+# These two count the workers of a whole group, of which a lane gets a half or a third. So a probe
+# has about one, and a job in front about as many as its search can use.
+WORKERS_FOR_EACH_PROBE = 2
+WORKERS_FOR_EACH_IN_FRONT = 40
+LEAST_IN_FRONT = 2
 
 
 class Peers:
@@ -62,26 +68,51 @@ def home_of(job_id: str, sessions: Collection[str]) -> str:
     return max(sessions, key=lambda session: hashlib.sha256(f"{session}{job_id}".encode()).digest())
 
 
-def admit(held: Iterable[Job], waiting: Mapping[str, Collection[str]], workers: int) -> list[str]:
-    """The waiting jobs that should begin: always from the group that has the fewest going."""
-    active = Counter(job.group for job in held if job.is_active)
-    campaign_room = max(workers + FIRST_FEW - active.pop(CAMPAIGNS, 0), 0)
-    admitted = list(islice(waiting.get(CAMPAIGNS, ()), campaign_room))
+def admit(held: Iterable[Job], backlog: Backlog, workers: int) -> dict[str, Lane]:
+    """The waiting jobs that should begin, the most pressing first, and in which lanes.
 
-    room = max(LEAST_ACTIVE, workers // WORKERS_FOR_EACH_JOB) - active.total()
-    queues: dict[str, Iterator[str]] = {
-        group: iter(queue) for group, queue in waiting.items() if group != CAMPAIGNS
-    }
-    turns = [(active[group], group) for group in queues]
+    Only those for which there is no room are probed or moved to the front.
+    """
+    going = Counter((job.group, job.lane) for job in held if job.is_active)
+    campaign_room = max(workers + FIRST_FEW - going.pop((CAMPAIGNS, "ordinary"), 0), 0)
+    campaigns = islice(backlog.in_turn(CAMPAIGNS), campaign_room)
+    groups = [group for group in backlog.groups if group != CAMPAIGNS]
+    room = max(LEAST_ACTIVE, workers // WORKERS_FOR_EACH_JOB) - going.total()
+    crowded = backlog.crowded(set(_by_turns(going, backlog, groups, room, but_for=())))
+
+    admitted: dict[str, Lane] = {}
+    part = workers // max(len({group for group, _ in going}.union(groups)), 1)
+    for group in crowded:
+        places = max(part // WORKERS_FOR_EACH_IN_FRONT, LEAST_IN_FRONT) - going[group, "front"]
+        admitted |= dict.fromkeys(islice(backlog.promising(group), max(places, 0)), "front")
+    ordinary = _by_turns(going, backlog, groups, room - len(admitted), but_for=admitted)
+    admitted |= dict.fromkeys(ordinary, "ordinary")
+    for group in crowded:
+        places = max(part // WORKERS_FOR_EACH_PROBE, 1) - going[group, "probing"]
+        untried = (job for job in backlog.worth_a_probe(group) if job not in admitted)
+        admitted |= dict.fromkeys(list(islice(untried, max(places, 0))), "probing")
+    return admitted | dict.fromkeys(campaigns, "ordinary")
+
+
+def _by_turns(
+    going: Counter[tuple[str, Lane]],
+    backlog: Backlog,
+    groups: list[str],
+    room: int,
+    but_for: Collection[str],
+) -> list[str]:
+    """Always from the group that has the fewest going."""
+    admitted: list[str] = []
+    queues = {group: filterfalse(but_for.__contains__, backlog.in_turn(group)) for group in groups}
+    turns = [(going[group, "ordinary"], group) for group in groups]
     heapq.heapify(turns)
     while turns:
-        going, group = heapq.heappop(turns)
-        if room <= 0 and going >= FIRST_FEW:
+        count, group = heapq.heappop(turns)
+        if len(admitted) >= room and count >= FIRST_FEW:
             break
         if (job_id := next(queues[group], None)) is not None:
             admitted.append(job_id)
-            room -= 1
-            heapq.heappush(turns, (going + 1, group))
+            heapq.heappush(turns, (count + 1, group))
     return admitted
 
 

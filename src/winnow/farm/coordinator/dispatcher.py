@@ -11,7 +11,7 @@ from contextlib import contextmanager
 
 from winnow.farm.coordinator.duties import Duty, Holding, Worker
 from winnow.farm.coordinator.minimize_run import MinimizeRun, cut_lingering_short
-from winnow.farm.coordinator.runs import Run
+from winnow.farm.coordinator.runs import LoggedRun, Run
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
 from winnow.farm.jobs import CAMPAIGNS
 from winnow.farm.messages import (
@@ -73,7 +73,7 @@ class Dispatcher:
     def adopt(self, run: Run, now_s: float, is_first_of_group: bool) -> None:
         job = run.job
         key = self._campaigns_key if job.group == CAMPAIGNS else job.job
-        claim = self.scheduler.open_claim(key, job.group)
+        claim = self.scheduler.open_claim(key, job.group, job.lane)
         claim.urgent += is_first_of_group
         holding = self._holdings[job.job] = Holding(run, claim, is_first_of_group)
         if run.has_begun:
@@ -190,7 +190,7 @@ class Dispatcher:
 
     def _ask_permit(self, duty: Duty) -> None:
         work, run = duty.task.work, duty.run
-        if isinstance(work, Replay) and isinstance(run, MinimizeRun):
+        if isinstance(work, Replay) and isinstance(run, LoggedRun):
             run.permit(work, duty.worker.call.worker)
             duty.permit_until_s = duty.worker.call.clock_s + PERMIT_S
         duty.permit_needs = run.recorded
@@ -274,7 +274,7 @@ class Dispatcher:
                 self._unplanned.pop(run, None)
             holding.claim.cost_s = run.cost_s
         self._count_wants(holding)
-        if run.unsaved or run.failure is not None:
+        if run.unsaved or run.failure is not None or run.is_standing_back:
             self.changed.add(run.job.job)
 
     def _plan(self, holding: Holding, run: MinimizeRun, slots: int, now_s: float) -> None:

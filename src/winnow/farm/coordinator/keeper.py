@@ -13,10 +13,12 @@ from msgspec.structs import asdict, replace
 from winnow.farm import history
 from winnow.farm.catalog import Catalog
 from winnow.farm.coordinator.admission import is_first_of_group
+from winnow.farm.coordinator.backlog import Backlog
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.minimize_run import MinimizeRun
-from winnow.farm.coordinator.runs import CampaignRun, Progress, Run
-from winnow.farm.jobs import Job
+from winnow.farm.coordinator.probe_run import ProbeRun
+from winnow.farm.coordinator.runs import CampaignRun, LoggedRun, Progress, Run
+from winnow.farm.jobs import OPEN_STATES, Job, Lane, Ranking
 from winnow.farm.messages import PERMIT_S
 from winnow.farm.store.interface import EMPTY, MAX_APPEND_BYTES, ConflictError, Ledger, StoreError
 from winnow.farm.store.lease import Lease
@@ -32,6 +34,8 @@ PAGE = 2000
 PERMIT_MARGIN_S = 0.5
 # The ledger keeps every record for good, so a mere count of replays is saved ever more seldom.
 COUNT_EVERY_S = (2.0, 30.0)
+# Most searches need a quarter of this. One that may need thousands lets the others by.
+REPLAYS_IN_A_TURN = 400
 
 
 class Keeper:
@@ -39,6 +43,7 @@ class Keeper:
         self,
         job: Job,
         catalog: Catalog,
+        backlog: Backlog,
         ledger: Ledger,
         dispatcher: Dispatcher,
         act: Callable[[], None],
@@ -49,26 +54,41 @@ class Keeper:
         self._session = dispatcher.scheduler.session
         self._tenure = job.tenure + 1
         self._catalog = catalog
+        self._backlog = backlog
         self._ledger = ledger
         self._dispatcher = dispatcher
         self._act = act
         self._lease: Lease | None = None
         self._is_claimed = False
+        self._run: Run | None = None
 
     @property
     def is_deposed(self) -> bool:
         return self._is_claimed and not self._is_ours(self._catalog.held.get(self._job.job))
 
-    async def keep(self, limits: Limits) -> None:
-        """Returns once the job is over or someone else's. After an error it is simply retaken."""
+    def set_aside_if_long(self, job: Job) -> None:
+        """`job` is its latest record."""
+        run = self._run
+        is_long = job.replays - self._job.replays >= REPLAYS_IN_A_TURN
+        if is_long and job.is_open and isinstance(run, MinimizeRun) and run.ranking is None:
+            why = f"it has had {job.replays:,} replays, and others that look like it are waiting"
+            run.ranking = Ranking("set-aside", why)
+            self.wake.set()
+
+    async def keep(self, lane: Lane, limits: Limits) -> None:
+        """Returns once the job is over, back in line or someone else's.
+
+        After an error it is simply retaken.
+        """
         run: Run | None = None
         try:
-            job = await self._catalog.update(self._job.job, self._claim)
+            job = await self._catalog.update(self._job.job, partial(self._claim, lane))
             if not self._is_ours(job):
                 return
             self._is_claimed = True
             is_first = is_first_of_group(job, self._catalog.held.values())
             run = CampaignRun(job) if job.campaign else await self._resume(job, limits)
+            self._run = run
             self._dispatcher.adopt(run, asyncio.get_running_loop().time(), is_first)
             self._act()
             await self._follow(run)
@@ -88,15 +108,18 @@ class Keeper:
     def _is_ours(self, job: Job | None) -> bool:
         return job is not None and (job.owner, job.tenure) == (self._session, self._tenure)
 
-    def _claim(self, job: Job) -> Job:
+    def _claim(self, lane: Lane, job: Job) -> Job:
         if job.tenure != self._job.tenure or (job.owner is None and not job.is_open):
             return job
-        return replace(job, owner=self._session, tenure=self._tenure)
+        return replace(job, owner=self._session, tenure=self._tenure, lane=lane)
 
-    async def _resume(self, job: Job, limits: Limits) -> MinimizeRun:
+    async def _resume(self, job: Job, limits: Limits) -> LoggedRun:
         entries = await self._take_lease(history.log_name(job.job))
         taken_s = asyncio.get_running_loop().time()
-        run = MinimizeRun(job, limits)
+        is_probe = job.lane == "probing"
+        run = (
+            ProbeRun(job, self._backlog.known(job.group)) if is_probe else MinimizeRun(job, limits)
+        )
         try:
             for start in range(0, len(entries), 200):
                 run.restore(entries[start : start + 200])
@@ -139,6 +162,8 @@ class Keeper:
             self.wake.clear()
             # Taken together with the entries, so that it tells of nothing that is not yet saved.
             progress, is_over = run.progress(), run.is_over
+            if run.is_standing_back and progress.state in OPEN_STATES:
+                progress, is_over = replace(progress, ranking=run.ranking), True
             await self._save(run)
             least_s, most_s = COUNT_EVERY_S
             is_due = loop.time() - counted_s >= min(max((counted_s - began_s) / 4, least_s), most_s)

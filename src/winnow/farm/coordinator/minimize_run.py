@@ -4,8 +4,17 @@ import math
 from collections import deque
 from collections.abc import Iterable
 
-from winnow.farm.coordinator.runs import CHORE_LIMIT_S, Progress, Run
-from winnow.farm.history import Claimed, Entry, Logged, Outlined, Permitted, Published, Timed
+from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Progress, Run
+from winnow.farm.history import (
+    Claimed,
+    Entry,
+    Logged,
+    Outlined,
+    Permitted,
+    Probed,
+    Published,
+    Timed,
+)
 from winnow.farm.jobs import Job
 from winnow.farm.messages import (
     Assemble,
@@ -18,12 +27,10 @@ from winnow.farm.messages import (
     Work,
     unpack_outline,
 )
-from winnow.farm.replay_counts import count_replay
 from winnow.minimize.agenda import Ask
-from winnow.minimize.entries import Certificate, Closed, Ended, Lost, Reported, Started
-from winnow.minimize.ledger import LedgerError
+from winnow.minimize.causes import cause_of
+from winnow.minimize.entries import Certificate, Closed, Reported, Started
 from winnow.minimize.search import Limits, Search
-from winnow.replay.attempt import Attempt
 
 PLAN_EVERY_S = 0.25
 MOST_AHEAD = 4  # rounds of replays
@@ -41,7 +48,7 @@ def cut_lingering_short(runs: Iterable[Run]) -> None:
         run.close_at_s = -math.inf
 
 
-class MinimizeRun(Run):
+class MinimizeRun(LoggedRun):
     """Surveys the trace, runs its search, and has a file made of each result."""
 
     def __init__(self, job: Job, limits: Limits) -> None:
@@ -68,22 +75,9 @@ class MinimizeRun(Run):
             return True
         return self._search is not None and self._search.ledger.closed and not self._unpublished()
 
-    def restore(self, entries: Iterable[Entry]) -> None:
-        """Takes up what earlier tenures saved."""
-        for entry in entries:
-            self._apply(entry)
-
     @property
     def orphans(self) -> list[int]:
-        """Straight after `restore`: the attempts that an earlier tenure left running."""
         return list(self._search.ledger.running) if self._search else []
-
-    def write_off(self, numbers: list[int]) -> None:
-        for number in numbers:
-            self._record(Lost(number, "its coordinator was replaced"))
-
-    def permit(self, replay: Replay, worker: str) -> None:
-        self._record(Permitted(replay.number, worker))
 
     def should_plan(self, slots: int, now_s: float) -> bool:
         if self._search is None or self.failure is not None or self._search.ledger.closed:
@@ -179,13 +173,8 @@ class MinimizeRun(Run):
             self._record(Logged(replay.number, replayed.log))
         elif replay.keep_log and replayed.attempt.outcome != "inconclusive":
             return False
-        try:
-            self._record(Ended(replay.number, replayed.attempt))
-        except LedgerError:
+        if not self._end(replay, replayed):
             return False
-        if replayed.timing is not None:
-            self._record(Timed(replay.number, replayed.timing))
-        count_replay(replayed.attempt, in_batch=replay.keep_log)
         self._answers += 1
         self.cost_s += (replayed.attempt.seconds - self.cost_s) / 3
         return True
@@ -195,21 +184,11 @@ class MinimizeRun(Run):
             self._chore = None
             return
         self._answers += 1
-        if was_tried:  # the search asks again for what was lost, however often it crashes
-            attempt = Attempt("inconclusive", work.subsequence.identity(), reason=reason)
-            self._record(Ended(work.number, attempt))
-            count_replay(attempt, in_batch=work.keep_log)
-        else:
-            self._record(Lost(work.number, reason))
-
-    def _record(self, entry: Entry) -> None:
-        self._apply(entry)
-        self.unsaved.append(entry)
-        self.recorded += 1
+        self._end_unanswered(work, reason, was_tried)
 
     def _apply(self, entry: Entry) -> None:
         match entry:
-            case Claimed() | Permitted() | Timed():
+            case Claimed() | Permitted() | Probed() | Timed():
                 pass
             case Outlined(packed):
                 outline = unpack_outline(packed)
@@ -233,9 +212,10 @@ class MinimizeRun(Run):
         ledger = self._search.ledger
         best, result = self._published.get(False, (None, None))
         _, small_result = self._published.get(True, (None, None))
-        state, reason = self._open_state(), ""
+        state, reason, cause = self._open_state(), "", None
         if ledger.finished is not None and best is ledger.best:
             state, reason = "done" if best else "not-certified", ledger.finished.reason
+            cause = cause_of(self._search.outline, best.subsequence) if best else None
         return Progress(
             state,
             reason,
@@ -243,6 +223,7 @@ class MinimizeRun(Run):
             orderings=best.orderings if best else None,
             result=result.blob if result else None,
             shape=result.shape if result else None,
+            cause=cause,
             explanation=result.explanation if result else None,
             small_result=small_result.blob if small_result else None,
             replays=ledger.replays,

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Coroutine
+from collections.abc import Collection, Coroutine
 from typing import Any
 
 import msgspec
@@ -10,12 +10,13 @@ import msgspec
 from winnow.farm import messages
 from winnow.farm.catalog import Catalog
 from winnow.farm.coordinator.admission import Peers, admit, home_of
+from winnow.farm.coordinator.backlog import Backlog
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.keeper import RETRY_S, Keeper
 from winnow.farm.coordinator.scheduler import Bulletin
 from winnow.farm.coordinator.worker_time import WorkerTime
 from winnow.farm.desk import Desk
-from winnow.farm.jobs import Receipt
+from winnow.farm.jobs import Lane, Receipt
 from winnow.farm.messages import Call, Found, Taken, ToCoordinator, ToWorker
 from winnow.farm.store.interface import EMPTY, NoSuchBlobError, Storage, StoreError
 from winnow.farm.triage.service import Triage
@@ -45,6 +46,8 @@ class Coordinator:
         self.session = session
         self.storage = storage
         self.catalog = Catalog(storage.ledger)
+        self.backlog = Backlog()
+        self.catalog.on_change.append(self.backlog.take_job)
         self.desk = Desk(storage, self.catalog)
         self.triage = Triage(storage.ledger, self.catalog)
         self.dispatcher = Dispatcher(session, campaign_share, _now_s)
@@ -123,18 +126,29 @@ class Coordinator:
         present = self.peers.present(now_s)
         owners = {job.owner for job in held.values() if job.owner is not None}
         gone = {owner for owner in owners if self.peers.is_gone(owner, now_s)}
-        orphans = [job.job for job in held.values() if job.owner in gone]
-        admitted = admit(held.values(), self.catalog.waiting, self.dispatcher.scheduler.workers)
-        ours = [job.job for job in held.values() if job.owner == self.session]
-        ours += [each for each in orphans + admitted if home_of(each, present) == self.session]
+        orphans = {job.job: job.lane for job in held.values() if job.owner in gone}
+        admitted = admit(held.values(), self.backlog, self.dispatcher.scheduler.workers)
+        ours = {job.job: job.lane for job in held.values() if job.owner == self.session}
+        for job_id, lane in (orphans | admitted).items():
+            if home_of(job_id, present) == self.session:
+                ours[job_id] = lane
         for job_id in [each for each in ours if each not in self._keepers][:MAX_CLAIMS_AT_ONCE]:
-            self._start_keeper(job_id)
+            self._start_keeper(job_id, ours[job_id])
+        self._set_long_searches_aside(admitted)
 
-    def _start_keeper(self, job_id: str) -> None:
+    def _set_long_searches_aside(self, admitted: Collection[str]) -> None:
+        crowded = set(self.backlog.crowded(admitted))
+        for job in self.catalog.held.values():
+            if job.group in crowded and job.job in self._keepers:
+                self._keepers[job.job][0].set_aside_if_long(job)
+
+    def _start_keeper(self, job_id: str, lane: Lane) -> None:
         job = self.catalog.get(job_id)
         assert job is not None
-        keeper = Keeper(job, self.catalog, self.storage.ledger, self.dispatcher, self._act)
-        task = self._spawn(keeper.keep(self._limits))
+        keeper = Keeper(
+            job, self.catalog, self.backlog, self.storage.ledger, self.dispatcher, self._act
+        )
+        task = self._spawn(keeper.keep(lane, self._limits))
         self._keepers[job_id] = (keeper, task)
         task.add_done_callback(lambda _: self._keepers.pop(job_id))
 

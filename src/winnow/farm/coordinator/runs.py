@@ -5,23 +5,31 @@ an entry may leave the coordinator until that entry is saved: no permit, and no 
 """
 
 from abc import ABC, abstractmethod
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.farm.history import Entry
-from winnow.farm.jobs import Job, State
+from winnow.farm.history import Entry, Permitted, Timed
+from winnow.farm.jobs import Job, Ranking, State
 from winnow.farm.messages import (
     Assemble,
     Failed,
     Fuzz,
     Fuzzed,
     Outcome,
+    Replay,
+    Replayed,
     Task,
     Work,
 )
+from winnow.farm.replay_counts import count_replay
+from winnow.minimize.causes import Cause
+from winnow.minimize.entries import Ended, Lost
+from winnow.minimize.ledger import LedgerError
+from winnow.replay.attempt import Attempt
 
 # A job whose tasks keep killing their workers first gets one worker at a time, and then none.
 STRIKES_FOR_PROBATION = 2
@@ -60,12 +68,14 @@ class Progress(Struct, frozen=True):
     orderings: int | None = None
     result: str | None = None
     shape: str | None = None
+    cause: Cause | None = None
     explanation: str | None = None
     small_result: str | None = None
     replays: int | None = None
     trace: str | None = None
     invariant: str | None = None
     found_job: str | None = None
+    ranking: Ranking | None = None
 
 
 class Run(ABC):
@@ -79,6 +89,8 @@ class Run(ABC):
         self.failure: str | None = None
         self.has_begun = job.state != "queued"
         self.absences: dict[Needs, Absence] = {}
+        # Once this is set, it takes no more tasks, and goes back to wait when it has none out.
+        self.ranking: Ranking | None = None
         self._strikes = 0
         self._struck_s = float("-inf")
         self._serial = 0
@@ -104,9 +116,13 @@ class Run(ABC):
     @abstractmethod
     def is_over(self) -> bool: ...
 
+    @property
+    def is_standing_back(self) -> bool:
+        return self.ranking is not None and not self.tasks
+
     def wants(self) -> tuple[int, int]:
         """How many more tasks it needs, and how many more it could use."""
-        if self.failure is not None:
+        if self.failure is not None or self.ranking is not None:
             return 0, 0
         needed, speculative = self._wants()
         if self._strikes >= STRIKES_FOR_PROBATION:
@@ -114,7 +130,7 @@ class Run(ABC):
         return needed, speculative
 
     def next_task(self, speculative: bool) -> Task | None:
-        found = self._next_work(speculative)
+        found = self._next_work(speculative) if self.ranking is None else None
         if found is None:
             return None
         self._serial += 1
@@ -186,6 +202,54 @@ class Run(ABC):
 
     def _open_state(self) -> State:
         return "running" if self.has_begun else "queued"
+
+
+class LoggedRun(Run):
+    """One that replays a trace, and keeps its attempts in the job's log."""
+
+    @abstractmethod
+    def _apply(self, entry: Entry) -> None: ...
+
+    @property
+    @abstractmethod
+    def orphans(self) -> list[int]:
+        """Straight after `restore`: the attempts that an earlier tenure left running."""
+
+    def restore(self, entries: Iterable[Entry]) -> None:
+        """Takes up what earlier tenures saved."""
+        for entry in entries:
+            self._apply(entry)
+
+    def write_off(self, numbers: list[int]) -> None:
+        for number in numbers:
+            self._record(Lost(number, "its coordinator was replaced"))
+
+    def permit(self, replay: Replay, worker: str) -> None:
+        self._record(Permitted(replay.number, worker))
+
+    def _end(self, replay: Replay, replayed: Replayed) -> bool:
+        """False if it is no answer to that replay."""
+        try:
+            self._record(Ended(replay.number, replayed.attempt))
+        except LedgerError:
+            return False
+        if replayed.timing is not None:
+            self._record(Timed(replay.number, replayed.timing))
+        count_replay(replayed.attempt, in_batch=replay.keep_log)
+        return True
+
+    def _end_unanswered(self, replay: Replay, reason: str, was_tried: bool) -> None:
+        if was_tried:  # what was lost is asked for again, however often it crashes
+            attempt = Attempt("inconclusive", replay.subsequence.identity(), reason=reason)
+            self._record(Ended(replay.number, attempt))
+            count_replay(attempt, in_batch=replay.keep_log)
+        else:
+            self._record(Lost(replay.number, reason))
+
+    def _record(self, entry: Entry) -> None:
+        self._apply(entry)
+        self.unsaved.append(entry)
+        self.recorded += 1
 
 
 class CampaignRun(Run):

@@ -1,7 +1,9 @@
 """Decides which job a free worker serves, and which replay gives way to a job that cannot wait.
 
-Shares are max-min: first among groups of look-alike failures, then among a group's jobs. Campaigns
-keep a set part. A job is owed the worker-seconds by which it has fallen behind its share, and a
+Shares are max-min: first among groups of look-alike failures, then among a group's lanes, and then
+among jobs. Campaigns keep a set part.
+
+A job is owed the worker-seconds by which it has fallen behind its share, and a
 free worker goes where it evens that out most. Speculation gets only what no job needs, and
 campaigns get what is left after that.
 
@@ -16,7 +18,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from winnow.farm.jobs import CAMPAIGNS
+from winnow.farm.jobs import CAMPAIGNS, Lane
 
 # Debts fade, so that time which nobody got (a worker between two jobs) does not pile up.
 DEBT_FADES_S = 300.0
@@ -45,6 +47,7 @@ class Claim(Struct, array_like=True, gc=False):
     urgent: int = 0  # tasks that may not wait for a worker to come free
     is_resuming: bool = False  # it lost a coordinator or a worker, and awaits its next replay
     share: float = 0.0
+    lane: Lane = "ordinary"
 
     @property
     def precedence(self) -> int:
@@ -110,9 +113,9 @@ class Scheduler:
     def claims(self) -> list[Claim]:
         return self._claims
 
-    def open_claim(self, key: str, group: str) -> Claim:
+    def open_claim(self, key: str, group: str, lane: Lane = "ordinary") -> Claim:
         if key not in self.own:
-            self.own[key] = Claim(key, self.session, group)
+            self.own[key] = Claim(key, self.session, group, lane=lane)
             self._claims.append(self.own[key])
         return self.own[key]
 
@@ -156,6 +159,8 @@ class Scheduler:
 
         # Most workers stay with their job, and that takes no look at all the others.
         warm = self.own.get(warm_job or "")
+        if warm is not None and warm.waiting and warm.lane == "probing":
+            return Pick(warm)  # it is nearly over, and loading the trace was most of its cost
         if warm is not None and warm.waiting and self._bar is not None and need(warm) >= self._bar:
             return Pick(warm)
         waiting = [claim for claim in claims if claim.waiting]
@@ -249,12 +254,21 @@ class Scheduler:
         capacity = self.workers - kept
         shares = fill(capacity, demands)
         for claims, share in zip(groups.values(), shares, strict=True):
-            _share_out(share, claims)
+            _share_among_lanes(share, claims)
         self._even_split = {
             group: capacity / len(groups) / len(claims) for group, claims in groups.items()
         }
         jobs = len(self._claims) - len(campaigns)
         self._unclaimed_each = (capacity - sum(shares)) / max(jobs, 1)
+
+
+def _share_among_lanes(capacity: float, claims: list[Claim]) -> None:
+    lanes: dict[Lane, list[Claim]] = defaultdict(list)
+    for claim in claims:
+        lanes[claim.lane].append(claim)
+    demands = [sum(claim.demand for claim in lane) for lane in lanes.values()]
+    for lane, share in zip(lanes.values(), fill(capacity, demands), strict=True):
+        _share_out(share, lane)
 
 
 def _share_out(capacity: float, claims: list[Claim]) -> None:

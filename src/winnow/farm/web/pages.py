@@ -125,6 +125,7 @@ async def job_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Resp
         "job.html",
         visitor=visitor,
         job=found,
+        ahead=coordinator.backlog.ahead_of(found),
         bug=bug and coordinator.triage.bug(bug),
         search=await drawings.search(found) if has_search else "",
         now_unix_s=time.time(),

@@ -1,0 +1,101 @@
+"""A short tenure of a job for which there is no room: a probe, and then back in line."""
+
+from winnow.farm.coordinator.backlog import Known
+from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Needs, Progress
+from winnow.farm.history import Entry, Outlined, Probed
+from winnow.farm.jobs import Job, Ranking
+from winnow.farm.messages import Outcome, Replay, Replayed, Survey, Surveyed, Work, unpack_outline
+from winnow.minimize.entries import Ended, Lost, Started
+from winnow.minimize.probe import Conclusion, Probe
+from winnow.replay.attempt import Subsequence
+
+_WHY = {
+    "duplicate": "a probe found that it fails with just the inputs that make job {like} fail",
+    "fails-with-less": "a probe found that it fails without a part of the cause of job {like}",
+    "does-not-fail": "a probe found that no known cause makes it fail",
+    "no-match": "a probe found none of the known causes among its inputs",
+    "unknown": "a probe could not read its trace",
+}
+
+
+class ProbeRun(LoggedRun):
+    """The job stays `queued`: its search has not begun, and a state cannot go back."""
+
+    def __init__(self, job: Job, known: list[Known]) -> None:
+        super().__init__(job)
+        assert job.trace is not None
+        self._trace = job.trace
+        self._probed_before = job.ranking.probed_for if job.ranking else ()
+        self._known = [each for each in known if each.identity not in self._probed_before]
+        self._probe: Probe | None = None
+
+    @property
+    def is_over(self) -> bool:
+        return self.failure is not None
+
+    @property
+    def orphans(self) -> list[int]:
+        return list(self._probe.ledger.running) if self._probe else []
+
+    def _wants(self) -> tuple[int, int]:
+        return int(not self.tasks), 0
+
+    def _next_work(self, speculative: bool) -> tuple[Work, float] | None:
+        if self._probe is None:
+            return Survey(self._trace), CHORE_LIMIT_S
+        subsequence = self._next_step()
+        if subsequence is None:
+            return None
+        number = self._probe.ledger.next_number
+        self._record(Started(number, subsequence))
+        self._record(Probed(number))
+        return Replay(self._trace, number, subsequence, keep_log=False), CHORE_LIMIT_S
+
+    def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
+        match work, outcome:
+            case Survey(), Surveyed(outline, timing):
+                self._record(Outlined(outline, timing))
+            case Replay(), Replayed():
+                if not self._end(work, outcome):
+                    return False
+            case _:
+                return False
+        self._next_step()
+        return True
+
+    def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
+        if isinstance(work, Replay):
+            self._end_unanswered(work, reason, was_tried)
+
+    def _back_off(self, needs: Needs, reason: str, began_s: float, now_s: float) -> None:
+        """It is for the job's search to wait for the trace, and to say so."""
+        self.ranking = self._ranking_of(Conclusion("unknown"))
+
+    def _next_step(self) -> Subsequence | None:
+        """None once it has come to a conclusion."""
+        assert self._probe is not None
+        step = self._probe.next_step([each.cause for each in self._known])
+        if isinstance(step, Subsequence):
+            return step
+        self.ranking = self._ranking_of(step)
+        return None
+
+    def _ranking_of(self, conclusion: Conclusion) -> Ranking:
+        like = None if conclusion.cause is None else self._known[conclusion.cause].job
+        is_duplicate = conclusion.finding == "duplicate"
+        return Ranking(
+            line="duplicate" if is_duplicate else "novel",
+            why=_WHY[conclusion.finding].format(like=like),
+            like=like if is_duplicate else None,
+            probed_for=(*self._probed_before, *(each.identity for each in self._known)),
+        )
+
+    def _apply(self, entry: Entry) -> None:
+        if isinstance(entry, Outlined):
+            self._probe = Probe(unpack_outline(entry.outline))
+        elif isinstance(entry, Started | Ended | Lost):
+            assert self._probe is not None
+            self._probe.record(entry)
+
+    def _progress(self) -> Progress:
+        return Progress(self.job.state, replays=self._probe.ledger.replays if self._probe else None)

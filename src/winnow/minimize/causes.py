@@ -1,0 +1,132 @@
+"""Describes a result's inputs apart from its trace, and finds their like in another trace.
+
+A match has the same kinds of input in the same order, and those that touched one thing still do.
+Among such, the best are the most suspect, and stand to each other and to the witness as before.
+"""
+
+import hashlib
+import heapq
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import islice
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from winnow.minimize.outline import Outline, OutlinedInput
+from winnow.replay.attempt import END, Gap, Subsequence
+
+# A larger result has most likely kept noise, and no other trace will have its like.
+MOST_DEEDS = 16
+_BEAM = 6
+# How much likelier a match is for each soft likeness that it shares with the cause.
+_LIKENESS = 4.0
+
+
+class Deed(Struct, frozen=True, omit_defaults=True):
+    """One input of a cause. Positions count the deeds that follow it, from 0."""
+
+    kind: str
+    same_thing_as: tuple[int, ...] = ()
+    near: tuple[int, ...] = ()  # those that have a switch in common with it
+    undone_by: int | None = None
+    is_at_witness: bool = False
+    ends_burst: bool = False
+    gap_s: float = 0.0  # before it
+
+
+class Cause(Struct, frozen=True, omit_defaults=True):
+    deeds: tuple[Deed, ...]
+    last_gap_s: float = 0.0
+
+    def identity(self) -> str:
+        """Leaves out what differs between two runs of one bug."""
+        essence = [(deed.kind, deed.same_thing_as) for deed in self.deeds]
+        return hashlib.sha256(ascii(essence).encode()).hexdigest()[:12]
+
+
+def cause_of(outline: Outline, result: Subsequence) -> Cause | None:
+    numbers = set(result.inputs)
+    kept = tuple(each for each in outline.inputs if each.number in numbers)
+    if not 0 < len(kept) <= MOST_DEEDS or not all(each.kind for each in kept):
+        return None
+    gaps_s = {gap.before: gap.seconds for gap in result.gaps}
+    named = _named_by_witnesses(outline)
+    deeds = (
+        replace(_deed_of(each, kept[position + 1 :], named), gap_s=gaps_s.get(each.number, 0.0))
+        for position, each in enumerate(kept)
+    )
+    return Cause(tuple(deeds), gaps_s.get(END, 0.0))
+
+
+def _named_by_witnesses(outline: Outline) -> set[str]:
+    witnesses = outline.original.violation.witnesses
+    hosts = {f"host {host}" for witness in witnesses for host in witness.hosts}
+    return hosts | {witness.place for witness in witnesses}
+
+
+def _deed_of(done: OutlinedInput, later: tuple[OutlinedInput, ...], named: set[str]) -> Deed:
+    touched, switches = set(done.touched), set(done.switches)
+    following = list(enumerate(later))
+    return Deed(
+        kind=done.kind,
+        same_thing_as=tuple(at for at, each in following if touched.intersection(each.touched)),
+        near=tuple(at for at, each in following if switches.intersection(each.switches)),
+        undone_by=next((at for at, each in following if each.failure == done.number), None),
+        ends_burst=not later or later[0].burst != done.burst,
+        is_at_witness=not touched.isdisjoint(named),
+    )
+
+
+class Matcher:
+    """Works back from the end of a cause, and keeps the few likeliest matches at each step."""
+
+    def __init__(self, outline: Outline) -> None:
+        self._named = _named_by_witnesses(outline)
+        # Each list has the most suspect first.
+        self._by_kind: dict[str, list[OutlinedInput]] = defaultdict(list)
+        for each in sorted(outline.inputs, key=lambda each: (-each.suspicion, -each.number)):
+            if each.had_effect:
+                self._by_kind[each.kind].append(each)
+
+    def matches(self, cause: Cause) -> list[Subsequence]:
+        """The inputs that would be this cause, if the trace had it; the likeliest first."""
+        beam: list[tuple[float, tuple[OutlinedInput, ...]]] = [(1.0, ())]
+        for deed in reversed(cause.deeds):
+            longer = (
+                (score * self._fit(deed, each, later), (each, *later))
+                for score, later in beam
+                for each in islice(self._candidates(deed, later), _BEAM)
+            )
+            beam = heapq.nlargest(_BEAM, longer, key=lambda match: match[0])
+        return [_at_its_pace(cause, match) for _, match in beam]
+
+    def _candidates(self, deed: Deed, later: tuple[OutlinedInput, ...]) -> Iterator[OutlinedInput]:
+        found = iter(self._by_kind.get(deed.kind, ()))
+        if not later:
+            return found
+        things = [set(later[at].touched) for at in deed.same_thing_as]
+        return (
+            each
+            for each in found
+            if each.number < later[0].number
+            if not any(touched.isdisjoint(each.touched) for touched in things)
+        )
+
+    def _fit(self, deed: Deed, candidate: OutlinedInput, later: tuple[OutlinedInput, ...]) -> float:
+        seen = _deed_of(candidate, later, self._named)
+        likenesses = (
+            seen.same_thing_as == deed.same_thing_as,
+            seen.near == deed.near,
+            seen.undone_by == deed.undone_by,
+            seen.is_at_witness == deed.is_at_witness,
+            seen.ends_burst == deed.ends_burst,
+        )
+        return candidate.suspicion * _LIKENESS ** sum(likenesses)
+
+
+def _at_its_pace(cause: Cause, match: tuple[OutlinedInput, ...]) -> Subsequence:
+    numbers = tuple(each.number for each in match)
+    gaps_s = (cause.last_gap_s, *(deed.gap_s for deed in cause.deeds))
+    gaps = (Gap(*each) for each in zip((END, *numbers), gaps_s, strict=True) if each[1])
+    return Subsequence(numbers, gaps=tuple(gaps))

@@ -1,0 +1,127 @@
+"""A rare bug behind its look-alikes, with real searches and probes, in simulated time."""
+
+import asyncio
+
+import pytest
+
+from bench.farm.standin import Planted, hungry_trace
+from tests.farm.simulation.flood import COMMON, Kind, planted_as, submit_planted
+from tests.farm.simulation.schedule import check_answer, check_records, check_starts
+from tests.farm.simulation.world import World
+from winnow.farm import history
+from winnow.farm.coordinator import admission, keeper
+
+NEEDS_MORE = Kind(("link-down", "link-up", *COMMON))
+NEEDS_LESS = Kind(needless=1)
+UNLIKE = Kind(("controller-crash master", "link-down"))
+
+
+@pytest.fixture(autouse=True)
+def _little_room(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(admission, "LEAST_ACTIVE", 8)
+
+
+async def _submit(world: World, kind: Kind, count: int = 1) -> dict[str, Planted]:
+    planted = [planted_as(kind, world.chance, replay_s=1.0, load_s=0.5) for _ in range(count)]
+    return {await submit_planted(world, each): each for each in planted}
+
+
+def _open(world: World, jobs: dict[str, Planted]) -> int:
+    return sum(world.job(job).is_open for job in jobs)
+
+
+def _history(world: World, job: str) -> history.History:
+    appends = world.contents.logs[history.log_name(job)]
+    return history.history_of(job, (entry for append in appends for entry in append.entries))
+
+
+def _check_promises(world: World, jobs: dict[str, Planted]) -> None:
+    for job, planted in jobs.items():
+        check_records(world, job)
+        check_starts(world, job)
+        check_answer(world, job, planted.bug.causes[0])
+        attempts = _history(world, job).attempts
+        assert not any(each.is_probe and each.in_batch for each in attempts)
+
+
+def test_rare_bugs_overtake_the_duplicates_which_all_finish_in_the_end() -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=12)
+        flood = await _submit(world, Kind(), 80)
+        rare: dict[str, Planted] = {}
+        for kind in (NEEDS_MORE, NEEDS_LESS, UNLIKE):
+            rare |= await _submit(world, kind)
+            flood |= await _submit(world, Kind(), 5)
+        await world.until(lambda: not _open(world, rare), within_s=600)
+        assert _open(world, flood) > len(flood) / 2
+        for job in map(world.job, rare):
+            assert job.ranking is not None and job.ranking.line == "novel"
+        await world.until(lambda: not _open(world, flood), within_s=600)
+        _check_promises(world, flood | rare)
+
+    world.run(story())
+
+
+def test_a_farm_with_room_probes_nothing() -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=12)
+        for _ in range(2):
+            jobs = await _submit(world, Kind(), admission.LEAST_ACTIVE)
+            await world.until(lambda: not _open(world, jobs), within_s=300)  # noqa: B023
+        assert all(world.job(job).cause and world.job(job).lane == "ordinary" for job in jobs)
+        assert not any(each.is_probe for job in jobs for each in _history(world, job).attempts)
+
+    world.run(story())
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused"])
+def test_probes_keep_the_promises_when_their_coordinator_is_lost(fault: str) -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=12)
+        jobs = await _submit(world, Kind(), 50)
+
+        def being_probed() -> list[str]:
+            held = (job for job in map(world.job, jobs) if job.owner and job.lane == "probing")
+            return [job.job for job in held if job.job in {each.job for each in world.sightings}]
+
+        await world.until(being_probed, within_s=300)
+        interrupted = world.job(being_probed()[0])
+        (owner,) = (each for each in world.coordinators if each.machine.name == interrupted.owner)
+        owner.machine.is_dead, owner.machine.is_paused = fault == "killed", fault == "paused"
+        await world.until(lambda: world.job(interrupted.job).ranking, within_s=60)
+        assert world.job(interrupted.job).tenure > interrupted.tenure
+        owner.machine.resume()
+        await world.until(lambda: not _open(world, jobs), within_s=600)
+        _check_promises(world, jobs)
+
+    world.run(story())
+
+
+def test_endless_searches_do_not_keep_a_look_alike_out(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(keeper, "REPLAYS_IN_A_TURN", 60)
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=12)
+        count = admission.LEAST_ACTIVE + admission.LEAST_IN_FRONT
+        traces = [hungry_trace(1.0, "flood", world.chance) for _ in range(count)]
+        endless = [await world.submit(trace, f"key{at}") for at, trace in enumerate(traces)]
+        await asyncio.sleep(5)
+        easy = await _submit(world, Kind())
+        await world.until(lambda: not _open(world, easy), within_s=120)
+        aside = [job for job in map(world.job, endless) if job.ranking is not None]
+        assert aside and all(job.is_open for job in aside)
+        await world.until(
+            lambda: all(world.job(job.job).replays > job.replays for job in aside), 120
+        )
+        for job in endless:
+            check_records(world, job)
+            check_starts(world, job)
+
+    world.run(story())

@@ -1,0 +1,66 @@
+import msgspec
+from msgspec.structs import replace
+
+from tests.minimize.planted import Bug
+from winnow.minimize.causes import MOST_DEEDS, Cause, Matcher, cause_of
+from winnow.minimize.outline import Outline, OutlinedInput
+from winnow.replay.attempt import END, Gap, Subsequence
+
+
+def outline_with(*inputs: str) -> Outline:
+    """Each is like "link-down link 3-4". The witness is at link 1-2."""
+    outlined = (
+        OutlinedInput(number, number, number, 0.1, kind=kind, touched=(thing,))
+        for number, (kind, thing) in enumerate(each.split(" ", 1) for each in inputs)
+    )
+    return replace(Bug(1, ()).outline(), inputs=tuple(outlined))
+
+
+def cause_made_of(*inputs: str, gaps: tuple[Gap, ...] = ()) -> Cause:
+    cause = cause_of(outline_with(*inputs), Subsequence(tuple(range(len(inputs))), gaps=gaps))
+    assert cause is not None
+    return cause
+
+
+def _best(cause: Cause, *inputs: str) -> tuple[int, ...] | None:
+    return next((each.inputs for each in Matcher(outline_with(*inputs)).matches(cause)), None)
+
+
+FLAP = cause_made_of("link-down link 7-8", "link-up link 7-8")
+
+
+def test_inputs_that_touched_one_thing_must_do_so_in_a_match() -> None:
+    noisy = ("link-down link 3-4", "link-down link 5-6", "host-move host h1", "link-up link 3-4")
+    assert _best(FLAP, *noisy) == (0, 3)
+    assert _best(FLAP, *noisy[1:]) is None
+
+
+def test_a_match_keeps_the_order_of_the_cause() -> None:
+    assert _best(FLAP, "link-up link 3-4", "link-down link 3-4") is None
+
+
+def test_an_input_at_the_witness_is_matched_with_one_at_the_witness() -> None:
+    cause = cause_made_of("switch-down switch 9", "link-down link 1-2")
+    assert _best(cause, "switch-down switch 4", "link-down link 1-2", "link-down link 5-6") == (
+        0,
+        1,
+    )
+
+
+def test_a_match_gets_the_time_that_its_cause_needed() -> None:
+    cause = cause_made_of("switch-down switch 9", gaps=(Gap(END, 2.0), Gap(0, 0.5)))
+    (match,) = Matcher(outline_with("link-up link 3-4", "switch-down switch 4")).matches(cause)
+    assert match == Subsequence((1,), gaps=(Gap(END, 2.0), Gap(1, 0.5)))
+
+
+def test_a_cause_is_the_same_wherever_it_happened_and_after_the_ledger() -> None:
+    elsewhere = cause_made_of("link-down link 1-2", "link-up link 1-2")
+    assert msgspec.json.decode(msgspec.json.encode(elsewhere), type=Cause) == elsewhere
+    assert elsewhere.identity() == FLAP.identity()
+    assert cause_made_of("link-down link 1-2", "link-up link 3-4").identity() != FLAP.identity()
+
+
+def test_a_result_that_is_mostly_noise_has_no_cause() -> None:
+    count = MOST_DEEDS + 1
+    outline = outline_with(*["host-move host h1"] * count)
+    assert cause_of(outline, Subsequence(tuple(range(count)))) is None

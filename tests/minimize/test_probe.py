@@ -1,0 +1,63 @@
+from collections.abc import Callable
+from typing import Literal
+
+from tests.minimize.test_causes import FLAP, cause_made_of, outline_with
+from winnow.minimize.causes import Cause
+from winnow.minimize.entries import Ended, Started
+from winnow.minimize.probe import Conclusion, Probe
+from winnow.replay.attempt import Attempt, Subsequence
+
+Outcome = Literal["reproduced", "missed", "inconclusive"]
+
+TRACE = outline_with("link-down link 1-2", "host-move host h1", "link-up link 1-2")
+
+
+def _probe(causes: list[Cause], replay: Callable[[set[int]], Outcome]) -> tuple[Conclusion, int]:
+    """With the count of replays. Each step is taken by a new probe, from the entries alone."""
+    entries: list[Started | Ended] = []
+    while True:
+        probe = Probe(TRACE)
+        for entry in entries:
+            probe.record(entry)
+        step, number = probe.next_step(causes), probe.ledger.next_number
+        if not isinstance(step, Subsequence):
+            return step, number
+        attempt = Attempt(replay(set(step.inputs)), step.identity())
+        entries += [Started(number, step), Ended(number, attempt)]
+
+
+def _needing(*cause: int) -> Callable[[set[int]], Outcome]:
+    return lambda kept: "reproduced" if kept.issuperset(cause) else "missed"
+
+
+def test_a_duplicate_costs_one_hit_and_one_miss_for_each_other_input() -> None:
+    assert _probe([FLAP], _needing(0, 2)) == (Conclusion("duplicate", 0), 2)
+
+
+def test_a_bug_that_needs_more_than_the_known_cause_is_no_duplicate() -> None:
+    assert _probe([FLAP], _needing(0, 1, 2))[0] == Conclusion("does-not-fail")
+
+
+def test_a_bug_that_needs_less_than_the_known_cause_is_no_duplicate() -> None:
+    assert _probe([FLAP], _needing(2))[0] == Conclusion("fails-with-less", 0)
+
+
+def test_a_trace_without_the_inputs_of_any_known_cause_costs_no_replay() -> None:
+    assert _probe([cause_made_of("switch-down switch 1")], _needing()) == (
+        Conclusion("no-match"),
+        0,
+    )
+
+
+def test_every_known_cause_has_a_try_before_any_has_a_second() -> None:
+    causes = [FLAP, cause_made_of("host-move host h9")]
+    assert _probe(causes, _needing(1)) == (Conclusion("duplicate", 1), 2)
+
+
+def test_a_flaky_duplicate_is_known_after_two_misses() -> None:
+    outcomes: list[Outcome] = ["missed", "missed", "reproduced", "missed"]
+    assert _probe([FLAP], lambda _: outcomes.pop(0))[0].finding == "duplicate"
+
+
+def test_a_probe_ends_though_every_replay_is_inconclusive() -> None:
+    assert _probe([FLAP], lambda _: "inconclusive") == (Conclusion("does-not-fail"), 3)
