@@ -89,7 +89,7 @@ def _judge(client: Client, case: Case, job: Job, wait_s: float | None) -> Row:
         job=job.job,
         state=job.state,
         wait_s=wait_s if job.state == "done" else None,
-        answer=_compare(client.fetch(job.job), case) if job.result else "none",
+        answer=compare(client.fetch(job.job), case) if job.result else "none",
         inputs=job.inputs,
         orderings=job.orderings,
         replays=len(attempts),
@@ -100,7 +100,7 @@ def _judge(client: Client, case: Case, job: Job, wait_s: float | None) -> Row:
     )
 
 
-def _compare(result: bytes, case: Case) -> str:
+def compare(result: bytes, case: Case) -> str:
     try:
         kept = set(verify(result).subsequence.inputs)
     except CertificateError as error:

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
 
@@ -78,6 +79,19 @@ def local_farm(workers: int, tls: bool = False) -> Iterator[Rig]:
             yield rig
         finally:
             farm.stop()
+
+
+@contextmanager
+def farm_or_local(workers: int | None) -> Iterator[None]:
+    """With a number of workers, starts a farm here and points the environment at it."""
+    if workers is None:
+        yield
+        return
+    with local_farm(workers) as rig:
+        config = rig.farm.config()
+        address = {"WINNOW_URL": ",".join(config.urls), "WINNOW_TOKEN": config.token("admin")}
+        with patch.dict(os.environ, address):
+            yield
 
 
 def wait_until(holds: Callable[[], object], within_s: float) -> float:

@@ -20,7 +20,7 @@ from winnow.trace.file import parse_trace
 TRIES = 6
 
 
-def _culprit(result: bytes) -> str:
+def culprit(result: bytes) -> str:
     for _ in range(TRIES):
         with tempfile.TemporaryDirectory() as folder:
             notes = Path(folder) / "notes"
@@ -37,7 +37,7 @@ def main() -> None:
         for bug in client.bugs().bugs:
             jobs = [each.job for each in client.bug(bug.bug).failures if each.job in found]
             if jobs and bug.shape:
-                culprits = Counter(pool.map(_culprit, map(client.fetch, jobs)))
+                culprits = Counter(pool.map(culprit, map(client.fetch, jobs)))
                 print(f"{bug.invariant}: {bug.shape}\n    {dict(culprits)}", flush=True)
             elif jobs:
                 print(f"{bug.invariant}: {len(jobs)} not sorted")

@@ -1,0 +1,107 @@
+"""Other ways to get a rare bug out from behind its look-alikes, in simulated time.
+
+The rare one comes after 800 duplicates, and 200 more follow it. A replay takes 3 s, and loading a
+trace 1.5 s. It has the same kinds of input as they do, and two more that it needs as well.
+"""
+
+import argparse
+import asyncio
+import logging
+from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+from typing import Any
+from unittest.mock import patch
+
+from tests.farm.simulation.flood import COMMON, Kind, planted_as, submit_planted
+from tests.farm.simulation.world import World
+from winnow.farm.coordinator import keeper
+from winnow.farm.coordinator.backlog import Backlog
+
+RARE = Kind(("link-down", "link-up", *COMMON))
+INPUTS = 200
+ARRIVALS_EACH_S = 20
+
+
+def _nothing(backlog: Backlog, group: str) -> Iterator[str]:
+    return iter(())
+
+
+def _oldest_first(backlog: Backlog, group: str) -> Iterator[str]:
+    return (job for line in backlog._lines.get(group, {}).values() for job in line)
+
+
+def _newest_first(backlog: Backlog, group: str) -> Iterator[str]:
+    return reversed(list(_oldest_first(backlog, group)))
+
+
+def _by_arrival(order: Callable[[Backlog, str], Iterator[str]]) -> list[Any]:
+    ways = {"in_turn": order, "promising": _nothing, "worth_a_probe": _nothing}
+    return [patch.object(Backlog, name, way) for name, way in ways.items()]
+
+
+WAYS: dict[str, Callable[[], list[Any]]] = {
+    "oldest-first": lambda: _by_arrival(_oldest_first),
+    "newest-first": lambda: _by_arrival(_newest_first),
+    "short-turns": lambda: [
+        *_by_arrival(_oldest_first),
+        patch.object(keeper, "REPLAYS_IN_A_TURN", 10),
+    ],
+    "probes": list,
+}
+
+
+async def _wait_s(world: World, job: str) -> float:
+    began_s = world.now_s
+    while world.job(job).is_open:
+        await asyncio.sleep(0.5)
+    assert world.job(job).inputs == len(RARE.suspects), world.job(job)
+    return world.now_s - began_s
+
+
+async def _measure(world: World, workers: int, duplicates: int, rate: float) -> str:
+    async def submit(kind: Kind, look: str = "flood") -> str:
+        await asyncio.sleep(1 / ARRIVALS_EACH_S)
+        return await submit_planted(world, planted_as(kind, world.chance, INPUTS), look)
+
+    await world.start(3, workers)
+    idle_s = await _wait_s(world, await submit(RARE, "idle"))
+    flood = [await submit(Kind(rate=rate)) for _ in range(duplicates * 4 // 5)]
+    alike = asyncio.create_task(_wait_s(world, await submit(RARE)))
+    other = asyncio.create_task(_wait_s(world, await submit(RARE, "other")))
+    flood += [await submit(Kind(rate=rate)) for _ in range(duplicates // 5)]
+    waits = f"idle {idle_s:.0f} s, other looks {await other:.0f} s, same looks {await alike:.0f} s"
+    jobs = [world.job(job) for job in flood]
+    lines = [job.ranking.line for job in jobs if job.ranking]
+    return (
+        f"{waits}; by then {sum(not job.is_open for job in jobs)} duplicates were done, "
+        f"{lines.count('duplicate')} known as such and {lines.count('novel')} taken for novel"
+    )
+
+
+def _run(way: str, arguments: argparse.Namespace) -> str:
+    logging.disable(logging.WARNING)
+    with ExitStack() as patches:
+        for each in WAYS[way]():
+            patches.enter_context(each)
+        world = World(arguments.seed)
+        story = _measure(world, arguments.workers, arguments.duplicates, arguments.rate)
+        return f"{way:13} {world.run(story)}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--ways", nargs="+", choices=WAYS, default=list(WAYS))
+    parser.add_argument("--workers", type=int, default=100)
+    parser.add_argument("--duplicates", type=int, default=1000)
+    parser.add_argument("--rate", type=float, default=1.0, help="at which a duplicate reproduces")
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+    with ProcessPoolExecutor(len(arguments.ways)) as pool:
+        for line in pool.map(partial(_run, arguments=arguments), arguments.ways):
+            print(line, flush=True)
+
+
+if __name__ == "__main__":
+    main()
