@@ -5,16 +5,17 @@ leave out different parts, and their hits merge by themselves: what any of them 
 suspect any more, and is left out of all later cuts.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from dataclasses import dataclass
-from typing import Generic, TypeVar
+from typing import TypeVar
 
-from msgspec import Struct
+import numpy as np
 
 from winnow.minimize.agenda import Agenda
-from winnow.minimize.belief import Belief, Cut, Positions
+from winnow.minimize.belief import Belief, Cut
+from winnow.minimize.bits import Bits, Indices
 from winnow.minimize.evidence import Standard, Trial
+from winnow.minimize.parts import Parts
 
 Member = TypeVar("Member", bound=Hashable)
 
@@ -28,31 +29,26 @@ _UNMASKED_SHARE = 0.8
 _SAFE_AT = 0.7
 _MOST_AT_ONCE = 4  # of the same cut
 _MOST_REFUSALS = 30
-
-
-class Part(Struct, Generic[Member], frozen=True):
-    """Things that go or stay together."""
-
-    members: frozenset[Member]
-    prior: float
+# A part that has this much blame to itself explains every other miss without it.
+_EXPLAINS_AT = 4.0
 
 
 @dataclass(frozen=True)
-class Cutting(Generic[Member]):
-    parts: Sequence[Part[Member]]
-    trials: Sequence[tuple[frozenset[Member], Trial]]  # each with the members that it kept
+class Cutting:
+    parts: Parts
+    trials: Iterable[tuple[Bits, Trial]]  # each with the members that it kept; read once
     standard: Standard
-    trial_of: Callable[[frozenset[Member]], Trial]
+    trial_of: Callable[[Bits], Trial]
     part_cost: float = 0.0  # where a replay of no parts costs 1
 
     def ask(self, agenda: Agenda, most: int | None = None) -> bool:
         """Asks for cuts. False if there is none left to try, and none to wait for."""
         belief, pending = self._weigh()
-        widest = belief.widest_cut(_PINNED_AT)
-        if widest is None:
+        if belief.is_all_pinned(_PINNED_AT):
             return False
         is_open = bool(pending)
-        if self.standard.strict and widest.chance >= _SAFE_AT:
+        widest = belief.widest_cut(_PINNED_AT) if self.standard.strict else None
+        if widest is not None and widest.chance >= _SAFE_AT:
             trial = self._trial_of(widest)
             if agenda.want(trial, self.standard.tries_to_trust(trial)):
                 return True
@@ -81,30 +77,59 @@ class Cutting(Generic[Member]):
         trial = self._trial_of(cut)
         return agenda.want(trial, self.standard.tries_to_trust(trial))
 
-    def _weigh(self) -> tuple[Belief, list[tuple[Positions, int]]]:
+    def _weigh(self) -> tuple[Belief, list[tuple[Indices, int]]]:
         """The belief, and what the running attempts leave out."""
-        position_of = {
-            member: position for position, part in enumerate(self.parts) for member in part.members
-        }
-        members = frozenset(position_of)
-        masked = Standard(self.standard.rate * _UNMASKED_SHARE, self.standard.strict)
-        blames: defaultdict[frozenset[Member], float] = defaultdict(float)
-        running: Counter[frozenset[Member]] = Counter()
+        parts, members = self.parts, self.parts.members.mask
+        plain = self.standard.blame_of_each
+        masked = Standard(self.standard.rate * _UNMASKED_SHARE, self.standard.strict).blame_of_each
+        # By the mask of the members that were lacking.
+        blames: dict[int, float] = {}
+        running: dict[int, int] = {}
         for kept, trial in self.trials:
-            lacking = members - kept
-            if lacking:
-                standard = self.standard if kept <= members else masked
-                blames[lacking] += standard.blame(trial.hits, trial.misses)
+            shared = members & kept.mask
+            if lacking := members ^ shared:
+                of_hit, of_miss = plain if shared == kept.mask else masked
+                blame = trial.hits * of_hit + trial.misses * of_miss
+                blames[lacking] = blames.get(lacking, 0.0) + blame
                 if trial.running:
-                    running[lacking] += trial.running
+                    running[lacking] = running.get(lacking, 0) + trial.running
+        outcomes = [(parts.touched_by(lacking), blame) for lacking, blame in self._telling(blames)]
+        pending = [(parts.touched_by(lacking), count) for lacking, count in running.items()]
+        return Belief(parts.priors, outcomes), pending
 
-        def positions(lacking: frozenset[Member]) -> Positions:
-            return frozenset(map(position_of.__getitem__, lacking))
-
-        outcomes = [(positions(lacking), blame) for lacking, blame in blames.items() if blame]
-        pending = [(positions(lacking), count) for lacking, count in running.items()]
-        return Belief([part.prior for part in self.parts], outcomes), pending
+    def _telling(self, blames: dict[int, float]) -> list[tuple[int, float]]:
+        """Without the misses that one part explains by itself."""
+        culprits = 0
+        for lacking, blame in blames.items():
+            if blame >= _EXPLAINS_AT:
+                culprits |= self.parts.sole_part(lacking)
+        return [
+            (lacking, blame)
+            for lacking, blame in blames.items()
+            if blame < 0 or (blame and (not lacking & culprits or self.parts.sole_part(lacking)))
+        ]
 
     def _trial_of(self, cut: Cut) -> Trial:
-        kept = (part for position, part in enumerate(self.parts) if position not in cut.left_out)
-        return self.trial_of(frozenset[Member]().union(*(part.members for part in kept)))
+        return self.trial_of(self.parts.without(cut.left_out))
+
+
+def cutting_one_by_one(
+    priors: Mapping[Member, float],
+    trials: Iterable[tuple[frozenset[Member], Trial]],
+    standard: Standard,
+    trial_of: Callable[[frozenset[Member]], Trial],
+) -> Cutting:
+    """For members that are no small numbers, each of which is a part of its own."""
+    members = list(priors)
+    numbers = {member: number for number, member in enumerate(members)}
+    stranger = len(members)
+    positions = np.arange(len(members))
+    return Cutting(
+        Parts(positions, positions, np.array(list(priors.values()))),
+        (
+            (Bits.of([numbers.get(each, stranger) for each in kept]), trial)
+            for kept, trial in trials
+        ),
+        standard,
+        lambda kept: trial_of(frozenset(members[number] for number in kept)),
+    )

@@ -1,12 +1,14 @@
 """The attempts so far, as the passes weigh them."""
 
 import math
+from bisect import insort
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 
 from msgspec.structs import replace
 
+from winnow.minimize.bits import Bits
 from winnow.minimize.entries import Ended, Entry, Lost, Sealed, Started, Verdict
 from winnow.replay.attempt import Attempt, Subsequence
 
@@ -38,23 +40,26 @@ class Trial:
     binding: set[int] = field(default_factory=set)  # orderings that made something wait in a hit
     verdict: Verdict | None = None
     last_reason: str = ""  # for its latest miss
+    # For choosing what to try. A verdict counts true misses only.
+    misses: int = 0
+    tries: int = 0
+    rank: int = 0  # among the trials, by when it was first started
 
     @cached_property
-    def inputs(self) -> frozenset[int]:
-        return frozenset(self.subsequence.inputs)
+    def inputs(self) -> Bits:
+        return Bits.of(self.subsequence.inputs)
 
     @cached_property
     def gaps_s(self) -> float:
         return sum(gap.seconds for gap in self.subsequence.gaps)
 
     @property
-    def misses(self) -> int:
-        """For choosing what to try. A verdict counts true misses only."""
-        return self.missed + self.inconclusive // _INCONCLUSIVE_AS_ONE_MISS
+    def size(self) -> tuple[int, float]:
+        return len(self.subsequence.inputs), self.gaps_s
 
-    @property
-    def tries(self) -> int:
-        return self.hits + self.misses
+    def recount(self) -> None:
+        self.misses = self.missed + self.inconclusive // _INCONCLUSIVE_AS_ONE_MISS
+        self.tries = self.hits + self.misses
 
     @property
     def is_feeble(self) -> bool:
@@ -86,7 +91,7 @@ class Standard:
     strict: bool
 
     @cached_property
-    def _blame_of_each(self) -> tuple[float, float]:
+    def blame_of_each(self) -> tuple[float, float]:
         """Of a hit, and of a miss."""
         # The share of its hits that it keeps all the same. Never 0: with two separate causes, one
         # hit does not clear all that it left out. In a flaky bug, only a deep fall can be seen.
@@ -95,7 +100,7 @@ class Standard:
 
     def blame(self, hits: int, misses: int) -> float:
         """The log of how much likelier these outcomes are if something that matters is gone."""
-        of_hit, of_miss = self._blame_of_each
+        of_hit, of_miss = self.blame_of_each
         return hits * of_hit + misses * of_miss
 
     def trusts(self, trial: Trial) -> bool:
@@ -121,12 +126,16 @@ class Evidence:
     def __init__(self) -> None:
         self.input_trials: list[Trial] = []  # with every ordering, on the whole topology
         self.narrowed_trials: list[Trial] = []  # the rest
+        self.leads: list[Trial] = []  # the input trials that have hit, from the smallest up
+        self.paced_trials: list[Trial] = []  # the input trials that have gaps
+        self.input_tries = 0
         self.running: dict[int, Trial] = {}
         self.spent_s = 0.0
         self.has_missed = False
         self.strayed_after: set[int] = set()  # inputs after which another violation came
         self.last_inconclusive: Attempt | None = None
         self._trials: dict[Subsequence, Trial] = {}
+        self._of_inputs: set[Trial] = set()
         self._by_identity: dict[str, Trial] = {}
 
     def trial(self, subsequence: Subsequence) -> Trial:
@@ -143,15 +152,29 @@ class Evidence:
                 trial.running -= 1
                 trial.lost += 1
             case Ended(number, attempt):
-                self._end(self.running.pop(number), attempt)
+                self._count(self.running.pop(number), attempt)
             case Sealed(identity, verdict):
                 self._by_identity[identity].verdict = verdict
 
     def _add(self, subsequence: Subsequence) -> Trial:
-        trial = self._trials[subsequence] = Trial(subsequence)
-        is_whole = subsequence.orderings is None and subsequence.switches is None
-        (self.input_trials if is_whole else self.narrowed_trials).append(trial)
+        trial = self._trials[subsequence] = Trial(subsequence, rank=len(self._trials))
+        if subsequence.orderings is None and subsequence.switches is None:
+            self.input_trials.append(trial)
+            self._of_inputs.add(trial)
+            if trial.gaps_s:
+                self.paced_trials.append(trial)
+        else:
+            self.narrowed_trials.append(trial)
         return trial
+
+    def _count(self, trial: Trial, attempt: Attempt) -> None:
+        had_hit, tries_before = trial.hits > 0, trial.tries
+        self._end(trial, attempt)
+        trial.recount()
+        if trial in self._of_inputs:
+            self.input_tries += trial.tries - tries_before
+            if trial.hits and not had_hit:
+                insort(self.leads, trial, key=lambda lead: (lead.size, lead.rank))
 
     def _end(self, trial: Trial, attempt: Attempt) -> None:
         self._by_identity[attempt.subsequence] = trial

@@ -6,29 +6,20 @@ input, and every pair, is left out until it has missed often enough for this bug
 """
 
 import math
-from collections.abc import Iterator
 from dataclasses import dataclass
 from enum import Enum
 
 from winnow.minimize.agenda import Agenda
-from winnow.minimize.cutting import Cutting, Part
+from winnow.minimize.bits import Bits
+from winnow.minimize.cutting import Cutting
 from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
-from winnow.minimize.pacing import (
-    Timeline,
-    longest_gap_s,
-    with_gaps_capped,
-    with_latest_gaps,
-    with_time_at_the_end,
-)
-from winnow.replay.attempt import Subsequence
+from winnow.minimize.pacing import longest_gap_s, with_gaps_capped, with_time_at_the_end
+from winnow.minimize.parts import Clues, Parts
 
-_OPENING_SIZES = (3, 6, 10, 16, 26)
 # The whole trace is the dearest replay, so it waits until so many guesses have been tried.
 _GUESSES_BEFORE_WHOLE = 12
 _WHOLE_TRIES = 8
 _TRIES_PAST_ANOTHER_BUG = 150
-# So many inputs of any lead are expected to be needed for no reason that a guess can see.
-_UNFORESEEN_INPUTS = 0.7
 # One cut in so many keeps the lead's pace, in case the bug needs time.
 _PACED_EVERY, _PACED_EVERY_WHILE_GUESSING = 12, 4
 # Such cuts get this much time at first, and twice as much each time that so many have missed.
@@ -73,17 +64,18 @@ class Stage(Enum):
 class InputPass:
     """One look at the evidence. Nothing is carried from one look to the next."""
 
-    def __init__(self, timeline: Timeline, evidence: Evidence) -> None:
-        self._inputs = timeline.inputs
-        self._timeline = timeline
+    def __init__(self, clues: Clues, evidence: Evidence) -> None:
+        self._inputs = clues.timeline.inputs
+        self._timeline = clues.timeline
         self._evidence = evidence
-        self.leads = sorted((trial for trial in evidence.input_trials if trial.hits), key=_size)
+        self.leads = evidence.leads
         strict = self._strict_standard()
         self._is_strict = strict is not None
         trusted = (lead for lead in self.leads if strict is None or strict.trusts(lead))
-        self.lead = next(trusted, None) or evidence.trial(Subsequence(tuple(self._inputs)))
+        self.lead = next(trusted, None) or evidence.trial(clues.whole)
+        self._parts = clues.of_lead(self.lead.subsequence)
         self._is_paced = bool(self.lead.gaps_s) and self._without_gaps().misses > 0
-        self._tries = sum(trial.tries for trial in evidence.input_trials)
+        self._tries = evidence.input_tries
         self.has_given_up = self._is_strict and self._tries >= _MOST_STRICT_REPLAYS
         self._pace_s = self._time_to_allow_s()
         self._standard = strict or Standard(self._rate_so_far(), strict=False)
@@ -107,8 +99,8 @@ class InputPass:
         if has_failed and (detour is whole or self._tries >= _TRIES_PAST_ANOTHER_BUG):
             return Stage.HOPELESS
         is_open = bool(whole.misses) and agenda.want(detour, 2)
-        for kept in self._opening_guesses():
-            agenda.want(self._trial_of(kept, is_paced=False), 1)
+        for guess in self._parts.opening_guesses:
+            agenda.want(self._evidence.trial(guess), 1)
         if len(self._evidence.input_trials) >= _GUESSES_BEFORE_WHOLE:
             agenda.want(whole, min(_WHOLE_TRIES, 3 * whole.misses + 1))
         is_open |= self._ask_for_cuts(agenda) or agenda.want(whole, _WHOLE_TRIES)
@@ -121,28 +113,26 @@ class InputPass:
         bursts.discard(max((each.burst for each in self._inputs.values()), default=0))
         if not bursts:
             return self.lead
-        clear = (pair for pair in self._pairs() if self._inputs[min(pair)].burst not in bursts)
-        return self._trial_of(frozenset[int]().union(*clear), is_paced=False)
-
-    def _opening_guesses(self) -> Iterator[frozenset[int]]:
-        """The few most suspect faults. If the clues are good, no long replay is ever needed."""
-        ranked = sorted(self._pairs(), key=lambda pair: -self._prior(pair, unforeseen=0.0))
-        for count in _OPENING_SIZES:
-            if 2 * count <= len(ranked):
-                yield frozenset[int]().union(*ranked[:count])
+        clear = (
+            number
+            for pair in map(Bits.sorted, self._parts.pairs)
+            if self._inputs[pair[0]].burst not in bursts
+            for number in pair
+        )
+        return self._trial_of(Bits.of(list(clear)), is_paced=False)
 
     def _ask_for_cuts(self, agenda: Agenda) -> bool:
         trials = self._evidence.input_trials
-        pairs = self._pairs()
+        pairs = self._parts.pairs
         if not self._is_paced and not agenda.is_full:
             every = _PACED_EVERY if self.lead.hits else _PACED_EVERY_WHILE_GUESSING
             due = (len(trials) + agenda.free_slots) // every
-            lacking = due - sum(bool(trial.gaps_s) for trial in trials)
+            lacking = due - len(self._evidence.paced_trials)
             if lacking > 0:
                 self._cutting(pairs, is_paced=True).ask(agenda, most=lacking)
         if self._cutting(pairs, self._is_paced).ask(agenda):
             return True
-        singles = self._singles()
+        singles = self._parts.singles
         return len(singles) > len(pairs) and self._cutting(singles, self._is_paced).ask(agenda)
 
     def _ask_for_checks(self, agenda: Agenda) -> bool:
@@ -150,16 +140,13 @@ class InputPass:
         if not self._is_strict:
             standard = Standard(measured_rate([self.lead], least=0.4, most=0.9), strict=False)
         is_open = False
-        for group in dict.fromkeys([*self._singles(), *self._pairs()]):
-            kept = self.lead.inputs - group
-            trial = self._trial_of(kept, self._is_paced)
+        checks = self._parts.each_less_one(self._pace_s if self._is_paced else None)
+        patient = [] if self._is_paced else self._parts.each_less_one_patiently(self._pace_s)
+        for position, check in enumerate(checks):
+            trial = self._evidence.trial(check)
             is_open |= agenda.want(trial, standard.tries_to_rule_out(trial))
-            if len(group) == 1 and not self._is_paced:
-                # It may be filler that does nothing but take time, where it is or before the end.
-                paced = self._trial_of(kept, is_paced=True)
-                for each in (paced.subsequence, Subsequence(tuple(sorted(kept)))):
-                    patient = self._timeline.with_its_last_timers(each)
-                    is_open |= agenda.want(self._evidence.trial(patient), 1)
+            for each in patient[position] if position < len(patient) else ():
+                is_open |= agenda.want(self._evidence.trial(each), 1)
         return is_open
 
     def _ask_for_shorter_gaps(self, agenda: Agenda) -> bool:
@@ -212,9 +199,7 @@ class InputPass:
         larger = next(affordable, self.lead)
         if larger.gaps_s:
             return larger
-        bursts = {self._inputs[number].burst for number in self.lead.inputs}
-        mates = (each.number for each in self._inputs.values() if each.burst in bursts)
-        return self._trial_of(larger.inputs.union(mates), is_paced=False)
+        return self._trial_of(larger.inputs | self._parts.with_their_bursts, is_paced=False)
 
     def most_worthwhile_s(self) -> float:
         """A replay that costs more than this has been overtaken."""
@@ -222,17 +207,18 @@ class InputPass:
 
     def _strict_standard(self) -> Standard | None:
         """Once a lead has proved weaker than a larger one, a single hit is no longer enough."""
+        tried = [lead for lead in self.leads if lead.tries > 1]
         for contrast in (_SLIGHT, _DEEP):
-            weak = next(filter(contrast.fits_lead, self.leads), None)
-            steady = list(filter(contrast.fits_control, self.leads))
-            if weak is not None and steady and _size(steady[-1]) > _size(weak):
+            weak = next(filter(contrast.fits_lead, tried), None)
+            steady = list(filter(contrast.fits_control, tried))
+            if weak is not None and steady and steady[-1].size > weak.size:
                 return Standard(measured_rate(steady, least=0.75, most=0.95), strict=True)
         return None
 
     def _rate_so_far(self) -> float:
-        complete = (
-            trial for trial in self._bearing_on(self._is_paced) if trial.inputs >= self.lead.inputs
-        )
+        lead = self.lead.inputs.mask
+        bearing = self._bearing_on(self._is_paced)
+        complete = [trial for trial in bearing if trial.inputs.mask & lead == lead]
         return measured_rate(complete, least=0.5, most=0.9)
 
     def _time_to_allow_s(self) -> float:
@@ -240,62 +226,32 @@ class InputPass:
         is_short = self._timeline.cost_s(self.lead.subsequence) <= _SHORT_LEAD_S
         if self.lead.gaps_s or (self.lead.hits and is_short):
             return math.inf
-        paced = (trial for trial in self._evidence.input_trials if trial.gaps_s >= _FIRST_PACE_S)
+        paced = (trial for trial in self._evidence.paced_trials if trial.gaps_s >= _FIRST_PACE_S)
         misses = sum(trial.misses for trial in paced)
         return _FIRST_PACE_S * 2.0 ** min(10, misses // _MISSES_FOR_EACH_PACE)
 
-    def _bearing_on(self, is_paced: bool) -> Iterator[Trial]:
+    def _bearing_on(self, is_paced: bool) -> list[Trial]:
         """A miss in a hurry says nothing of what would happen with more time."""
-        least_s = 0.0
-        if is_paced:
-            least_s = max(0.01, 0.8 * self.lead.gaps_s)
-        if is_paced and not self.lead.hits:
+        trials = self._evidence.input_trials
+        if not is_paced:
+            return trials
+        least_s = max(0.01, 0.8 * self.lead.gaps_s)
+        if not self.lead.hits:
             least_s = 0.8 * min(self._pace_s, self._timeline.end_s)
-        for trial in self._evidence.input_trials:
-            if trial.hits or trial.gaps_s >= least_s:
-                yield trial
+        return [trial for trial in trials if trial.hits or trial.gaps_s >= least_s]
 
-    def _cutting(self, groups: list[frozenset[int]], is_paced: bool) -> Cutting[int]:
-        unforeseen = _UNFORESEEN_INPUTS / max(1, len(groups))
+    def _cutting(self, parts: Parts, is_paced: bool) -> Cutting:
+        inputs_each = len(self.lead.inputs) / max(1, len(parts))
         return Cutting(
-            parts=[Part(group, self._prior(group, unforeseen)) for group in groups],
+            parts=parts,
             trials=[(trial.inputs, trial) for trial in self._bearing_on(is_paced)],
             standard=self._standard,
             trial_of=lambda kept: self._trial_of(kept, is_paced),
-            part_cost=self._part_cost(groups),
+            part_cost=inputs_each * self._timeline.input_cost_s / self._timeline.empty_cost_s,
         )
 
-    def _part_cost(self, groups: list[frozenset[int]]) -> float:
-        inputs_each = len(self.lead.inputs) / max(1, len(groups))
-        return inputs_each * self._timeline.input_cost_s / self._timeline.empty_cost_s
-
-    def _prior(self, group: frozenset[int], unforeseen: float) -> float:
-        members = [self._inputs[number] for number in group]
-        if not any(member.had_effect for member in members):
-            return 0.05 * unforeseen
-        return min(0.6, unforeseen + max(member.suspicion for member in members))
-
-    def _trial_of(self, kept: frozenset[int], is_paced: bool) -> Trial:
-        if is_paced:
-            paced = self._timeline.at_same_pace(self.lead.subsequence, kept)
-            return self._evidence.trial(with_latest_gaps(paced, self._pace_s))
-        return self._evidence.trial(Subsequence(tuple(sorted(kept))))
+    def _trial_of(self, kept: Bits, is_paced: bool) -> Trial:
+        return self._evidence.trial(self._parts.candidate(kept, self._pace_s if is_paced else None))
 
     def _without_gaps(self) -> Trial:
         return self._trial_of(self.lead.inputs, is_paced=False)
-
-    def _singles(self) -> list[frozenset[int]]:
-        return [frozenset([number]) for number in self.lead.subsequence.inputs]
-
-    def _pairs(self) -> list[frozenset[int]]:
-        """Each failure with its recovery: a fault that is left in force can hide the bug."""
-        groups: dict[int, list[int]] = {}
-        for number in self.lead.subsequence.inputs:
-            failure = self._inputs[number].failure
-            first = failure if failure is not None and failure in groups else number
-            groups.setdefault(first, []).append(number)
-        return [frozenset(group) for group in groups.values()]
-
-
-def _size(trial: Trial) -> tuple[int, float]:
-    return len(trial.inputs), trial.gaps_s

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from winnow.minimize.agenda import Agenda
-from winnow.minimize.cutting import Cutting, Part
+from winnow.minimize.cutting import cutting_one_by_one
 from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
 from winnow.replay.attempt import Gap, Subsequence
 from winnow.replay.causality import Kind
@@ -60,12 +60,7 @@ class OrderingPass:
             return True
         if not self._kept:
             return False
-        cutting = Cutting(
-            parts=self._parts(),
-            trials=self._trials,
-            standard=self._standard,
-            trial_of=self._trial_of,
-        )
+        cutting = cutting_one_by_one(self._priors(), self._trials, self._standard, self._trial_of)
         if replays >= _REPLAYS_TO_SETTLE:
             return cutting.ask_to_trust(agenda, _IN_DOUBT_AT)
         return cutting.ask(agenda)
@@ -91,15 +86,15 @@ class OrderingPass:
             is_open |= agenda.want(trial, self._standard.tries_to_rule_out(trial))
         return is_open
 
-    def _parts(self) -> list[Part[Ordering]]:
+    def _priors(self) -> dict[Ordering, float]:
         def clue(ordering: Ordering) -> tuple[bool, bool]:
             return _is_aimed(ordering), isinstance(ordering, Gap) or ordering in self._full.binding
 
         counts = Counter(map(clue, self._kept))
-        return [
-            Part(frozenset([each]), min(0.5, _EXPECTED[clue(each)] / counts[clue(each)]))
+        return {
+            each: min(0.5, _EXPECTED[clue(each)] / counts[clue(each)])
             for each in sorted(self._kept, key=_position)
-        ]
+        }
 
     def neighbours(self) -> Iterator[Trial]:
         """The lead with one of its dropped orderings back, the likeliest to help first."""
@@ -116,10 +111,11 @@ class OrderingPass:
 
 def _rate_of(full: Trial, evidence: Evidence) -> float:
     """A lead that has ever missed may be a flaky bug's luckiest, so its near kin count too."""
+    most = 3 * len(full.inputs) + 6
     kin = [
         trial
         for trial in (evidence.input_trials if full.misses else [full])
-        if full.inputs <= trial.inputs and len(trial.inputs) <= 3 * len(full.inputs) + 6
+        if len(trial.subsequence.inputs) <= most and full.inputs <= trial.inputs
         if trial.gaps_s >= full.gaps_s
     ]
     return measured_rate(kin, least=0.4, most=0.96)

@@ -10,7 +10,7 @@ from winnow.trace.events import Trace
 from winnow.trace.topology import Topology
 
 
-class OutlinedInput(Struct, frozen=True, array_like=True):
+class OutlinedInput(Struct, frozen=True, array_like=True, gc=False):
     number: int
     burst: int  # how many settles came before it
     at_s: float  # since the end of the start-up

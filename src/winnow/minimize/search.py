@@ -30,6 +30,7 @@ from winnow.minimize.ledger import Ledger, Standing
 from winnow.minimize.ordering_pass import OrderingPass
 from winnow.minimize.outline import Outline
 from winnow.minimize.pacing import Timeline
+from winnow.minimize.parts import Clues
 from winnow.minimize.topology_pass import TopologyPass
 
 # Every further batch is one more go at passing by luck, so they are few.
@@ -74,6 +75,7 @@ class Search:
         self._replays_to_explore = limits.replays - kept_back
         self._evidence = Evidence()
         self._timeline = Timeline(outline)
+        self._clues = Clues(outline, self._timeline)
         self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
         self._failed_batches = 0
         self._spent_at_last_batch_s = 0.0
@@ -120,7 +122,7 @@ class Search:
         agenda = Agenda(self._evidence, self._timeline, free_slots)
         if ledger.finished is not None:
             return self._plan_extra(agenda)
-        inputs = InputPass(self._timeline, self._evidence)
+        inputs = InputPass(self._clues, self._evidence)
         entries = self._plan_result(inputs, agenda)
         if entries:
             return Plan(entries=entries)
@@ -183,11 +185,11 @@ class Search:
 
     def _nearest_first(self, inputs: InputPass, orderings: OrderingPass) -> Iterator[Trial]:
         lead = orderings.lead.subsequence
-        spare = (each for each in self.outline.inputs if each.number not in inputs.lead.inputs)
-        harmless = sorted(spare, key=lambda each: (each.had_effect, each.failure is None))
+        harmless = map(int, self._clues.harmless_first)
+        spare = (number for number in harmless if number not in inputs.lead.inputs)
         with_one_more = (
-            self._evidence.trial(replace(lead, inputs=tuple(sorted((*lead.inputs, each.number)))))
-            for each in harmless[:_MOST_BATCHES_AT_THE_END]
+            self._evidence.trial(replace(lead, inputs=tuple(sorted((*lead.inputs, number)))))
+            for number in islice(spare, _MOST_BATCHES_AT_THE_END)
         )
         if inputs.lead.is_feeble:
             # Whatever it lacks, no harmless input or ordering will make up for it.

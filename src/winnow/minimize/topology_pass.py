@@ -8,7 +8,7 @@ import networkx as nx
 from msgspec.structs import replace
 
 from winnow.minimize.agenda import Agenda
-from winnow.minimize.cutting import Cutting, Part
+from winnow.minimize.cutting import cutting_one_by_one
 from winnow.minimize.entries import Certificate
 from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
 from winnow.minimize.outline import Outline
@@ -56,8 +56,8 @@ class TopologyPass:
             switches = leads[0].subsequence.switches if leads else None
             spare = [each for each in switches or self._priors if each not in self._named]
             unforeseen = 0.3 / max(1, len(spare))
-            parts = [Part(frozenset([each]), self._priors[each] + unforeseen) for each in spare]
-            if Cutting(parts, trials, self._standard, self._trial_of).ask(agenda):
+            priors = {each: self._priors[each] + unforeseen for each in spare}
+            if cutting_one_by_one(priors, trials, self._standard, self._trial_of).ask(agenda):
                 return True
         return bool(leads) and agenda.want(leads[0], _TRIES_BEFORE_BATCH)
 

@@ -17,7 +17,7 @@ END = -1
 MAX_LISTED_ORDERINGS = 2000
 
 
-class Gap(Struct, frozen=True, array_like=True):
+class Gap(Struct, frozen=True, array_like=True, gc=False):
     """Time for the controller's timers, in place of the time that pruned inputs took."""
 
     before: int  # the number of a kept input, or END
@@ -28,7 +28,7 @@ class Gap(Struct, frozen=True, array_like=True):
         msgspec.structs.force_setattr(self, "seconds", float(self.seconds))
 
 
-class Subsequence(Struct, frozen=True):
+class Subsequence(Struct, frozen=True, cache_hash=True):
     """What a candidate keeps, in terms of the original trace. Every tuple is sorted."""
 
     inputs: tuple[int, ...]
