@@ -51,7 +51,9 @@ class Rig:
             for number in range(fleets)
         ]
         try:
-            wait_until(lambda: self.client.farm().workers >= before + workers, 60)
+            # One that is on its way from one coordinator to another is counted by neither.
+            present = before + workers - 5 * (workers // 100)
+            wait_until(lambda: self.client.farm().workers >= present, 60)
             yield processes
         finally:
             for process in processes:

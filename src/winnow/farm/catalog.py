@@ -61,6 +61,7 @@ class Catalog:
         self.held: dict[str, Job] = {}  # those that have an owner
         self.on_claim: Callable[[str], None] = lambda owner: None
         self.on_change: list[Callable[[Job], None]] = []
+        self.on_create: Callable[[], None] = lambda: None  # once we have saved a new job
         self._ledger = ledger
         self.read_up_to = EMPTY
         self.newest_write = EMPTY  # of our own
@@ -128,6 +129,8 @@ class Catalog:
         # A new job is left for a read to bring, so that every coordinator has the same queues.
         if after != EMPTY:
             self._take(record, version)
+        else:
+            self.on_create()
         return True
 
     async def _read(self) -> None:

@@ -22,7 +22,7 @@ _RULED_OUT = math.log(50)
 _TRUSTED = math.log(90)
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Trial:
     """The attempts at one candidate.
 
@@ -37,21 +37,19 @@ class Trial:
     running: int = 0
     lost: int = 0
     orderings: int = 0  # known from the first hit on
-    binding: set[int] = field(default_factory=set)  # orderings that made something wait in a hit
+    binding: frozenset[int] = frozenset()  # orderings that made something wait in a hit
     verdict: Verdict | None = None
     last_reason: str = ""  # for its latest miss
     # For choosing what to try. A verdict counts true misses only.
     misses: int = 0
     tries: int = 0
     rank: int = 0  # among the trials, by when it was first started
+    inputs: Bits = field(init=False)
+    gaps_s: float = field(init=False)
 
-    @cached_property
-    def inputs(self) -> Bits:
-        return Bits.of(self.subsequence.inputs)
-
-    @cached_property
-    def gaps_s(self) -> float:
-        return sum(gap.seconds for gap in self.subsequence.gaps)
+    def __post_init__(self) -> None:
+        self.inputs = Bits.of(self.subsequence.inputs)
+        self.gaps_s = sum(gap.seconds for gap in self.subsequence.gaps)
 
     @property
     def size(self) -> tuple[int, float]:
@@ -192,7 +190,7 @@ class Evidence:
         else:
             trial.hits += 1
             trial.orderings = max(trial.orderings, attempt.orderings)
-            trial.binding.update(attempt.binding_ids or ())
+            trial.binding = trial.binding.union(attempt.binding_ids or ())
             if trial.subsequence.orderings is None and attempt.ordering_ids is not None:
                 self._spell_out(trial, tuple(sorted(attempt.ordering_ids)))
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import logging
 import socket
 import time
@@ -28,6 +29,8 @@ DAY_S = 86400
 # Far longer than it takes to give a saved trace its job, which is what keeps it from then on.
 LEAST_RETENTION_S = 3600
 SWEEP_EVERY_S = 600
+# New objects. At the default of 700, each that lives for one replay is looked at twice or more.
+COLLECT_EVERY = 20_000
 
 
 class _Server(uvicorn.Server):
@@ -54,6 +57,8 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             ssl_certfile=pem,
         )
         logger.info("coordinator %s listens at %s", coordinator.session, listener.getsockname())
+        gc.freeze()
+        gc.set_threshold(COLLECT_EVERY)
         tasks.create_task(coordinator.serve())
         tasks.create_task(_Server(settings).serve([listener]))
         if config.webhook is not None:

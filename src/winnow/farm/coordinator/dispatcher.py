@@ -4,13 +4,12 @@ A task is given back to its run only once it is fenced off: its worker has said 
 hold it, or has been silent for longer than any permit lasts. So no replay starts after a verdict.
 """
 
-import logging
 import math
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 
 from winnow.farm.coordinator.duties import Duty, Holding, Worker
 from winnow.farm.coordinator.minimize_run import MinimizeRun, cut_lingering_short
+from winnow.farm.coordinator.planner import Planner
 from winnow.farm.coordinator.runs import LoggedRun, Run
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
 from winnow.farm.jobs import CAMPAIGNS
@@ -26,8 +25,6 @@ from winnow.farm.messages import (
     Surveyed,
 )
 
-logger = logging.getLogger(__name__)
-
 # Coordinators whose bulletins disagree could otherwise pass a worker back and forth.
 MAX_REFERRALS = 3
 # An idle worker that has missed a call is given nothing, since it may be gone.
@@ -37,10 +34,6 @@ FORGIVE_WITHIN_S = 300.0
 STARVING_S = 5.0
 # A job is charged for its replay and this much more. The rest is a store or a worker that stalled.
 OVERHEAD_S = 1.5
-# Searches may take this part of a coordinator's time. Past that they plan less often and further
-# ahead, and it still gets round to its workers, its clients and the stores.
-PLANNING_PART = 0.3
-MOST_PLANNING_CREDIT_S = 0.1
 
 
 def _earned_s(outcome: Outcome) -> float:
@@ -65,10 +58,8 @@ class Dispatcher:
         self._idle: dict[str, Worker] = {}
         self._stopping: set[Duty] = set()
         self._written_off: dict[str, tuple[Run, float]] = {}
-        self._stopwatch = stopwatch
-        self._unplanned: dict[Run, None] = {}  # in the order in which they began to wait
-        self._planning_credit_s = MOST_PLANNING_CREDIT_S
-        self._ticked_s = -math.inf
+        self._planner = Planner(stopwatch)
+        self._has_new_tasks = False  # since the idle workers were last looked at
 
     def adopt(self, run: Run, now_s: float, is_first_of_group: bool) -> None:
         job = run.job
@@ -79,6 +70,7 @@ class Dispatcher:
         if run.has_begun:
             holding.interrupt(now_s)
         self._review(holding, now_s)
+        self.place_idle(now_s)
 
     def drop(self, run: Run) -> None:
         """The job has ended, or is no longer ours."""
@@ -88,7 +80,7 @@ class Dispatcher:
         for duty in list(holding.duties.values()):
             self._stop(duty, "its job has ended")
         del self._holdings[run.job.job]
-        self._unplanned.pop(run, None)
+        self._planner.late.pop(run, None)
         holding.claim.waiting -= holding.counted[0]
         if holding.claim.key != self._campaigns_key:
             self.scheduler.close_claim(holding.claim.key)
@@ -118,6 +110,8 @@ class Dispatcher:
             self._idle[call.worker] = worker
         if call.worker in self.workers:
             self._answer(worker)
+        if self._has_new_tasks:
+            self.place_idle(now_s)
 
     def tick(self, now_s: float) -> Bulletin:
         for worker in list(self.workers.values()):
@@ -128,17 +122,18 @@ class Dispatcher:
             for name, (run, at_s) in self._written_off.items()
             if now_s - at_s < FORGIVE_WITHIN_S
         }
-        earned_s = PLANNING_PART * (now_s - self._ticked_s)
-        self._planning_credit_s = min(self._planning_credit_s + earned_s, MOST_PLANNING_CREDIT_S)
-        self._ticked_s = now_s
+        self._planner.earn(now_s)
         cut_lingering_short(holding.run for holding in self._holdings.values())
-        late = [self._holdings[run.job.job] for run in self._unplanned]
+        late = [self._holdings[run.job.job] for run in self._planner.late]
         for holding in dict.fromkeys([*late, *self._holdings.values()]):
             self._review(holding, now_s)
         self._reckon(now_s)
-        self._place_idle(now_s)
+        self.place_idle(now_s)
         for pick in self.scheduler.victims(now_s):
             self._pre_empt(pick, now_s)
+        return self.bulletin()
+
+    def bulletin(self) -> Bulletin:
         return Bulletin(self._session, self._head_count(), list(self.scheduler.own.values()))
 
     def _head_count(self) -> HeadCount:
@@ -177,7 +172,7 @@ class Dispatcher:
             if holding is not None:
                 if isinstance(outcome, Failed) and outcome.blame == "worker":
                     self._interrupt(holding, duty, now_s)
-                with self._blaming(holding.run):
+                with holding.run.taking_the_blame:
                     duty.run.finish(duty.task, outcome, duty.began_s, now_s)
                 if holding.is_first_of_group and isinstance(call.outcome, Surveyed):
                     holding.claim.urgent = 1  # it has not really started before its first replay
@@ -224,12 +219,19 @@ class Dispatcher:
                 return True
         return False
 
-    def _place_idle(self, now_s: float) -> None:
-        # Those who know a waiting job's trace go first.
+    def place_idle(self, now_s: float) -> None:
+        self._has_new_tasks = False
+        if not self._idle:
+            return
         waiting = {each.key for each in self.scheduler.claims if each.waiting or each.spare_waiting}
         if not waiting:
             return
-        for worker in sorted(self._idle.values(), key=lambda w: w.call.warm_job not in waiting):
+
+        def cost(worker: Worker) -> tuple[bool, bool]:
+            """Those who know a waiting job's trace go first; who know another job's, last."""
+            return worker.call.warm_job not in waiting, worker.call.warm_job in self._holdings
+
+        for worker in sorted(self._idle.values(), key=cost):
             if not self._place(worker, now_s):
                 if worker.call.referrals >= MAX_REFERRALS:
                     continue
@@ -244,7 +246,7 @@ class Dispatcher:
             each for each in self._holdings.values() if each.claim is claim and each.counted[0]
         )
         task = None
-        with self._blaming(holding.run):
+        with holding.run.taking_the_blame:
             task = holding.run.next_task(pick.speculative)
         self._count_wants(holding)
         if task is None:
@@ -264,33 +266,24 @@ class Dispatcher:
         holding.claim.is_resuming = holding.is_resuming
         if isinstance(run, MinimizeRun):
             slots = self.scheduler.slots_for(holding.claim)
-            if run.should_plan(slots, now_s):
-                is_in_turn = next(iter(self._unplanned), run) is run or holding.claim.urgent
-                if self._planning_credit_s > 0 and is_in_turn:
-                    self._plan(holding, run, slots, now_s)
-                else:
-                    self._unplanned[run] = None
-            else:
-                self._unplanned.pop(run, None)
+            with run.taking_the_blame:
+                if unwanted := self._planner.review(run, slots, now_s, holding.claim.urgent > 0):
+                    self._stop_unwanted(holding, unwanted)
             holding.claim.cost_s = run.cost_s
         self._count_wants(holding)
         if run.unsaved or run.failure is not None or run.is_standing_back:
             self.changed.add(run.job.job)
 
-    def _plan(self, holding: Holding, run: MinimizeRun, slots: int, now_s: float) -> None:
-        began_s = self._stopwatch()
-        with self._blaming(run):
-            unwanted = run.plan(slots, now_s, is_late=run in self._unplanned)
-            for duty in list(holding.duties.values()):
-                if isinstance(duty.task.work, Replay) and duty.task.work.number in unwanted:
-                    self._stop(duty, "the search no longer wants it")
-        self._unplanned.pop(run, None)
-        self._planning_credit_s -= self._stopwatch() - began_s
+    def _stop_unwanted(self, holding: Holding, numbers: list[int]) -> None:
+        for duty in holding.duties.values():
+            if isinstance(duty.task.work, Replay) and duty.task.work.number in numbers:
+                self._stop(duty, "the search no longer wants it")
 
     def _count_wants(self, holding: Holding) -> None:
         wants = holding.run.wants()
         holding.claim.waiting += wants[0] - holding.counted[0]
         holding.claim.spare_waiting += wants[1] - holding.counted[1]
+        self._has_new_tasks |= sum(wants) > sum(holding.counted)
         holding.counted = wants
 
     @staticmethod
@@ -349,7 +342,7 @@ class Dispatcher:
         self._refund(duty, 0, now_s)
         if holding := self._release(duty, now_s):
             self._interrupt(holding, duty, now_s)
-            with self._blaming(duty.run):
+            with duty.run.taking_the_blame:
                 duty.run.lose(duty.task, reason)
             self._review(holding, now_s)
 
@@ -374,12 +367,3 @@ class Dispatcher:
     def _holding_of(self, run: Run) -> Holding | None:
         holding = self._holdings.get(run.job.job)
         return holding if holding is not None and holding.run is run else None
-
-    @contextmanager
-    def _blaming(self, run: Run) -> Iterator[None]:
-        """A trace that trips up the search must cost its own job, and not every coordinator."""
-        try:
-            yield
-        except Exception as error:
-            logger.exception("job %s fails", run.job.job)
-            run.failure = f"an error in Winnow itself: {error!r} (see the coordinator's log)"

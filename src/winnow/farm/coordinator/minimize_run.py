@@ -32,7 +32,8 @@ from winnow.minimize.causes import cause_of
 from winnow.minimize.entries import Certificate, Closed, Reported, Started
 from winnow.minimize.search import Limits, Search
 
-PLAN_EVERY_S = 0.25
+# How long asks are used after an answer has made them stale: at no strain, and at the most.
+STALE_FOR_S = (0.25, 2.0)
 MOST_AHEAD = 4  # rounds of replays
 # A plan takes time in proportion to this product, and nothing else runs meanwhile. Without a bound,
 # a huge trace would have each coordinator in turn taken for dead.
@@ -79,25 +80,26 @@ class MinimizeRun(LoggedRun):
     def orphans(self) -> list[int]:
         return list(self._search.ledger.running) if self._search else []
 
-    def should_plan(self, slots: int, now_s: float) -> bool:
+    def should_plan(self, slots: int, now_s: float, strain: float) -> bool:
         if self._search is None or self.failure is not None or self._search.ledger.closed:
             return False
         planned_slots, planned_s = self._planned
-        is_due = now_s - planned_s >= PLAN_EVERY_S
+        least_s, most_s = STALE_FOR_S
+        is_due = now_s - planned_s >= least_s + strain * (most_s - least_s)
         if self._answers:
             return is_due or not self._asks[False]
         return is_due and (slots > planned_slots or now_s > self.close_at_s)
 
-    def plan(self, slots: int, now_s: float, is_late: bool) -> list[int]:
+    def plan(self, slots: int, now_s: float, strain: float) -> list[int]:
         """Brings the asks up to date, and gives the attempts that should stop.
 
-        If this plan is late then so will the next one be, and the asks must last until then.
+        The more `strain` is on the coordinator, from 0 to 1, the longer the asks must last.
         """
         search = self._search
         assert search is not None
         if now_s > self.close_at_s:
             self._record(Closed())
-        ahead = min(self._answers + 1, MOST_AHEAD * slots) if is_late else 0
+        ahead = min(self._answers + 1, math.ceil(strain * MOST_AHEAD * slots))
         most = len(search.ledger.running) + self._most_asks
         while (plan := search.plan(min(slots + ahead, most))).entries:
             for entry in plan.entries:

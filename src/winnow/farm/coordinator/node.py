@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Collection, Coroutine
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -60,6 +61,8 @@ class Coordinator:
         self._tasks = asyncio.TaskGroup()
         self._read_s: float | None = None
         self._newest_write = EMPTY  # of a job's record, by anyone
+        self._has_news = asyncio.Event()
+        self._announced = EMPTY
 
     @property
     def is_current(self) -> bool:
@@ -73,6 +76,7 @@ class Coordinator:
         """Until cancelled."""
         bus = self.storage.bus
         self.catalog.on_claim = lambda owner: self.peers.claimed(owner, _now_s())
+        self.catalog.on_create = self._announce
         async with self._tasks:
             await bus.subscribe(messages.coordinator_subject(self.session), self._on_call)
             await bus.subscribe(messages.BULLETINS, self._on_bulletin)
@@ -95,10 +99,15 @@ class Coordinator:
                 await asyncio.sleep(RETRY_S)
             else:
                 self._take_jobs()
-                await asyncio.sleep(least_s)
+                if self._read_s is not None:
+                    await asyncio.sleep(self._read_s + least_s - _now_s())
+                if self._newest_write <= self.catalog.read_up_to:
+                    self._has_news.clear()
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(self._has_news.wait(), least_s)
 
     async def _keep_ticking(self) -> None:
-        rolled_s, announced = float("-inf"), EMPTY
+        rolled_s = float("-inf")
         while True:
             now_s = _now_s()
             scheduler = self.dispatcher.scheduler
@@ -110,11 +119,14 @@ class Coordinator:
                 self._outgoing.put_nowait((messages.ROLL, self.session.encode()))
             if self.is_current and (is_roll_due or self._keepers or self.dispatcher.workers):
                 self._outgoing.put_nowait((messages.BULLETINS, msgspec.msgpack.encode(bulletin)))
-            if self.catalog.newest_write > announced:
-                announced = self.catalog.newest_write
-                self._outgoing.put_nowait((messages.NEWS, b"%d" % announced))
+            self._announce()
             self._act()
             await asyncio.sleep(TICK_S)
+
+    def _announce(self) -> None:
+        if self.catalog.newest_write > self._announced:
+            self._announced = self.catalog.newest_write
+            self._outgoing.put_nowait((messages.NEWS, b"%d" % self._announced))
 
     def _take_jobs(self) -> None:
         for keeper, task in self._keepers.values():
@@ -164,12 +176,15 @@ class Coordinator:
 
     def _on_news(self, version: bytes) -> None:
         self._newest_write = max(self._newest_write, int(version))
+        self._has_news.set()
 
     def _on_bulletin(self, data: bytes) -> None:
         bulletin = _bulletin_decoder.decode(data)
         self.peers.heard(bulletin.session, _now_s())
         if bulletin.session != self.session:
             self.dispatcher.scheduler.hear(bulletin, _now_s())
+            self.dispatcher.place_idle(_now_s())
+            self._act()
 
     def _on_call(self, data: bytes) -> None:
         try:

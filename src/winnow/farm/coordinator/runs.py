@@ -4,9 +4,11 @@ A run changes at once, and leaves the entries that say so in `unsaved`. Nothing 
 an entry may leave the coordinator until that entry is saved: no permit, and no status.
 """
 
+import logging
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
 from dataclasses import dataclass
+from types import TracebackType
 from typing import Literal
 
 from msgspec import Struct
@@ -30,6 +32,8 @@ from winnow.minimize.causes import Cause
 from winnow.minimize.entries import Ended, Lost
 from winnow.minimize.ledger import LedgerError
 from winnow.replay.attempt import Attempt
+
+logger = logging.getLogger(__name__)
 
 # A job whose tasks keep killing their workers first gets one worker at a time, and then none.
 STRIKES_FOR_PROBATION = 2
@@ -78,6 +82,24 @@ class Progress(Struct, frozen=True):
     ranking: Ranking | None = None
 
 
+class _Blame:
+    """A trace that trips up the search must cost its own job, and not every coordinator."""
+
+    def __init__(self, run: "Run") -> None:
+        self._run = run
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(
+        self, kind: object, error: BaseException | None, trace: TracebackType | None
+    ) -> bool:
+        if isinstance(error, Exception):
+            logger.error("job %s fails", self._run.job.job, exc_info=error)
+            self._run.failure = f"an error in Winnow itself: {error!r} (see the coordinator's log)"
+        return isinstance(error, Exception)
+
+
 class Run(ABC):
     def __init__(self, job: Job) -> None:
         self.job = job
@@ -119,6 +141,11 @@ class Run(ABC):
     @property
     def is_standing_back(self) -> bool:
         return self.ranking is not None and not self.tasks
+
+    @property
+    def taking_the_blame(self) -> _Blame:
+        """For a `with` statement: an error inside it fails this job."""
+        return _Blame(self)
 
     def wants(self) -> tuple[int, int]:
         """How many more tasks it needs, and how many more it could use."""

@@ -15,6 +15,7 @@ debts then make up.
 import math
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import islice
 
 from msgspec import Struct
 
@@ -30,6 +31,8 @@ LONGEST_TURN_S = 8.0
 LEAST_COST_S = 2.0
 BULLETIN_LASTS_S = 3.0
 PRE_EMPT_AGAIN_S = 0.5
+# A free worker is offered to its own job, and to so many of those that were neediest a moment ago.
+SHORTLIST = 6
 
 
 class Claim(Struct, array_like=True, gc=False):
@@ -60,6 +63,9 @@ class Claim(Struct, array_like=True, gc=False):
     def served(self) -> None:
         self.urgent = max(self.urgent - 1, 0)
         self.is_resuming = False
+
+    def need(self) -> tuple[int, float]:
+        return self.precedence, self.hunger()
 
     def hunger(self) -> float:
         """What it would be owed half-way through one more task."""
@@ -106,7 +112,7 @@ class Scheduler:
         self._even_split: dict[str, float] = {}
         self._unclaimed_each = 0.0
         self._reckoned_s: float | None = None
-        self._bar: tuple[int, float] | None = None  # the greatest need, when last we looked
+        self._ranked: list[Claim] | None = None  # the neediest first, when last we looked
         self._pre_empted_s: dict[str, float] = {}
 
     @property
@@ -116,11 +122,12 @@ class Scheduler:
     def open_claim(self, key: str, group: str, lane: Lane = "ordinary") -> Claim:
         if key not in self.own:
             self.own[key] = Claim(key, self.session, group, lane=lane)
-            self._claims.append(self.own[key])
+            self._gather()
         return self.own[key]
 
     def close_claim(self, key: str) -> None:
-        self._claims.remove(self.own.pop(key))
+        del self.own[key]
+        self._gather()
 
     def hear(self, bulletin: Bulletin, now_s: float) -> None:
         self._bulletins[bulletin.session] = (bulletin, now_s)
@@ -151,30 +158,31 @@ class Scheduler:
         return max(1, min(math.floor(expected) + 1, self.workers))
 
     def pick(self, warm_job: str | None, only_own: bool = False) -> Pick | None:
-        claims = self.own.values() if only_own else self._claims
+        if self._ranked is None:
+            self._ranked = sorted(self._claims, key=Claim.need, reverse=True)
+        claims = self.own.values() if only_own else self._ranked
 
         def need(claim: Claim) -> tuple[int, float]:
             stay_s = min(STAY_FOR_S, claim.share * LONGEST_TURN_S) if claim.key == warm_job else 0
             return claim.precedence, claim.hunger() + stay_s
 
-        # Most workers stay with their job, and that takes no look at all the others.
+        entitled = (
+            claim
+            for claim in claims
+            if claim.waiting and (claim.group != CAMPAIGNS or claim.running < claim.share)
+        )
+        shortlist = list(entitled if only_own else islice(entitled, SHORTLIST))
         warm = self.own.get(warm_job or "")
         if warm is not None and warm.waiting and warm.lane == "probing":
             return Pick(warm)  # it is nearly over, and loading the trace was most of its cost
-        if warm is not None and warm.waiting and self._bar is not None and need(warm) >= self._bar:
-            return Pick(warm)
-        waiting = [claim for claim in claims if claim.waiting]
-        entitled = [
-            claim for claim in waiting if claim.group != CAMPAIGNS or claim.running < claim.share
-        ]
-        if entitled:
-            neediest = max(entitled, key=need)
-            self._bar = None if only_own else (neediest.precedence, neediest.hunger())
-            return Pick(neediest)
+        if warm is not None and warm.waiting:
+            shortlist.append(warm)
+        if shortlist:
+            return Pick(max(shortlist, key=need))
         if speculating := [claim for claim in claims if claim.spare_waiting]:
             least = min(speculating, key=lambda each: each.spare_running - (each.key == warm_job))
             return Pick(least, speculative=True)
-        return Pick(waiting[0]) if waiting else None
+        return next((Pick(claim) for claim in claims if claim.waiting), None)
 
     def count_on(self, pick: Pick) -> None:
         """Notes a worker sent to another coordinator's job, until its next bulletin says so."""
@@ -235,7 +243,7 @@ class Scheduler:
         return [Pick(claim) for _, _, claim in ranked[:count]]
 
     def _gather(self) -> None:
-        self._bar = None
+        self._ranked = None
         self._claims = list(self.own.values())
         for bulletin, _ in self._bulletins.values():
             self._claims += bulletin.claims
