@@ -81,7 +81,7 @@ class Belief:
     def _unpinned(self, pinned_at: float) -> tuple[Indices, Floats]:
         """Parts from the least suspect up, and the chance that all up to each one can go."""
         # Ties keep their order, so that cuts are runs of neighbours: causes cluster in time.
-        order = self._odds.astype(np.float32).argsort(kind="stable")
+        order = np.minimum(self._odds, 1e30).astype(np.float32).argsort(kind="stable")
         order = order[: np.count_nonzero(self._odds < pinned_at / (1 - pinned_at))]
         return order, np.multiply.accumulate(1 / (1 + self._odds[order]))
 

@@ -1,3 +1,6 @@
+from copy import deepcopy
+from itertools import permutations
+
 import pytest
 
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler, fill
@@ -56,3 +59,21 @@ def test_the_claims_of_a_silent_coordinator_lapse() -> None:
     assert scheduler.pick(None) is not None
     scheduler.reckon(HeadCount(10), now_s=5.0)
     assert scheduler.pick(None) is None
+
+
+def test_coordinators_agree_on_whose_replay_gives_way() -> None:
+    for jobs in range(5, 40):
+        schedulers = [Scheduler(session, campaign_share=0.1) for session in "abc"]
+        for number in range(jobs):
+            claim = schedulers[number % 3].open_claim(f"job{number}", f"group{number}")
+            claim.running, claim.waiting = int(number < 4), int(number >= 4)
+            claim.owed_s, claim.urgent = float(number), int(number == 4)
+        now_s = 0.0
+        for scheduler, other in permutations(schedulers, 2):
+            scheduler.hear(
+                Bulletin(other.session, HeadCount(0), deepcopy([*other.own.values()])), now_s
+            )
+        for scheduler in schedulers:
+            scheduler.reckon(HeadCount(4), now_s)
+        victims = [pick.claim.key for each in schedulers for pick in each.victims(now_s)]
+        assert victims == ["job0"]

@@ -233,8 +233,9 @@ class Scheduler:
     def _most_ahead(self, count: int) -> list[Pick]:
         if count <= 0:
             return []
+        # Rounded: coordinators differ in the last bit of a share, and each might pick another's.
         ranked = [
-            ((claim.running - taken - claim.share, -claim.owed_s), claim.key, claim)
+            ((round(claim.running - taken - claim.share, 6), -claim.owed_s), claim.key, claim)
             for claim in self._claims
             for taken in range(min(count, claim.running))
             if claim.running - taken > claim.share and not claim.urgent
