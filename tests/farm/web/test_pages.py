@@ -22,7 +22,7 @@ from tests.farm.triage.failures import failure, save
 from tests.report.examples import HOSTILE, result_of, trace_of
 from winnow.cli.main import app
 from winnow.farm.client import Client
-from winnow.farm.jobs import Job
+from winnow.farm.jobs import Job, Ranking
 from winnow.farm.store.memory import Contents, MemoryStorage
 from winnow.farm.triage.records import FixCheck
 from winnow.farm.triage.sorting import pile_of
@@ -114,6 +114,19 @@ def test_the_night_leads_to_a_bug_and_its_minimal_trace(farm: Served) -> None:
         with page.expect_download() as download:
             page.click("text=Minimal trace")
         assert Path(download.value.path()).read_bytes() == RESULT
+
+
+def test_a_job_says_why_it_waits_and_whose_duplicate_it_seems(
+    farm: Served, contents: Contents
+) -> None:
+    ranking = Ranking("duplicate", "a probe found the cause of job a", like="a")
+    asyncio.run(save(MemoryStorage(contents).ledger, failure("late", None, ranking=ranking)))
+    with browsing(farm.url) as page:
+        sign_in(page, farm.url)
+        page.goto(f"{farm.url}/jobs/late")
+        expect(page.locator("dl")).to_contain_text("behind those that may be new: a probe found")
+        page.click("dl a")
+        expect(page).to_have_url(f"{farm.url}/jobs/a")
 
 
 def test_text_from_a_controller_is_shown_and_never_run(farm: Served) -> None:
