@@ -5,14 +5,15 @@ import logging
 import sys
 import traceback
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
-from tests.farm.simulation.schedule import Tally, run_schedule
+from tests.farm.simulation.schedule import Tally, run_flooded_schedule, run_schedule
 
 
-def _try(seed: int) -> Tally | str:
+def _try(seed: int, is_flooded: bool) -> Tally | str:
     logging.disable(logging.WARNING)
     try:
-        return run_schedule(seed)
+        return run_flooded_schedule(seed) if is_flooded else run_schedule(seed)
     except Exception:
         return f"seed {seed}: {traceback.format_exc(limit=-2)}"
 
@@ -22,16 +23,18 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--schedules", type=int, default=2000)
     parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--flooded", action="store_true", help="with probes, and too little room")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.schedules)
     with ProcessPoolExecutor(arguments.processes) as pool:
-        outcomes = list(pool.map(_try, seeds, chunksize=4))
+        outcomes = list(pool.map(partial(_try, is_flooded=arguments.flooded), seeds, chunksize=4))
     tallies = [outcome for outcome in outcomes if isinstance(outcome, Tally)]
     failures = [outcome for outcome in outcomes if isinstance(outcome, str)]
     print(*failures, sep="\n")
     print(
         f"{len(seeds)} schedules, {len(failures)} failed. The others had "
         f"{sum(each.faults for each in tallies)} faults, "
+        f"{sum(each.ranked for each in tallies)} jobs probed or set aside, "
         f"{sum(each.takeovers for each in tallies)} takeovers and "
         f"{sum(each.replays for each in tallies)} replays."
     )

@@ -5,13 +5,16 @@ from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import pairwise
+from unittest.mock import patch
 
 import msgspec
 
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
+from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.world import Node, World
 from tests.minimize.planted import Bug
 from winnow.farm import history
+from winnow.farm.coordinator import admission, keeper
 from winnow.farm.jobs import CampaignPlan, Job
 from winnow.farm.store.interface import StoreError
 from winnow.minimize.entries import Certificate, Ended, Lost, Sealed
@@ -26,7 +29,8 @@ _RANK = {"queued": 0, "running": 1}
 class Tally:
     faults: int
     replays: int
-    takeovers: int
+    takeovers: int  # or later tenures of a job that had gone back to wait
+    ranked: int  # jobs that were probed or set aside
 
 
 def run_schedule(seed: int) -> Tally:
@@ -35,7 +39,20 @@ def run_schedule(seed: int) -> Tally:
     return schedule.world.run(schedule.play())
 
 
+def run_flooded_schedule(seed: int) -> Tally:
+    """With so little room and such short turns that jobs are probed and set aside throughout."""
+    schedule = _FloodedSchedule(World(seed))
+    with (
+        patch.multiple(admission, LEAST_ACTIVE=1, FIRST_FEW=1, LEAST_IN_FRONT=1),
+        patch.object(keeper, "REPLAYS_IN_A_TURN", 12),
+    ):
+        return schedule.world.run(schedule.play())
+
+
 class _Schedule:
+    jobs = (1, 3)  # the least and the most
+    faults_for_s = FAULTS_FOR_S
+
     def __init__(self, world: World) -> None:
         self.world = world
         self._chance = world.chance
@@ -48,10 +65,10 @@ class _Schedule:
     async def play(self) -> Tally:
         world, chance = self.world, self._chance
         await world.start(chance.randint(2, 3), chance.randint(2, 6))
-        clients = [asyncio.create_task(self._submit(n)) for n in range(chance.randint(1, 3))]
+        clients = [asyncio.create_task(self._submit(n)) for n in range(chance.randint(*self.jobs))]
         clients.append(asyncio.create_task(self._campaign()))
         readers = [asyncio.create_task(self._read()) for _ in range(2)]
-        while world.now_s < FAULTS_FOR_S:
+        while world.now_s < self.faults_for_s:
             await asyncio.sleep(chance.expovariate(1 / 4))
             self._faults.append(asyncio.create_task(self._fault()))
         await asyncio.gather(*self._faults, *clients)
@@ -70,22 +87,29 @@ class _Schedule:
                 check_answer(world, job, cause)
         replays = sum(sighting.event == "start" for sighting in world.sightings)
         takeovers = sum(max(world.job(job).tenure - 1, 0) for job in jobs)
-        return Tally(len(self._faults), replays, takeovers)
+        ranked = sum(world.job(job).ranking is not None for job in jobs)
+        return Tally(len(self._faults), replays, takeovers, ranked)
 
-    async def _submit(self, number: int) -> None:
+    def _plant(self) -> tuple[Planted, str]:
+        """With its look."""
         chance = self._chance
-        await asyncio.sleep(chance.uniform(0, 20))
         inputs = chance.randint(4, 30)
         cause = frozenset(chance.sample(range(0, inputs, 2), chance.randint(1, 2)))
         bug = Bug(inputs, (cause,), inconclusive_rate=0.05, orderings_of_each_input=1)
         planted = Planted(bug, chance.choice([0.2, 1.0, 3.0]), chance.choice([0.0, 0.3, 5.0]))
-        trace = standin_trace(planted, chance.choice("ab"), f"run{number}")
+        return planted, chance.choice("ab")
+
+    async def _submit(self, number: int) -> None:
+        chance = self._chance
+        await asyncio.sleep(chance.uniform(0, 20))
+        planted, look = self._plant()
+        trace = standin_trace(planted, look, f"run{number}")
         job = None
         while job is None:
             with suppress(StoreError, TimeoutError):
                 job = await self.world.submit(trace, f"key{number}")
             await asyncio.sleep(0.2)
-        self._causes[job] = cause
+        self._causes[job] = planted.bug.causes[0]
         if chance.random() < 0.1:
             await asyncio.sleep(chance.uniform(0, 30))
             self._cancelled.add(job)
@@ -136,6 +160,15 @@ class _Schedule:
                 world.coordinators[world.coordinators.index(node)] = world.new_coordinator()
             elif kind == "kill" and node in world.workers:
                 world.workers[world.workers.index(node)] = world.new_worker()
+
+
+class _FloodedSchedule(_Schedule):
+    jobs = (10, 14)
+    faults_for_s = 3 * FAULTS_FOR_S
+
+    def _plant(self) -> tuple[Planted, str]:
+        (kind,) = self._chance.choices([Kind(), Kind(needless=1), Kind(("host-move",))], [6, 1, 1])
+        return planted_as(kind, self._chance, 12, replay_s=0.5, load_s=0.3), "a"
 
 
 def _afflict(node: Node, kind: str, is_on: bool) -> None:

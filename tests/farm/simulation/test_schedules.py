@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.farm.simulation.schedule import run_schedule
+from tests.farm.simulation.schedule import run_flooded_schedule, run_schedule
 from winnow.farm.catalog import Catalog
 from winnow.farm.coordinator import dispatcher
 from winnow.farm.desk import Desk
@@ -12,6 +12,10 @@ from winnow.farm.jobs import Job
 @pytest.mark.parametrize("seed", range(40))
 def test_the_promises_hold_through_a_crash_schedule(seed: int) -> None:
     run_schedule(seed)
+
+
+def test_the_promises_hold_while_jobs_are_probed_and_set_aside() -> None:
+    assert sum(run_flooded_schedule(seed).ranked for seed in range(4)) > 4
 
 
 def test_a_schedule_is_the_same_each_time() -> None:
