@@ -1,7 +1,7 @@
 """What one task costs a one-core worker: the real sandbox and replays, with storage in memory.
 
-For each trace, a worker that comes from another job replays the bare cause, which should hit, then
-the cause less its last input, which should miss, and then the cause again.
+For each trace: its survey; the bare cause, which should hit, on a worker that comes straight from
+another job, and on one that was idle; and the cause less its last input, which should miss.
 """
 
 import argparse
@@ -17,7 +17,7 @@ import msgspec
 from bench.corpus import BUGS, SIZES, Case, make_case
 from bench.farm.rig import machine
 from bench.main import choose_mix
-from winnow.farm.messages import Replay, Replayed, Survey, Task, Work
+from winnow.farm.messages import Outcome, Replay, Replayed, Survey, Surveyed, Task, Work
 from winnow.farm.store.memory import MemoryStorage
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
@@ -27,6 +27,8 @@ from winnow.farm.worker.sandbox import choose_sandbox
 from winnow.replay.attempt import Subsequence
 
 Row = dict[str, float]
+
+IDLE_S = 1.0
 
 
 class Bench:
@@ -46,12 +48,16 @@ class Bench:
     async def visit(self, case: Case) -> None:
         trace = await self._blobs.put(case.path.read_bytes())
         cause, less_one = Subsequence(tuple(case.cause)), Subsequence(tuple(case.cause[:-1]))
-        await self._do("survey", case, f"{trace}-surveyed", Survey(trace))
-        await self._do("first, with a log", case, trace, Replay(trace, 0, cause, keep_log=True))
-        await self._do("less one", case, trace, Replay(trace, 1, less_one, keep_log=False))
-        await self._do("cause", case, trace, Replay(trace, 2, cause, keep_log=False))
+        await asyncio.sleep(IDLE_S)
+        surveyed = await self._do("survey", case, f"{trace}-surveyed", Survey(trace))
+        assert isinstance(surveyed, Surveyed), surveyed
+        study = surveyed.study
+        await self._do("first, when busy", case, f"{trace}-1", Replay(trace, 0, cause, True, study))
+        await asyncio.sleep(IDLE_S)
+        await self._do("first, when idle", case, trace, Replay(trace, 1, cause, False, study))
+        await self._do("less one", case, trace, Replay(trace, 2, less_one, False, study))
 
-    async def _do(self, kind: str, case: Case, job: str, work: Work) -> None:
+    async def _do(self, kind: str, case: Case, job: str, work: Work) -> Outcome:
         async def permit() -> float:
             self._meter.turn_to("replay")
             return math.inf
@@ -67,6 +73,7 @@ class Bench:
             row |= msgspec.structs.asdict(outcome.attempt.phases) | {"cpu_s": outcome.attempt.cpu_s}
         print(f"{case.bug:<18}{kind:<18}{result:<13}{_spelled(row)}", flush=True)
         self.rows.setdefault(kind, []).append(row)
+        return outcome
 
 
 def _spelled(row: Row) -> str:

@@ -13,6 +13,7 @@ from winnow.replay.gate import Gate, Go
 from winnow.replay.parts import Parts
 from winnow.replay.plan import Plan
 from winnow.replay.planner import Planner
+from winnow.replay.study import study_of
 from winnow.testbed.policy import Channel, Moment, Policy
 from winnow.testbed.traps import Traps
 from winnow.trace.events import (
@@ -163,7 +164,7 @@ def recording(lines: list[Line], controller: Controller, seed: int = 0) -> Trace
 
 
 def plan_of(trace: Trace, kept: list[int] | None = None) -> Plan:
-    planner = Planner(trace, Fingerprints())
+    planner = Planner(trace, study_of(trace, Fingerprints()))
     return planner.plan(Subsequence(planner.numbers if kept is None else tuple(kept)), TOPOLOGY)
 
 

@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from bench.corpus import Case, make_case
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.replay.driver import Replayer
-from winnow.trace.file import read_trace
+from winnow.replay.study import pack_study, unpack_study
+from winnow.trace.file import read_trace, skim_trace
 
 KESTREL = Path(__file__).parents[2] / "targets" / "kestrel"
 
@@ -56,6 +57,16 @@ def test_the_bare_cause_reproduces_but_not_less_one_input(case: Case) -> None:
     for gone in case.cause:
         rest = tuple(number for number in case.cause if number != gone)
         assert replayer.attempt(Subsequence(rest)).outcome != "reproduced"
+
+
+def test_a_study_that_was_sent_gives_the_same_plans(case: Case) -> None:
+    own = Replayer(read_trace(case.path))
+    study = unpack_study(pack_study(own.study))
+    assert study is not None
+    sent = Replayer(skim_trace(case.path.read_bytes()), study=study)
+    topology, numbers = own.planner.trace.header.topology, own.planner.numbers
+    for kept in map(Subsequence, (numbers, numbers[::3], case.cause, ())):
+        assert sent.planner.plan(kept, topology) == own.planner.plan(kept, topology)
 
 
 def test_a_controller_that_does_not_start_is_no_miss(case: Case) -> None:

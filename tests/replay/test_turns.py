@@ -1,6 +1,6 @@
 import struct
 
-from winnow.replay.bursts import Reader
+from winnow.replay.bursts import Reader, read_script
 from winnow.replay.fingerprints import Lore
 from winnow.replay.turns import Turns, recorded_turns
 from winnow.testbed.policy import Channel, Moment
@@ -19,7 +19,7 @@ def test_turns_follow_the_answers_and_leave_out_a_switch_that_got_none() -> None
         *(Message(3, ~0, switch, FLOW_MOD, 2, Fate.DELIVERED) for switch in (3, 4, 1, 3)),
         Settle(4, SETTLE, 3, None),
     ]
-    (burst,) = Reader(records, Lore(), 0.01).bursts
+    (burst,) = Reader(records, read_script(records), Lore(), 0.01).bursts
     assert recorded_turns(burst, burst.steps[0]) == (3, 1)
 
 

@@ -8,6 +8,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from tests.report.examples import BARRIER_REQUEST, trace_of
@@ -63,9 +64,10 @@ def test_the_inputs_and_what_was_lost_are_comments(trace: Trace, tmp_path: Path)
 def test_the_largest_message_is_split_and_put_together_again(tmp_path: Path) -> None:
     trace = trace_of()
     echo = bytes.fromhex("0402ffff00000001").ljust(0xFFFF, b"x")
-    trace.records.extend(
+    messages = (
         Message(10**6, ~1, 3, data, NO_CAUSE, Fate.DELIVERED) for data in (echo, BARRIER_REQUEST)
     )
+    trace = replace(trace, records=[*trace.records, *messages])
     types = tshark(exported(trace, "pcapng", tmp_path), "openflow_v4", "openflow_v4.type")
     assert types[-2:] == ["2", "20"]
 

@@ -34,12 +34,14 @@ def test_a_drop_counts_where_it_catches_its_message() -> None:
     down, up = Line("switch-down", switch=3), Line("switch-up", switch=3)
     for lines in ([drop, down, up], [down, drop, up]):
         trace = trace_of(*lines)
-        trace.records.append(Caught(10**6, lines.index(drop), len(trace.records) - 2))
+        caught = Caught(10**6, lines.index(drop), len(trace.records) - 2)
+        trace = replace(trace, records=[*trace.records, caught])
         assert shape_of(trace) == "switch A down, switch A up, BARRIER_REQUEST dropped"
 
 
 def test_an_input_that_changed_nothing_is_left_out() -> None:
     trace = trace_of(*flap(1, 3))
-    trace.records.append(Input(10**6, 3, Line("switch-up", switch=4), 0, changed=False))
+    idle = Input(10**6, 3, Line("switch-up", switch=4), 0, changed=False)
+    trace = replace(trace, records=[*trace.records, idle])
     assert shape_of(trace) == shape_of(trace_of(*flap(1, 3)))
     assert shape_of(replace(trace, records=[])) == "start-up alone"

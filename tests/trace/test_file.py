@@ -241,3 +241,14 @@ def test_hostile_content_under_good_checksums_gives_a_trace_or_bad_input(
 def test_random_blocks_are_bad_input(parts: list[tuple[Kind, bytes, int]]) -> None:
     with pytest.raises(BadInputError):
         parse_trace(forged(parts))
+
+
+def test_a_skimmed_trace_has_the_same_records_across_its_blocks(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(file, "_RECORDS_BLOCK_BYTES", 10)
+    data = encode_trace(TRACE)
+    assert sum(block.kind is Kind.RECORDS for block in split_blocks(data)) > 2
+    skimmed = file.skim_trace(data)
+    assert replace(skimmed, records=list(skimmed.records)) == TRACE
+    assert (skimmed.records[-1], skimmed.records[1:6]) == (TRACE.records[-1], TRACE.records[1:6])

@@ -26,6 +26,7 @@ class Claimed(_Entry, frozen=True):
 class Outlined(_Entry, frozen=True):
     outline: bytes  # packed
     timing: Timing | None = None
+    study: str | None = None
 
 
 class Permitted(_Entry, frozen=True):

@@ -71,6 +71,7 @@ class Replay(_Tagged, frozen=True):
     number: int
     subsequence: Subsequence
     keep_log: bool
+    study: str | None = None  # the survey's; without it, a worker studies the trace itself
 
 
 class Assemble(_Tagged, frozen=True):
@@ -111,6 +112,7 @@ class Timing(Struct, frozen=True):
 class Surveyed(_Tagged, frozen=True):
     outline: bytes  # packed
     timing: Timing | None = None
+    study: BlobId | None = None
 
 
 class Assembled(_Tagged, frozen=True):

@@ -10,6 +10,7 @@ of its own.
 
 from bisect import bisect
 from collections import defaultdict
+from collections.abc import Sequence
 from itertools import islice, pairwise
 from statistics import median
 
@@ -28,7 +29,7 @@ _CHANNELS_TRIED = 8
 
 
 def periodic_labels(
-    events: list[tuple[str, Message | StateChange]], records: list[Record]
+    events: list[tuple[str, Message | StateChange]], records: Sequence[Record]
 ) -> frozenset[str]:
     if not events:
         return frozenset()

@@ -4,9 +4,11 @@ Every settle wipes the slate, so a burst is read by itself, and only if a replay
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
+
+from msgspec import Struct
 
 from winnow.replay.beats import WAVE_US
 from winnow.replay.fingerprints import Lore, Print, Printer, Sort, Sorter
@@ -72,10 +74,11 @@ class Step:
 
 
 class Burst:
-    def __init__(self, steps: list[Step], end: int, reader: "Reader") -> None:
+    def __init__(self, steps: list[Step], reader: "Reader") -> None:
         self.steps = steps
         self.numbers = [step.number for step in steps if step.number is not None]
-        self._end = end
+        last = steps[-1]
+        self._end = last.position if last.number is None else len(reader.records)
         self._reader = reader
 
     @cached_property
@@ -115,66 +118,82 @@ class Burst:
         return [self._reader.print_of(event.record) for event in events[:_MAX_PRINTS]]
 
 
+class Script(Struct, frozen=True):
+    """The lines of a recording."""
+
+    bursts: list[list[Step]]
+    caught: dict[int, int]  # from a drop's or hold's number to its message
+
+
+def read_script(records: Sequence[Record]) -> Script:
+    script = Script([], {})
+    steps: list[Step] = []
+    last: Step | None = None
+    for position, record in enumerate(records):
+        if type(record) is Message:
+            continue
+        if type(record) is Caught:
+            script.caught[record.input_number] = record.message
+        elif type(record) is Input or type(record) is Settle:
+            is_start_up = last is None and type(record) is Settle
+            last = _step(records, position, record, last)
+            if not is_start_up:
+                steps.append(last)
+            if steps and type(record) is Settle:
+                script.bursts.append(steps)
+                steps = []
+    if steps:
+        script.bursts.append(steps)
+    return script
+
+
+def _step(
+    records: Sequence[Record], position: int, record: Input | Settle, last: Step | None
+) -> Step:
+    if last is None:
+        return Step(position, record, position, record.time_us, None, position)
+    step = Step(
+        position,
+        record,
+        window_start=last.position + 1,
+        window_start_us=last.record.time_us,
+        master_before=last.record.master,
+        mark=_mark_after(records, last),
+    )
+    if record.line.after:
+        step.trigger = _find(records, record.line.after, step)
+    return step
+
+
+def _mark_after(records: Sequence[Record], last: Step) -> int:
+    if last.trigger is not None:
+        return last.trigger + 1
+    window = range(last.window_start, last.position)
+    return last.window_start + bisect_left(
+        window, last.due_us, key=lambda position: records[position].time_us
+    )
+
+
+def _find(records: Sequence[Record], selector: Selector, step: Step) -> int | None:
+    for position in range(step.mark, step.position):
+        record = records[position]
+        if record.time_us > step.due_us:
+            return None
+        if selects(selector, record):
+            return position
+    return None
+
+
 class Reader:
-    def __init__(self, records: list[Record], lore: Lore, quiet_s: float) -> None:
+    def __init__(
+        self, records: Sequence[Record], script: Script, lore: Lore, quiet_s: float
+    ) -> None:
         self.quiet_s = quiet_s
         self.records = records
         self.lore = lore
         self.printer = Printer(lore)
-        self.caught: dict[int, int] = {}  # from a drop's or hold's number to its message
-        self.bursts: list[Burst] = []
-        self._read_steps()
-
-    def _read_steps(self) -> None:
-        steps: list[Step] = []
-        last: Step | None = None
-        for position, record in enumerate(self.records):
-            if type(record) is Message:
-                continue
-            if type(record) is Caught:
-                self.caught[record.input_number] = record.message
-            elif type(record) is Input or type(record) is Settle:
-                is_start_up = last is None and type(record) is Settle
-                last = self._step(position, record, last)
-                if not is_start_up:
-                    steps.append(last)
-                if steps and type(record) is Settle:
-                    self.bursts.append(Burst(steps, position, self))
-                    steps = []
-        if steps:
-            self.bursts.append(Burst(steps, len(self.records), self))
-
-    def _step(self, position: int, record: Input | Settle, last: Step | None) -> Step:
-        if last is None:
-            return Step(position, record, position, record.time_us, None, position)
-        step = Step(
-            position,
-            record,
-            window_start=last.position + 1,
-            window_start_us=last.record.time_us,
-            master_before=last.record.master,
-            mark=self._mark_after(last),
-        )
-        if record.line.after:
-            step.trigger = self._find(record.line.after, step)
-        return step
-
-    def _mark_after(self, last: Step) -> int:
-        if last.trigger is not None:
-            return last.trigger + 1
-        window = range(last.window_start, last.position)
-        return last.window_start + bisect_left(
-            window, last.due_us, key=lambda position: self.records[position].time_us
-        )
-
-    def _find(self, selector: Selector, step: Step) -> int | None:
-        for position in range(step.mark, step.position):
-            record = self.records[position]
-            if record.time_us > step.due_us:
-                return None
-            if selects(selector, record):
-                return position
-        return None
+        self.caught = script.caught
+        self.bursts = [Burst(steps, self) for steps in script.bursts]
 
     def events(self, start: int, end: int, master: int | None) -> Iterator[Event]:
         sorter = Sorter(self.lore, self.printer, self.quiet_s)

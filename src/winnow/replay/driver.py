@@ -13,9 +13,10 @@ from winnow.replay.departures import explain_miss
 from winnow.replay.gate import Gate, Go
 from winnow.replay.parts import Parts
 from winnow.replay.plan import PLAN, Plan
-from winnow.replay.planner import UNSETTLING, Planner
+from winnow.replay.planner import Planner
 from winnow.replay.sameness import same_violation
 from winnow.replay.slowing import slowed
+from winnow.replay.study import UNSETTLING, Study, study_of
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.idleness import own_cpu_wait_s
 from winnow.testbed.options import Options
@@ -49,7 +50,9 @@ class Replayer:
         trace: Trace,
         target: Target | None = None,
         options: Options = Options(),  # noqa: B008 (frozen)
+        study: Study | None = None,
     ) -> None:
+        """`study` is that of an earlier replayer of the same trace and target."""
         recorded = trace.header.target
         if target and target.replicas != recorded.replicas:
             raise BadInputError(
@@ -59,7 +62,8 @@ class Replayer:
         self._trace = trace
         self._target = target or recorded
         self._options = options
-        self.planner = Planner(trace, self._target.fingerprints)
+        self.study = study or study_of(trace, self._target.fingerprints)
+        self.planner = Planner(trace, self.study)
 
     def attempt(self, subsequence: Subsequence | None = None, log: Path | None = None) -> Attempt:
         """With no subsequence, replays all of the trace; a result, just as it was certified."""

@@ -11,6 +11,8 @@ violation, the flows that a replay has installed get the time to expire too.
 
 import struct
 
+from msgspec import Struct
+
 from winnow.replay.attempt import END, Subsequence
 from winnow.replay.bursts import Step
 from winnow.replay.plan import Ending
@@ -31,52 +33,52 @@ _FLOW_REMOVED = struct.Struct("!xB16xBxI")  # the type, the reason and the flow'
 _TIMEOUT_REASONS = (0, 1)
 
 
-class Endings:
-    def __init__(self, trace: Trace, steps: list[Step]) -> None:
-        self._grace_s = trace.header.target.check.grace_s
-        self._ago_s: dict[int, float] = {}  # from each input to the violation, the latest first
-        self._named: set[int] = set()
-        self._after_last_input_s = 0.0
-        violation = trace.summary.violation
-        if not (violation and steps):
-            return
-        is_crash = violation.invariant == "crash"
-        end_s = trace.summary.seconds if is_crash else _onset_s(trace, steps[-1])
-        lines = {step.number: step for step in reversed(steps) if step.number is not None}
-        self._ago_s = {number: end_s - step.due_us / 1e6 for number, step in lines.items()}
-        crashed_after_s = min(self._ago_s.values(), default=0.0) if is_crash else 0.0
-        lifetime_s = _expired_lifetime_s(
-            trace, end_s - _JUST_BEFORE_IN_GRACES * self._grace_s, end_s
-        )
-        for_expiry_s = min(_EXPIRY_MARGIN * lifetime_s, _LONGEST_IN_GRACES * self._grace_s)
-        self._after_last_input_s = max(1.5 * crashed_after_s, for_expiry_s)
-
-        places = {witness.place for witness in violation.witnesses}
-        hosts = {f"host {host}" for witness in violation.witnesses for host in witness.hosts}
-        latest: dict[str, int] = {}
-        for number, step in lines.items():
-            for name in _names_in(step.line) & (places | hosts):
-                latest.setdefault(name, number)
-        # A dead link is the fault itself. A switch may only be where the path happened to end.
-        at_the_fault = [number for name, number in latest.items() if name.startswith("link")]
-        self._named = set(at_the_fault or latest.values())
+class Endings(Struct, frozen=True):
+    grace_s: float
+    ago_s: dict[int, float] = {}  # from each input to the violation, the latest first
+    named: frozenset[int] = frozenset()  # the last inputs that touched what the witness names
+    after_last_input_s: float = 0.0
 
     def of(self, subsequence: Subsequence) -> Ending:
         gap_s = next((gap.seconds for gap in subsequence.gaps if gap.before == END), 0.0)
         kept = set(subsequence.inputs)
-        longest_s = _LONGEST_IN_GRACES * self._grace_s
-        named_s = [self._ago_s[number] for number in self._named & kept]
+        longest_s = _LONGEST_IN_GRACES * self.grace_s
+        named_s = [self.ago_s[number] for number in self.named & kept]
         reach_s = max((ago_s for ago_s in named_s if ago_s <= longest_s), default=0.0)
-        if reach_s > _EARLIER_IN_GRACES * self._grace_s / 4:
-            reach_s += _EARLIER_IN_GRACES * self._grace_s
+        if reach_s > _EARLIER_IN_GRACES * self.grace_s / 4:
+            reach_s += _EARLIER_IN_GRACES * self.grace_s
         after_inputs_s = {}
         is_unpruned = True
-        for number, ago_s in self._ago_s.items():
+        for number, ago_s in self.ago_s.items():
             # Where nothing was pruned since, the replay may simply have been the quicker run.
             is_unpruned = is_unpruned and number in kept
-            if number in kept and (ago_s <= reach_s or (is_unpruned and ago_s <= self._grace_s)):
+            if number in kept and (ago_s <= reach_s or (is_unpruned and ago_s <= self.grace_s)):
                 after_inputs_s[number] = _MARGIN * ago_s
-        return Ending(max(gap_s, self._after_last_input_s), after_inputs_s)
+        return Ending(max(gap_s, self.after_last_input_s), after_inputs_s)
+
+
+def read_endings(trace: Trace, steps: list[Step]) -> Endings:
+    grace_s, violation = trace.header.target.check.grace_s, trace.summary.violation
+    if not (violation and steps):
+        return Endings(grace_s)
+    is_crash = violation.invariant == "crash"
+    end_s = trace.summary.seconds if is_crash else _onset_s(trace, steps[-1])
+    lines = {step.number: step for step in reversed(steps) if step.number is not None}
+    ago_s = {number: end_s - step.due_us / 1e6 for number, step in lines.items()}
+    crashed_after_s = min(ago_s.values(), default=0.0) if is_crash else 0.0
+    lifetime_s = _expired_lifetime_s(trace, end_s - _JUST_BEFORE_IN_GRACES * grace_s, end_s)
+    for_expiry_s = min(_EXPIRY_MARGIN * lifetime_s, _LONGEST_IN_GRACES * grace_s)
+
+    places = {witness.place for witness in violation.witnesses}
+    hosts = {f"host {host}" for witness in violation.witnesses for host in witness.hosts}
+    latest: dict[str, int] = {}
+    for number, step in lines.items():
+        for name in _names_in(step.line) & (places | hosts):
+            latest.setdefault(name, number)
+    # A dead link is the fault itself. A switch may only be where the path happened to end.
+    at_the_fault = [number for name, number in latest.items() if name.startswith("link")]
+    named = frozenset(at_the_fault or latest.values())
+    return Endings(grace_s, ago_s, named, max(1.5 * crashed_after_s, for_expiry_s))
 
 
 def _onset_s(trace: Trace, last: Step) -> float:

@@ -92,7 +92,7 @@ def _find_tag(sample: list[tuple[Node, bytes]]) -> int | None:
 
 
 def _labelled(
-    records: list[Record], printer: Printer
+    records: Sequence[Record], printer: Printer
 ) -> Iterator[tuple[str, Message | StateChange]]:
     for record in records:
         if type(record) is StateChange:

@@ -6,7 +6,6 @@ back, so the count of orderings cannot rise as a subsequence shrinks.
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
-from itertools import pairwise
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -14,14 +13,11 @@ from msgspec.structs import replace
 from winnow.replay.attempt import Subsequence
 from winnow.replay.bursts import Burst, Event, Reader, Step
 from winnow.replay.causality import Causality, Causes
-from winnow.replay.endings import Endings
-from winnow.replay.learning import learn
 from winnow.replay.plan import Await, Fence, Pause, Plan, Race, Stage
-from winnow.replay.shares import home_master, is_shared
+from winnow.replay.study import DELAYING, TRAPS, Study
 from winnow.replay.turns import recorded_turns
 from winnow.trace.events import Input, Message, Trace
 from winnow.trace.lines import SETTLE, Action, Line
-from winnow.trace.target import Fingerprints
 from winnow.trace.topology import Topology
 
 # A wait of this many batching delays or more is there for a timer, and not for a race.
@@ -31,34 +27,20 @@ _WAITS_KEPT_IN_GRACES = 2
 
 _CONNECTING: frozenset[Action] = frozenset(("switch-up", "channel-up", "controller-start"))
 _HANDSHAKE = frozenset(("HELLO", "FEATURES_REQUEST", "FEATURES_REPLY"))
-_TRAPS: frozenset[Action] = frozenset(("drop", "hold"))
-_DELAYING: frozenset[Action] = _TRAPS | {"controller-pause", "partition", "channel-down"}
-# After one of these, a new master is no surprise.
-UNSETTLING: frozenset[Action] = _DELAYING | {
-    "controller-crash",
-    "controller-start",
-    "controller-resume",
-    "heal",
-    "release",
-    "channel-up",
-    "run",
-}
 
 Ordering = TypeVar("Ordering", Pause, Await, Fence, Race)
 
 
 class Planner:
-    def __init__(self, trace: Trace, overrides: Fingerprints) -> None:
+    def __init__(self, trace: Trace, study: Study) -> None:
         self.trace = trace
         self.quiet_s = trace.summary.quiet_s
-        self.reader = Reader(trace.records, learn(trace, overrides), self.quiet_s)
+        self.reader = Reader(trace.records, study.script, study.lore, self.quiet_s)
         self.grace_s = trace.header.target.check.grace_s
         self.causality = Causality(self.reader, self.quiet_s, self.grace_s)
         self.steps = [step for burst in self.reader.bursts for step in burst.steps]
         self.numbers = tuple(step.number for step in self.steps if step.number is not None)
-        self._endings = Endings(trace, self.steps)
-        self._is_steady = not is_shared(trace) and self._has_steady_master()
-        self._home_master = home_master(trace)
+        self._study = study
         self.long_s = min(LONG_IN_DELAYS * self.quiet_s, 0.1)
         long_waits_s = sum(step.line.wait_s for step in self.steps if self.is_long(step))
         self.keeps_long_waits = long_waits_s <= _WAITS_KEPT_IN_GRACES * self.grace_s
@@ -72,23 +54,13 @@ class Planner:
             self.reader.lore,
             self.quiet_s,
             draft.stages(),
-            self._endings.of(subsequence),
+            self._study.endings.of(subsequence),
             self.trace.summary.violation,
             tuple(sorted(draft.ordering_ids)),
             gaps=len(subsequence.gaps),
-            has_steady_master=self._is_steady,
-            home_master=self._home_master,
+            has_steady_master=self._study.has_steady_master,
+            home_master=self._study.home_master,
         )
-
-    def _has_steady_master(self) -> bool:
-        disturbed_us = 0
-        for before, step in pairwise(self.steps):
-            if before.line.do in UNSETTLING:
-                disturbed_us = before.due_us
-            is_calm = before.record.time_us - disturbed_us > 1e6 * self.grace_s or not disturbed_us
-            if is_calm and before.record.master != step.record.master:
-                return False
-        return True
 
 
 class _Draft:
@@ -162,7 +134,7 @@ class _Draft:
         if not isinstance(record, Input):
             return causes
         self._follows_kept |= is_kept
-        if record.line.do in _TRAPS:
+        if record.line.do in TRAPS:
             has_caught = record.number in self._planner.reader.caught
             return Causes(
                 causes.kept,
@@ -175,7 +147,7 @@ class _Draft:
         if is_kept:
             first_kept_at = causes.first_kept_at or step.position
             return Causes(causes.kept + 1, causes.pruned, first_kept_at, causes.was_delayed)
-        was_delayed = causes.was_delayed or record.line.do in _DELAYING
+        was_delayed = causes.was_delayed or record.line.do in DELAYING
         return Causes(causes.kept, causes.pruned + 1, causes.first_kept_at, was_delayed)
 
     def _waiting(self, burst: Burst, step: Step, causes: Causes, is_near_kept: bool) -> Stage:
@@ -238,7 +210,7 @@ class _Draft:
             number=step.number,
             master=step.record.master,
             gap_s=0.0 if step.number is None else self._gaps_s.get(step.number, 0.0),
-            victim=self._causality.victim(burst, step) if step.line.do in _TRAPS else None,
+            victim=self._causality.victim(burst, step) if step.line.do in TRAPS else None,
             turns=recorded_turns(burst, step),
         )
         stages = [*passed_over, stage]

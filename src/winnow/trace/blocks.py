@@ -69,6 +69,10 @@ class Block(NamedTuple):
         except zstandard.ZstdError as error:
             raise corrupt("a block cannot be unpacked") from error
 
+    def start(self, size_bytes: int) -> bytes:
+        """Without unpacking the rest."""
+        return zstandard.ZstdDecompressor().stream_reader(self.packed).read(size_bytes)
+
 
 class BlockWriter:
     """Refuses to write what `split_blocks` would refuse to read."""

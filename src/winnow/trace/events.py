@@ -5,6 +5,7 @@ deliveries at each node, joined by the messages; a record's `cause` is the lates
 reached its sender.
 """
 
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import Literal
 
@@ -110,7 +111,7 @@ class Summary(Struct, frozen=True):
 
 class Trace(Struct, frozen=True):
     header: Header
-    records: list[Record]
+    records: Sequence[Record]
     summary: Summary
     # Named parts that later layers add, such as a replay's report or a result's certificate.
     attachments: dict[str, bytes] = {}

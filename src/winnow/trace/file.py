@@ -7,10 +7,12 @@ BadInputError or a Trace whose references all lead somewhere.
 import io
 import re
 import struct
-from collections.abc import Iterator
+from bisect import bisect_right
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from itertools import accumulate
 from pathlib import Path
-from typing import BinaryIO, TypeVar
+from typing import BinaryIO, TypeVar, overload
 
 from msgspec import DecodeError, Struct, msgpack, structs
 
@@ -62,7 +64,7 @@ class TraceWriter:
         self._blocks.write(Kind.HEADER, msgpack.encode(bare_header))
         self._blocks.write(Kind.FILES, msgpack.encode(header.target.files))
 
-    def append(self, records: list[Record]) -> None:
+    def append(self, records: Sequence[Record]) -> None:
         self._count += len(records)
         if self._count > MAX_RECORDS:
             raise TraceTooLargeError(
@@ -124,6 +126,38 @@ def parse_trace(data: bytes, name: str = "") -> Trace:
         return Trace(cover.header, checker.finish(), cover.summary, cover.attachments)
 
 
+def skim_trace(data: bytes) -> Trace:
+    """For bytes that `parse_trace` has accepted before: records are decoded when they are read."""
+    with _reported_as(""):
+        blocks = split_blocks(data)
+        cover = _cover_of(blocks)
+    return Trace(cover.header, _PackedRecords(blocks[2:-2]), cover.summary, cover.attachments)
+
+
+class _PackedRecords(Sequence[Record]):
+    def __init__(self, blocks: list[Block]) -> None:
+        lengths = (_declared_length(block.start(_ARRAY_HEAD.size)) for block in blocks)
+        self._starts = list(accumulate(lengths, initial=0))
+        self._blocks = blocks
+        self._decoded: dict[int, list[Record]] = {}
+
+    def __len__(self) -> int:
+        return self._starts[-1]
+
+    @overload
+    def __getitem__(self, position: int) -> Record: ...
+    @overload
+    def __getitem__(self, position: slice) -> list[Record]: ...
+    def __getitem__(self, position: int | slice) -> Record | list[Record]:
+        within = range(len(self))[position]
+        if isinstance(within, range):
+            return [self[each] for each in within]
+        index = bisect_right(self._starts, within) - 1
+        if index not in self._decoded:
+            self._decoded[index] = _decode(self._blocks[index].unpack(), list[Record])
+        return self._decoded[index][within - self._starts[index]]
+
+
 def parse_cover(data: bytes, name: str = "") -> Cover:
     """Verifies every checksum, but decodes no record."""
     with _reported_as(name):
@@ -156,10 +190,9 @@ def _cover_of(blocks: list[Block]) -> Cover:
 
 
 def _declared_length(content: bytes) -> int:
-    """Of the MessagePack array or map that begins here, to be checked before it is decoded.
-
-    The short forms, which hold at most 15 items, count as 0.
-    """
+    """Of the MessagePack array or map that begins here, without decoding it."""
+    if b"\x80" <= content[:1] <= b"\x9f":  # the short forms
+        return content[0] & 0x0F
     length_bytes = {b"\xdc": 2, b"\xde": 2, b"\xdd": 4, b"\xdf": 4}.get(content[:1], 0)
     return int.from_bytes(content[1 : 1 + length_bytes])
 

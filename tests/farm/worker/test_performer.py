@@ -7,35 +7,66 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from bench.corpus import make_case
 from winnow.farm.jobs import Campaign, CampaignPlan
-from winnow.farm.messages import Failed, Fuzz, Outcome, Task
+from winnow.farm.messages import Failed, Fuzz, Outcome, Replay, Replayed, Survey, Surveyed, Task
+from winnow.farm.store.interface import Blobs
 from winnow.farm.store.memory import MemoryStorage
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
+from winnow.replay.attempt import Subsequence
 from winnow.trace.target import Target
 from winnow.trace.topology_file import load_topology
 
 
-async def _fuzz(command: str, folder: Path, limit_s: float = 120) -> Outcome:
-    async def permit() -> float:
-        return math.inf
+async def _permit() -> float:
+    return math.inf
 
+
+def _performer(blobs: Blobs, folder: Path) -> SandboxedPerformer:
     async def offer(campaign: str, trace: str) -> None:
         return None
 
-    blobs, sandbox = MemoryStorage().blobs, Sandbox("none", (), folder)
-    outbox = Outbox(folder / "outbox", blobs, offer)
+    sandbox, outbox = Sandbox("none", (), folder), Outbox(folder / "outbox", blobs, offer)
     installer = Installer(sandbox, False)
-    performer = SandboxedPerformer(sandbox, installer, blobs, outbox, folder, "me", Meter())
+    return SandboxedPerformer(sandbox, installer, blobs, outbox, folder, "me", Meter())
+
+
+async def _fuzz(command: str, folder: Path, limit_s: float = 120) -> Outcome:
+    blobs = MemoryStorage().blobs
+    performer = _performer(blobs, folder)
     plan = CampaignPlan(Target("test", ("sh", "-c", command)), load_topology("ring:4"))
     campaign = Campaign(await blobs.put(msgspec.msgpack.encode(plan)), seed=1, events=100)
     try:
-        return await performer.perform(Task("task", "job", Fuzz(campaign), limit_s), permit)
+        return await performer.perform(Task("task", "job", Fuzz(campaign), limit_s), _permit)
     finally:
         await performer.close()
+
+
+def test_a_replay_runs_with_its_study_and_also_if_that_is_lost_or_unreadable(
+    tmp_path: Path,
+) -> None:
+    case = make_case("lost-update", 1, "small", tmp_path)
+
+    async def replay_with_each() -> list[Outcome]:
+        blobs = MemoryStorage().blobs
+        performer, trace = _performer(blobs, tmp_path), await blobs.put(case.path)
+        try:
+            surveyed = await performer.perform(Task("task", "job", Survey(trace), 120), _permit)
+            assert isinstance(surveyed, Surveyed) and surveyed.study
+            studies = (surveyed.study, "0" * 64, await blobs.put(b"of another version"))
+            replays = {each: Replay(trace, 0, Subsequence(()), False, each) for each in studies}
+            return [
+                await performer.perform(Task("task", job, replay, 120), _permit)
+                for job, replay in replays.items()
+            ]
+        finally:
+            await performer.close()
+
+    assert [type(each) for each in asyncio.run(replay_with_each())] == [Replayed] * 3
 
 
 def test_a_controller_that_does_not_start_is_blamed_with_its_last_words(tmp_path: Path) -> None:

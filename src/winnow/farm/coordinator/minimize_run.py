@@ -57,6 +57,7 @@ class MinimizeRun(LoggedRun):
         assert job.trace is not None
         self.cost_s = 0.0  # of its recent replays
         self._trace = job.trace
+        self._study: str | None = None
         self._limits = limits
         self._search: Search | None = None
         self._original_s = 0.0
@@ -149,16 +150,16 @@ class MinimizeRun(LoggedRun):
             if ledger.may_start(ask.subsequence, ask.in_batch):
                 number = ledger.next_number
                 self._record(Started(number, ask.subsequence, ask.in_batch))
-                replay = Replay(self._trace, number, ask.subsequence, ask.in_batch)
+                replay = Replay(self._trace, number, ask.subsequence, ask.in_batch, self._study)
                 return replay, 120 + 10 * max(self._original_s, ask.cost_s)
         return None
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
-            case Survey(), Surveyed(outline, timing):
+            case Survey(), Surveyed(outline, timing, study):
                 self._chore = None
                 if self._search is None:
-                    self._record(Outlined(outline, timing))
+                    self._record(Outlined(outline, timing, study))
             case Assemble(certificate), Assembled(blob, shape, explanation, timing):
                 self._chore = None
                 self._record(
@@ -193,6 +194,7 @@ class MinimizeRun(LoggedRun):
             case Claimed() | Permitted() | Probed() | Timed():
                 pass
             case Outlined(packed):
+                self._study = entry.study
                 outline = unpack_outline(packed)
                 self._search = Search(outline, self._limits)
                 self._most_asks = max(ASKS_TIMES_INPUTS // (len(outline.inputs) + 1), 1)

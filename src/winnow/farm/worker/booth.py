@@ -51,6 +51,10 @@ class Booth:
             Path(f"/proc/{process.pid}/oom_score_adj").write_text("1000")
         return cls(process, scratch)
 
+    @property
+    def has_ended(self) -> bool:
+        return self._process.returncode is not None
+
     async def ask(self, chore: Chore, limit_s: float) -> Answer:
         """If cancelled, it returns only when the child is at rest or dead."""
         exchange = asyncio.create_task(self._exchange(chore))

@@ -20,9 +20,10 @@ from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import build_result
 from winnow.minimize.outline import outline_of
 from winnow.replay.driver import Replayer
+from winnow.replay.study import pack_study, unpack_study
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
-from winnow.trace.file import parse_trace
+from winnow.trace.file import parse_trace, skim_trace
 
 LONGEST_BURST_S = 1800
 
@@ -78,14 +79,14 @@ class Child:
 
     def _do(self, chore: Chore) -> Answer:
         match chore:
-            case chores.Load(data):
-                self._trace = parse_trace(data)
-            case chores.GiveOutline():
-                assert self._trace is not None
-                return Answer(outline=outline_of(self._trace))
-            case chores.Prepare():
-                assert self._trace is not None
-                self._replayer = self._replayer or Replayer(self._trace)
+            case chores.Load(data, packed):
+                study = unpack_study(packed) if packed else None
+                self._trace = skim_trace(data) if study else parse_trace(data)
+                self._replayer = Replayer(self._trace, study=study)
+            case chores.Survey():
+                assert self._trace is not None and self._replayer is not None
+                study = self._replayer.study
+                return Answer(outline=outline_of(self._trace), file=pack_study(study))
             case chores.RunAttempt():
                 return self._attempt(chore)
             case chores.BuildResult(certificate, logs):

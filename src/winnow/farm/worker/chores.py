@@ -24,15 +24,14 @@ class _Tagged(Struct, frozen=True, tag=True):
 
 
 class Load(_Tagged, frozen=True):
-    trace: bytes
-
-
-class GiveOutline(_Tagged, frozen=True):
-    pass
-
-
-class Prepare(_Tagged, frozen=True):
     """Do all that comes before a replay, so that it can start the moment it is permitted."""
+
+    trace: bytes
+    study: bytes | None
+
+
+class Survey(_Tagged, frozen=True):
+    """Give the loaded trace's outline, and its study."""
 
 
 class RunAttempt(_Tagged, frozen=True):
@@ -56,13 +55,13 @@ class Abort(_Tagged, frozen=True):
     """Cuts short the chore at hand, if there is one. It has no answer of its own."""
 
 
-Chore = Load | GiveOutline | Prepare | RunAttempt | BuildResult | RunFuzzer | Abort
+Chore = Load | Survey | RunAttempt | BuildResult | RunFuzzer | Abort
 
 
 class Answer(Struct, frozen=True, omit_defaults=True):
     outline: Outline | None = None
     attempt: Attempt | None = None
-    file: bytes | None = None  # a log, a result or a failing trace
+    file: bytes | None = None  # a study, a log, a result or a failing trace
     shape: str = ""  # of a result
     explanation: bytes = b""
     events: int = 0

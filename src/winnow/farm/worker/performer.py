@@ -32,6 +32,7 @@ from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.node import Permit
 from winnow.farm.worker.sandbox import Sandbox
+from winnow.farm.worker.spare import Spare
 from winnow.report.shape import MAX_SHAPE_LENGTH
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
@@ -66,6 +67,7 @@ class SandboxedPerformer:
         self._cache = BlobCache(folder / "cache", blobs)
         self._log = ReplayLog(folder / "replays.jsonl", worker)
         self._booth: Booth | None = None
+        self._spare = Spare(sandbox)
         self._job: str | None = None  # that the booth serves
         self._is_loaded = False
 
@@ -75,6 +77,7 @@ class SandboxedPerformer:
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
         self._sandbox.require_room()
+        self._spare.put_off()
         try:
             match task.work:
                 case Survey(trace):
@@ -88,25 +91,32 @@ class SandboxedPerformer:
         except (BadInputError, ChildFailedError) as error:
             self._sandbox.require_room()
             return Failed(str(error)[-MAX_REASON_LENGTH:], "task")
+        finally:
+            self._spare.open_if_idle()
 
     async def close(self) -> None:
         booth, self._booth = self._booth, None
         if booth is not None:
             await booth.close()
+        await self._spare.close()
 
     async def _survey(self, task: Task, trace: str) -> Outcome:
-        await self._load(task, trace)
-        outline = (await self._ask(task, chores.GiveOutline())).outline
+        await self._load(task, trace, study=None)
+        answer = await self._ask(task, chores.Survey())
+        outline = answer.outline
         if outline is None:
             raise ChildFailedError("it gave no outline")
         packed = pack_outline(outline)
         if len(packed) > MAX_OUTLINE_BYTES:
             raise BadInputError(f"{len(outline.inputs)} inputs are more than a farm can minimize")
-        return Surveyed(packed)
+        study = None
+        if answer.file:
+            with self._meter.during("save"), suppress(StoreError):
+                study = await self._blobs.put(answer.file)
+        return Surveyed(packed, study=study)
 
     async def _replay(self, task: Task, replay: Replay, permit: Permit) -> Outcome:
-        await self._load(task, replay.trace)
-        await self._ask(task, chores.Prepare())
+        await self._load(task, replay.trace, replay.study)
         while True:
             start_by_s = await permit()
             # In this order, a pause between the lines can neither start nor log a replay late.
@@ -134,7 +144,8 @@ class SandboxedPerformer:
 
     async def _assemble(self, task: Task, work: Assemble) -> Outcome:
         with self._meter.during("fetch"):
-            logs = {number: await self._blobs.get(blob) for number, blob in work.logs.items()}
+            fetched = await asyncio.gather(*map(self._blobs.get, work.logs.values()))
+        logs = dict(zip(work.logs, fetched, strict=True))
         await self._enter(task)
         answer = await self._ask(task, chores.BuildResult(work.certificate, logs))
         if answer.file is None:
@@ -171,21 +182,29 @@ class SandboxedPerformer:
 
     async def _enter(self, task: Task) -> None:
         if self._job != task.job or self._booth is None or not self._booth.is_alive:
-            await self.close()
+            booth, self._booth = self._booth, None
+            if booth is not None:
+                await booth.close()
             self._job, self._is_loaded = task.job, False
-            self._booth = await Booth.open(self._sandbox)
+            self._booth = await self._spare.take()
 
-    async def _load(self, task: Task, trace: str) -> None:
+    async def _load(self, task: Task, trace: str, study: str | None) -> None:
         await self._enter(task)
         if self._is_loaded:
             return
         with self._meter.during("fetch"):
-            data = await self._cache.get(trace)
+            data, packed = await asyncio.gather(self._cache.get(trace), self._fetch_study(study))
         with self._meter.during("load"):
             cover = await asyncio.to_thread(parse_cover, data)
             await self._installer.provide(cover.header.target)
-            await self._ask(task, chores.Load(data))
+            await self._ask(task, chores.Load(data, packed))
             self._is_loaded = True
+
+    async def _fetch_study(self, study: str | None) -> bytes | None:
+        """It only saves time, so a replay goes on without it."""
+        with suppress(StoreError):
+            return await self._cache.get(study) if study else None
+        return None
 
     async def _ask(self, task: Task, chore: Chore) -> Answer:
         assert self._booth is not None

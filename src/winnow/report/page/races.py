@@ -1,6 +1,6 @@
 """Finds a result's orderings among the records of its run, so that a diagram can mark them."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -26,7 +26,7 @@ class Marks(Struct, frozen=True):
     overtakings: list[tuple[int, int]]  # two messages that must arrive in this order
 
 
-def find_marks(records: list[Record], types: dict[int, str], stages: Iterable[Stage]) -> Marks:
+def find_marks(records: Sequence[Record], types: dict[int, str], stages: Iterable[Stage]) -> Marks:
     """`types` has the positions to look at, each with its type, or with none if it is chatter."""
     stage_of: dict[int, Stage] = {}
     awaits: list[Await] = []
@@ -62,7 +62,7 @@ def find_marks(records: list[Record], types: dict[int, str], stages: Iterable[St
 
 
 def _awaited(
-    records: list[Record], types: dict[int, str], span: range, record: Input, stage: Stage
+    records: Sequence[Record], types: dict[int, str], span: range, record: Input, stage: Stage
 ) -> int | None:
     if trigger := record.line.after:
         return next((at for at in span if selects(trigger, records[at])), None)
@@ -71,7 +71,7 @@ def _awaited(
 
 
 def _fenced_off(
-    records: list[Record], types: dict[int, str], position: int, stage: Stage
+    records: Sequence[Record], types: dict[int, str], position: int, stage: Stage
 ) -> int | None:
     """The first work of the controller's that the fence would have held, had it come sooner."""
     assert stage.fence is not None
@@ -83,7 +83,7 @@ def _fenced_off(
 
 
 def _overtakings(
-    records: list[Record], types: dict[int, str], position: int, stage: Stage
+    records: Sequence[Record], types: dict[int, str], position: int, stage: Stage
 ) -> Iterator[tuple[int, int]]:
     def find(name: str, source: int, skipped: int | None) -> int | None:
         for at, message in _messages_after(records, types, position):
@@ -101,7 +101,7 @@ def _overtakings(
 
 
 def _messages_after(
-    records: list[Record], types: dict[int, str], position: int
+    records: Sequence[Record], types: dict[int, str], position: int
 ) -> Iterator[tuple[int, Message]]:
     for at in range(position + 1, len(records)):
         message = records[at]

@@ -7,7 +7,7 @@ or was aimed at by a drop or a hold, always has a row of its own.
 
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import groupby, takewhile
 from typing import Literal
 
@@ -103,7 +103,7 @@ def timeline_of(
     return Timeline(lanes, rows, _joined(spans), end_s, len(types) - len(shown))
 
 
-def _types_from(records: list[Record], start: int, sorter: Sorter) -> dict[int, str]:
+def _types_from(records: Sequence[Record], start: int, sorter: Sorter) -> dict[int, str]:
     """By position; empty for chatter."""
     types = {}
     end = len(records)
@@ -122,7 +122,7 @@ def _types_from(records: list[Record], start: int, sorter: Sorter) -> dict[int, 
     return types
 
 
-def _remarks(records: list[Record], start: int, marks: Marks) -> dict[int, str]:
+def _remarks(records: Sequence[Record], start: int, marks: Marks) -> dict[int, str]:
     inputs = [(at, each) for at, each in enumerate(records) if at >= start and type(each) is Input]
     step_at = {at: step for step, (at, _) in enumerate(inputs, 1)}
     step_of = {each.number: step_at[at] for at, each in inputs}
@@ -167,7 +167,7 @@ def _lanes(
 
 
 class _RowBuilder:
-    def __init__(self, records: list[Record], lane_of: dict[Node, int], origin_us: int) -> None:
+    def __init__(self, records: Sequence[Record], lane_of: dict[Node, int], origin_us: int) -> None:
         self.rows: list[Row] = []
         self.row_of: dict[int, Row] = {}
         self._records = records
