@@ -6,7 +6,7 @@ of every attempt in the batch, misses included.
 
 from collections.abc import Mapping
 
-from msgspec import DecodeError, msgpack
+from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
@@ -23,6 +23,14 @@ class CertificateError(BadInputError):
     """The file has no certificate, or its logs do not bear it out."""
 
 
+class Verified(Struct, frozen=True):
+    """A result whose logs bear its certificate out."""
+
+    result: Trace
+    certificate: Certificate
+    logs: dict[int, Trace]  # of the batch, by number
+
+
 def log_name(number: int) -> str:
     """The attachment that holds this attempt's log."""
     return f"log/{number}"
@@ -30,6 +38,10 @@ def log_name(number: int) -> str:
 
 def build_result(certificate: Certificate, logs: Mapping[int, bytes]) -> bytes:
     """`logs` has the batch's logs by number, and those of replaced attempts that left one."""
+    return encode_trace(assemble(certificate, logs).result)
+
+
+def assemble(certificate: Certificate, logs: Mapping[int, bytes]) -> Verified:
     hits = [each for each in certificate.attempts if each.attempt.outcome == "reproduced"]
     shown = parse_trace(logs[hits[0].number], f"the log of attempt {hits[0].number}")
     attachments = {**shown.attachments, CERTIFICATE: msgpack.encode(certificate)}
@@ -37,9 +49,7 @@ def build_result(certificate: Certificate, logs: Mapping[int, bytes]) -> bytes:
     for each in certificate.replaced:
         if each.number in logs:
             attachments[log_name(each.number)] = logs[each.number]
-    result = replace(shown, attachments=attachments)
-    verify_trace(result)
-    return encode_trace(result)
+    return verified(replace(shown, attachments=attachments))
 
 
 def read_certificate(attachments: Mapping[str, bytes]) -> Certificate | None:
@@ -57,6 +67,10 @@ def verify(data: bytes) -> Certificate:
 
 
 def verify_trace(result: Trace) -> Certificate:
+    return verified(result).certificate
+
+
+def verified(result: Trace) -> Verified:
     certificate = read_certificate(result.attachments)
     if certificate is None:
         raise CertificateError("it has no certificate (`winnow minimize` makes one)")
@@ -82,7 +96,8 @@ def verify_trace(result: Trace) -> Certificate:
         ),
         "the run that it shows is not one of those that reproduced",
     )
-    return certificate
+    numbers = (each.number for each in attempts)
+    return Verified(result, certificate, dict(zip(numbers, logs, strict=True)))
 
 
 def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt) -> Trace:

@@ -17,13 +17,13 @@ import msgspec
 from winnow.farm.worker import chores
 from winnow.farm.worker.chores import LENGTH, Answer, Chore
 from winnow.fuzz.campaign import fuzz
-from winnow.minimize.certificate import build_result
+from winnow.minimize.certificate import Verified, assemble
 from winnow.minimize.outline import outline_of
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
-from winnow.trace.file import parse_trace, skim_trace
+from winnow.trace.file import encode_trace, parse_trace, skim_trace
 
 LONGEST_BURST_S = 1800
 
@@ -90,7 +90,7 @@ class Child:
             case chores.RunAttempt():
                 return self._attempt(chore)
             case chores.BuildResult(certificate, logs):
-                return _with_explanation(build_result(certificate, logs))
+                return _with_explanation(assemble(certificate, logs))
             case chores.RunFuzzer(plan, seed, events):
                 _expect_a_burst(0)
                 target, topology = plan.target, plan.topology
@@ -123,11 +123,12 @@ def _expect_a_burst(events: int) -> bool:
     return True
 
 
-def _with_explanation(result: bytes) -> Answer:
-    from winnow.report.page.explanation import explain
+def _with_explanation(checked: Verified) -> Answer:
+    from winnow.report.page.explanation import explain_result
 
+    result = encode_trace(checked.result)
     try:
-        explanation = explain(parse_trace(result))
+        explanation = explain_result(checked)
     except Exception:
         traceback.print_exc()  # a result matters more than its page
         return Answer(file=result)

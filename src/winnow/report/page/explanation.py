@@ -10,7 +10,7 @@ from operator import attrgetter
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
-from winnow.minimize.certificate import log_name, read_certificate, verify_trace
+from winnow.minimize.certificate import Verified, read_certificate, verified
 from winnow.minimize.entries import NumberedAttempt
 from winnow.replay.attempt import Attempt
 from winnow.replay.driver import stored_plan
@@ -20,8 +20,7 @@ from winnow.report.orderings import orderings_in_words
 from winnow.report.page.sketch import Sketch, sketch_of, switches_of
 from winnow.report.page.timeline import Timeline, timeline_of
 from winnow.report.shape import shape_of
-from winnow.trace.events import Input, Settle, Trace
-from winnow.trace.file import parse_trace
+from winnow.trace.events import Input, Settle, StateChange, Trace
 from winnow.trace.violation import Violation
 from winnow.trace.words import describe_line
 
@@ -76,8 +75,21 @@ class Explanation(Struct, frozen=True):
 
 def explain(trace: Trace) -> Explanation:
     """Raises CertificateError for a result whose logs do not bear it out."""
+    if read_certificate(trace.attachments) is None:
+        return _explanation_of(trace, None)
+    return explain_result(verified(trace))
+
+
+def explain_result(checked: Verified) -> Explanation:
+    certificate, original = checked.certificate, checked.certificate.original
+    claims = sorted(certificate.attempts, key=attrgetter("number"))
+    logs = [_log_of(checked.logs[claim.number], claim) for claim in claims]
+    proof = Proof(original.inputs, original.events, certificate.orderings, logs)
+    return _explanation_of(checked.result, proof)
+
+
+def _explanation_of(trace: Trace, proof: Proof | None) -> Explanation:
     header, summary = trace.header, trace.summary
-    proof = _proof_of(trace)
     inputs = {at: each for at, each in enumerate(trace.records) if isinstance(each, Input)}
     shown = list(inputs)[-(_MOST_STEPS if len(inputs) <= _MOST_STEPS or proof else _LAST_STEPS) :]
     start = shown[0] if shown else 0
@@ -133,18 +145,9 @@ def _steps_from(trace: Trace, start: int) -> list[Step]:
     return steps
 
 
-def _proof_of(trace: Trace) -> Proof | None:
-    if read_certificate(trace.attachments) is None:
-        return None
-    certificate = verify_trace(trace)
-    logs = [_log_of(trace, each) for each in sorted(certificate.attempts, key=attrgetter("number"))]
-    original = certificate.original
-    return Proof(original.inputs, original.events, certificate.orderings, logs)
-
-
-def _log_of(result: Trace, claim: NumberedAttempt) -> ReplayLog:
-    log = parse_trace(result.attachments[log_name(claim.number)])
-    rows = rows_of(log, Filter(kinds=frozenset(("input", "settle", "state"))))
+def _log_of(log: Trace, claim: NumberedAttempt) -> ReplayLog:
+    shown = [each for each in log.records if type(each) in (Input, Settle, StateChange)]
+    rows = rows_of(replace(log, records=shown), Filter())
     lines = [f"{row.time_s:8.3f}  {row.text[:200]}" for row in rows][-_MOST_LOG_LINES:]
     return ReplayLog(claim.number, claim.attempt, log.summary.events, lines, _tails_of(log))
 
