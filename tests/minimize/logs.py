@@ -25,7 +25,7 @@ def log_of(bug: Bug, subsequence: Subsequence, attempt: Attempt) -> Trace:
     return Trace(header, records, summary, {ATTEMPT: msgpack.encode(attempt)})
 
 
-def replay_with_log(bug: Bug, subsequence: Subsequence, log: Path) -> Attempt:
+def replay_with_log(bug: Bug, subsequence: Subsequence, log: Path, *_: object) -> Attempt:
     attempt = replace(bug.attempt(subsequence, random.Random()), run_id=secrets.token_hex(16))
     log.write_bytes(encode_trace(log_of(bug, subsequence, attempt)))
     return attempt

@@ -142,7 +142,7 @@ def test_a_second_search_in_the_same_folder_is_refused(tmp_path: Path) -> None:
 
 
 def test_replays_whose_process_dies_cost_only_time(tmp_path: Path) -> None:
-    def replay(subsequence: Subsequence, log: Path) -> Attempt:
+    def replay(subsequence: Subsequence, log: Path, *_: object) -> Attempt:
         if random.Random().random() < 0.2:
             os.kill(os.getpid(), signal.SIGKILL)
         return replay_with_log(BUG, subsequence, log)
@@ -152,7 +152,7 @@ def test_replays_whose_process_dies_cost_only_time(tmp_path: Path) -> None:
 
 
 def test_a_replay_that_cannot_run_ends_the_search_with_its_reason(tmp_path: Path) -> None:
-    def refuse(subsequence: Subsequence, log: Path) -> Attempt:
+    def refuse(subsequence: Subsequence, log: Path, *_: object) -> Attempt:
         raise BadInputError("the invariant cannot be loaded")
 
     finished = minimize(tmp_path, refuse).finished
@@ -161,7 +161,7 @@ def test_a_replay_that_cannot_run_ends_the_search_with_its_reason(tmp_path: Path
 
 
 def test_a_replay_that_hangs_is_inconclusive(tmp_path: Path) -> None:
-    def hang(subsequence: Subsequence, log: Path) -> Attempt:
+    def hang(subsequence: Subsequence, log: Path, *_: object) -> Attempt:
         while True:
             time.sleep(1)
 

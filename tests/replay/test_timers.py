@@ -4,6 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.replay.stage import Send, plan_of, recording
+from winnow.replay.endings import ample_waits_s, shortened
+from winnow.replay.plan import Ending
 from winnow.replay.slowing import at_speed, slowed
 from winnow.trace.events import Trace
 from winnow.trace.lines import Line, Selector
@@ -34,6 +36,12 @@ def test_a_timer_that_fired_during_the_last_settle_is_waited_for() -> None:
     violation = Violation("blackhole", (Witness("no-entry", "switch 1", ""),))
     trace = replace(trace, summary=replace(trace.summary, violation=violation))
     assert plan_of(trace).ending.after_inputs_s[0] > 0.06
+
+
+def test_a_hit_shortens_only_the_waits_that_were_many_times_too_long() -> None:
+    ending = Ending(after_last_input_s=1.0, after_inputs_s={1: 4.0, 2: 1.5})
+    ample_s = ample_waits_s(ending, took_s={0: 0.7, 1: 0.1, 2: 0.5}, grace_s=2.0)
+    assert shortened(ending, ample_s) == Ending(1.0, {1: 0.55, 2: 1.5})
 
 
 def test_at_real_speed_the_controller_gets_as_many_of_its_own_seconds() -> None:

@@ -72,6 +72,7 @@ class Replay(_Tagged, frozen=True):
     subsequence: Subsequence
     keep_log: bool
     study: str | None = None  # the survey's; without it, a worker studies the trace itself
+    ample_s: dict[int, float] = {}  # see minimize/waits.py
 
 
 class Assemble(_Tagged, frozen=True):

@@ -39,5 +39,5 @@ def replay_all(
     return [ended[number] for number in range(len(replayers))]
 
 
-def _replay(replayer: Replayer, subsequence: Subsequence, log: Path) -> Attempt:
+def _replay(replayer: Replayer, subsequence: Subsequence, log: Path, *_: object) -> Attempt:
     return replayer.attempt()

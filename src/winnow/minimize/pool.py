@@ -10,7 +10,7 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from multiprocessing.connection import Connection, wait
 from pathlib import Path
@@ -18,7 +18,7 @@ from pathlib import Path
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
 
-Replay = Callable[[Subsequence, Path], Attempt]
+Replay = Callable[[Subsequence, Path, Mapping[int, float]], Attempt]
 
 _PR_SET_PDEATHSIG = 1
 _TIME_TO_TIDY_S = 3.0
@@ -47,11 +47,18 @@ class Pool:
         self._dismissed: list[_Worker] = []
         self._tasks: dict[int, _Task] = {}
 
-    def start(self, number: int, subsequence: Subsequence, log: Path, patience_s: float) -> None:
+    def start(
+        self,
+        number: int,
+        subsequence: Subsequence,
+        log: Path,
+        patience_s: float,
+        ample_s: Mapping[int, float] | None = None,
+    ) -> None:
         worker = self._idle.pop() if self._idle else _Worker(self._replay)
         self._tasks[number] = _Task(worker, subsequence, time.monotonic() + patience_s)
         try:
-            worker.connection.send((subsequence, log))
+            worker.connection.send((subsequence, log, ample_s or {}))
         except OSError:
             return  # it has died, and `collect` will find that out
 
@@ -113,11 +120,11 @@ def _serve(replay: Replay, connection: Connection, parent: int) -> None:
     gc.freeze()
     while True:
         try:
-            subsequence, log = connection.recv()
+            subsequence, log, ample_s = connection.recv()
         except EOFError:
             return
         try:
-            attempt = replay(subsequence, log)
+            attempt = replay(subsequence, log, ample_s)
         except (BadInputError, OSError) as error:
             attempt = Attempt("inconclusive", subsequence.identity(), reason=str(error))
         connection.send(attempt)

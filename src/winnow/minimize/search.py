@@ -32,6 +32,7 @@ from winnow.minimize.outline import Outline
 from winnow.minimize.pacing import Timeline
 from winnow.minimize.parts import Clues
 from winnow.minimize.topology_pass import TopologyPass
+from winnow.minimize.waits import Waits
 
 # Every further batch is one more go at passing by luck, so they are few.
 _MOST_BATCHES_AT_THE_END, _MOST_FAILED_BATCHES = 7, 12
@@ -70,6 +71,7 @@ class Search:
     def __init__(self, outline: Outline, limits: Limits = Limits()) -> None:  # noqa: B008
         self.outline = outline
         self.ledger = Ledger()
+        self.waits = Waits()
         self._limits = limits
         kept_back = min(_REPLAYS_KEPT_FOR_THE_END, limits.replays // 2)
         self._replays_to_explore = limits.replays - kept_back
@@ -88,6 +90,7 @@ class Search:
         if isinstance(entry, Ended) and entry.attempt.outcome != "inconclusive":
             subsequence = self._evidence.running[entry.number].subsequence
             self._timeline.learn(subsequence, entry.attempt.seconds)
+            self.waits.learn(subsequence, entry.attempt)
         self._evidence.record(entry)
         if isinstance(entry, Started) and entry.in_batch:
             standing = self.ledger.running[entry.number]

@@ -79,3 +79,5 @@ class Attempt(Struct, frozen=True):
     has_run: bool = True  # False if the controller did not start, or flooded; it then has no log
     tally: Tally = msgspec.field(default_factory=Tally)
     phases: Phases | None = None
+    # Of a hit: the inputs after which it would have waited far longer than the violation took.
+    ample_waits_s: dict[int, float] = {}

@@ -2,7 +2,7 @@
 
 import resource
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -10,9 +10,10 @@ from msgspec.structs import replace
 
 from winnow.replay.attempt import ATTEMPT, MAX_LISTED_ORDERINGS, Attempt, Phases, Subsequence
 from winnow.replay.departures import explain_miss
+from winnow.replay.endings import ample_waits_s, shortened
 from winnow.replay.gate import Gate, Go
 from winnow.replay.parts import Parts
-from winnow.replay.plan import PLAN, Plan
+from winnow.replay.plan import PLAN, Ending, Plan
 from winnow.replay.planner import Planner
 from winnow.replay.sameness import same_violation
 from winnow.replay.slowing import slowed
@@ -65,8 +66,16 @@ class Replayer:
         self.study = study or study_of(trace, self._target.fingerprints)
         self.planner = Planner(trace, self.study)
 
-    def attempt(self, subsequence: Subsequence | None = None, log: Path | None = None) -> Attempt:
-        """With no subsequence, replays all of the trace; a result, just as it was certified."""
+    def attempt(
+        self,
+        subsequence: Subsequence | None = None,
+        log: Path | None = None,
+        ample_s: Mapping[int, float] | None = None,
+    ) -> Attempt:
+        """With no subsequence, replays all of the trace; a result, just as it was certified.
+
+        `ample_s` comes from an earlier hit, and shortens the wait for timers at the end.
+        """
         began_s, cpu_before_s = time.monotonic(), _cpu_s()
         plan = stored_plan(self._trace) if subsequence is None else None
         keeps_plan = plan is not None or bool(subsequence and subsequence.orderings is not None)
@@ -88,7 +97,7 @@ class Replayer:
         planned_s = time.monotonic()
         try:
             with open_run(header, replay.gate, log, self._options, plan.quiet_s) as run:
-                replay.play(run)
+                replay.play(run, ample_s or {})
                 attempt = replay.judge(attempt)
                 judged_s, played_s = time.monotonic(), run.testbed.poller.tick()
                 run.testbed.stop()  # only then is the controller's CPU time known
@@ -152,7 +161,7 @@ class Replay:
     def _master(self) -> int | None:
         return self._run.testbed.network.leading_replica()
 
-    def play(self, run: Run) -> None:
+    def play(self, run: Run, ample_s: Mapping[int, float]) -> None:
         self._run = run
         testbed, gate = run.testbed, self.gate
         run.start()
@@ -168,7 +177,7 @@ class Replay:
                 gate.went()
                 testbed.poller.tick()
         if not run.is_over:
-            self._linger()
+            self._linger(shortened(self._plan.ending, ample_s))
 
     def _put_in(self, go: Go) -> None:
         run, testbed = self._run, self._run.testbed
@@ -192,9 +201,9 @@ class Replay:
         elif self._disturbed_s and testbed.now_s - self._disturbed_s > testbed.target.check.grace_s:
             self._disturbed_s = None if testbed.is_whole() else self._disturbed_s
 
-    def _linger(self) -> None:
+    def _linger(self, ending: Ending) -> None:
         """Gives timers the time that they had in the recording, unless the violation comes."""
-        run, testbed, ending = self._run, self._run.testbed, self._plan.ending
+        run, testbed = self._run, self._run.testbed
         until_s = max(
             [self.last_input_s + ending.after_last_input_s]
             + [
@@ -219,13 +228,20 @@ class Replay:
         if self._run.was_starved:
             return replace(attempt, violation=None, reason="the controller was starved of CPU")
         if recorded and seen and same_violation(recorded, seen):
-            return replace(attempt, outcome="reproduced")
+            return replace(attempt, outcome="reproduced", ample_waits_s=self._ample_waits_s())
         doubt = self._doubt()
         if seen and seen.after_input is None:
             doubt = "an invariant was violated before any input"
         if doubt:
             return replace(attempt, reason=doubt)
         return replace(attempt, outcome="missed", reason=explain_miss(self.gate, seen))
+
+    def _ample_waits_s(self) -> dict[int, float]:
+        seen_s = self._run.violation_seen_s
+        if seen_s is None:
+            return {}
+        took_s = {number: seen_s - at_s for number, at_s in self._input_times_s.items()}
+        return ample_waits_s(self._plan.ending, took_s, self._run.testbed.target.check.grace_s)
 
     def _doubt(self) -> str:
         """Why this run cannot count as a miss, if there is a reason."""

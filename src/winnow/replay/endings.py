@@ -10,6 +10,7 @@ violation, the flows that a replay has installed get the time to expire too.
 """
 
 import struct
+from collections.abc import Mapping
 
 from msgspec import Struct
 
@@ -25,6 +26,10 @@ _LONGEST_IN_GRACES = 3
 # A timer may have been started by an input this long before the one that the witness names.
 _EARLIER_IN_GRACES = 0.5
 _MARGIN = 1.2
+# One hit is one draw of a timer's jitter, and the next may be several times as long.
+_AMPLE_MARGIN = 3
+_AMPLE_EXTRA_IN_GRACES = 0.125
+_MOST_AMPLE_WAITS = 200  # an attempt must stay small
 _EXPIRY_MARGIN = 2  # controllers jitter their timeouts
 _JUST_BEFORE_IN_GRACES = 0.25
 _PAUSE_IN_DELAYS = 2  # a delay is measured on the idle clock, which is slow
@@ -55,6 +60,28 @@ class Endings(Struct, frozen=True):
             if number in kept and (ago_s <= reach_s or (is_unpruned and ago_s <= self.grace_s)):
                 after_inputs_s[number] = _MARGIN * ago_s
         return Ending(max(gap_s, self.after_last_input_s), after_inputs_s)
+
+
+def ample_waits_s(ending: Ending, took_s: Mapping[int, float], grace_s: float) -> dict[int, float]:
+    """Shorter waits than the ending's, given how long after each input a hit's violation came."""
+    ample_s = {
+        number: round(_AMPLE_MARGIN * seconds + _AMPLE_EXTRA_IN_GRACES * grace_s, 3)
+        for number, seconds in took_s.items()
+    }
+    shorter_s = {
+        number: seconds
+        for number, seconds in ample_s.items()
+        if seconds < ending.after_inputs_s.get(number, 0.0)
+    }
+    return shorter_s if len(shorter_s) <= _MOST_AMPLE_WAITS else {}
+
+
+def shortened(ending: Ending, ample_s: Mapping[int, float]) -> Ending:
+    after_inputs_s = {
+        number: min(seconds, ample_s.get(number, seconds))
+        for number, seconds in ending.after_inputs_s.items()
+    }
+    return Ending(ending.after_last_input_s, after_inputs_s)
 
 
 def read_endings(trace: Trace, steps: list[Step]) -> Endings:

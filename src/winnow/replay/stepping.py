@@ -6,7 +6,7 @@ close together may not come: a replay that has stopped is never a miss. An input
 one before it goes in with that one, since a stop between them would be sure to lose the race.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from typing import Literal
@@ -91,8 +91,8 @@ class _SteppedReplay(Replay):
         self._guide = guide
         self._stride: Stride = "input"
 
-    def play(self, run: Run) -> None:
-        super().play(run)
+    def play(self, run: Run, ample_s: Mapping[int, float]) -> None:
+        super().play(run, ample_s)
         self._wait(Stop(run, []))
 
     def judge(self, attempt: Attempt) -> Attempt:

@@ -46,6 +46,7 @@ class Run:
         self._inputs = 0
         self.startup_s = 0.0
         self._violation: Violation | None = None
+        self.violation_seen_s: float | None = None
         self.was_starved = False
 
     @property
@@ -118,7 +119,7 @@ class Run:
         master = testbed.network.leading_replica()
         testbed.recording.add(Settle(testbed.exchange.now_us, line, began_us, master))
         testbed.recording.begin_step()
-        self._violation = settled.violation
+        self._violation, self.violation_seen_s = settled.violation, settled.seen_s
         self.was_starved |= settled.was_starved
         self._burst = []
         self._master_was_cut_off = False

@@ -22,6 +22,7 @@ _LONGEST_IN_GRACES = 4
 class Settled:
     violation: Violation | None
     was_starved: bool = False  # so badly that even the lengthened grace was not a fair one
+    seen_s: float | None = None  # when a violation that outlasted `grace` was first seen as it is
 
 
 def start_up(testbed: Testbed, quiet_s: float) -> Settled:
@@ -74,8 +75,9 @@ def settle(
     for replica in testbed.replicas:
         testbed.await_listening(replica.number)
     clock = _GraceClock(testbed, grace_s)
-    violation, looked_at = None, None
-    violated_since_s = sound_since_s = 0.0
+    violation: Violation | None = None
+    looked_at = None
+    violated_since_s = sound_since_s = seen_s = 0.0
     while not testbed.crash:
         testbed.turn()
         elapsed_s = clock.elapsed_s()
@@ -85,7 +87,9 @@ def settle(
             continue
         if looked_at != (testbed.network.changes, testbed.recording.next_position):
             looked_at = (testbed.network.changes, testbed.recording.next_position)
-            violation = testbed.checker.check() if _is_judged(testbed) else None
+            found = testbed.checker.check() if _is_judged(testbed) else None
+            if found != violation:
+                violation, seen_s = found, testbed.now_s
         if violation is None:
             violated_since_s = elapsed_s
             is_overdue = elapsed_s - sound_since_s >= testbed.target.check.grace_s
@@ -96,7 +100,7 @@ def settle(
             sound_since_s = elapsed_s
             fair_s = testbed.target.check.grace_s / 2
             if elapsed_s >= max(grace_s, violated_since_s + fair_s):
-                return Settled(violation)
+                return Settled(violation, seen_s=seen_s)
         if clock.is_exhausted():
             return Settled(violation, was_starved=True)
     return Settled(testbed.crash)

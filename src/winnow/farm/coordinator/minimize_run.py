@@ -150,7 +150,10 @@ class MinimizeRun(LoggedRun):
             if ledger.may_start(ask.subsequence, ask.in_batch):
                 number = ledger.next_number
                 self._record(Started(number, ask.subsequence, ask.in_batch))
-                replay = Replay(self._trace, number, ask.subsequence, ask.in_batch, self._study)
+                ample_s = self._search.waits.ample_s(ask.subsequence, ask.in_batch)
+                replay = Replay(
+                    self._trace, number, ask.subsequence, ask.in_batch, self._study, ample_s
+                )
                 return replay, 120 + 10 * max(self._original_s, ask.cost_s)
         return None
 

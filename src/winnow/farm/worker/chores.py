@@ -37,6 +37,7 @@ class Survey(_Tagged, frozen=True):
 class RunAttempt(_Tagged, frozen=True):
     subsequence: Subsequence
     keep_log: bool
+    ample_s: dict[int, float]
     start_by_s: float  # on the monotonic clock
 
 

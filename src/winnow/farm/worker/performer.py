@@ -126,7 +126,9 @@ class SandboxedPerformer:
         self._log.write("start", task.job, replay, unix_s)
         ending = "lost"
         try:
-            chore = chores.RunAttempt(replay.subsequence, replay.keep_log, start_by_s)
+            chore = chores.RunAttempt(
+                replay.subsequence, replay.keep_log, replay.ample_s, start_by_s
+            )
             answer = await self._ask(task, chore)
             attempt = answer.attempt
             if attempt is None:
