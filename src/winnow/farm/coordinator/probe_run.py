@@ -28,6 +28,7 @@ class ProbeRun(LoggedRun):
         self._probed_before = job.ranking.probed_for if job.ranking else ()
         self._known = [each for each in known if each.identity not in self._probed_before]
         self._probe: Probe | None = None
+        self._study: str | None = None
 
     @property
     def is_over(self) -> bool:
@@ -49,12 +50,14 @@ class ProbeRun(LoggedRun):
         number = self._probe.ledger.next_number
         self._record(Started(number, subsequence))
         self._record(Probed(number))
-        return Replay(self._trace, number, subsequence, keep_log=False), CHORE_LIMIT_S
+        return Replay(
+            self._trace, number, subsequence, keep_log=False, study=self._study
+        ), CHORE_LIMIT_S
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
-            case Survey(), Surveyed(outline, timing):
-                self._record(Outlined(outline, timing))
+            case Survey(), Surveyed(outline, timing, study):
+                self._record(Outlined(outline, timing, study))
             case Replay(), Replayed():
                 if not self._end(work, outcome):
                     return False
@@ -93,6 +96,7 @@ class ProbeRun(LoggedRun):
     def _apply(self, entry: Entry) -> None:
         if isinstance(entry, Outlined):
             self._probe = Probe(unpack_outline(entry.outline))
+            self._study = entry.study
         elif isinstance(entry, Started | Ended | Lost):
             assert self._probe is not None
             self._probe.record(entry)
