@@ -1,6 +1,7 @@
 """What a job gets after it has lost a machine, and what others get when it has lost its trace."""
 
 import asyncio
+from itertools import pairwise
 
 import pytest
 
@@ -11,7 +12,14 @@ from tests.minimize.planted import Bug
 from winnow.farm.coordinator.admission import LEAST_ACTIVE
 from winnow.farm.coordinator.minimize_run import MinimizeRun
 from winnow.farm.messages import Assemble, Failed, Outcome, Replay, Task
-from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError
+from winnow.farm.store.interface import (
+    DamagedError,
+    Health,
+    NoSuchBlobError,
+    StoreError,
+    StoreHealth,
+)
+from winnow.farm.store.memory import MemoryStorage
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Plan, Search
 
@@ -62,7 +70,7 @@ def test_a_job_that_is_taken_over_starts_a_replay_whatever_chore_comes_first(
         await world.start(coordinators=3, workers=12)
         # Most are look-alikes, with a small share and so a long wait for a turn.
         looks = [f"look{min(number, 5)}" for number in range(50)]
-        planted = Planted(EASY, replay_s=2.0, load_s=0.5)
+        planted = Planted(Bug(4, (frozenset([2]),)), replay_s=2.0, load_s=0.5)
         traces = [standin_trace(planted, look, f"run{n}") for n, look in enumerate(looks)]
         jobs = [await world.submit(trace, f"key{n}") for n, trace in enumerate(traces)]
         await world.until(lambda: len(reported) == len(jobs), within_s=3000)
@@ -106,6 +114,36 @@ def test_a_job_that_loses_its_only_replay_does_not_wait_for_its_next_turn(
         await asyncio.sleep(60)
         for job, struck_s in struck.items():
             assert _starts_s(world, job, struck_s)[0] < struck_s + 10
+
+    world.run(story())
+
+
+@pytest.mark.parametrize("lost", ["a store", "a coordinator"])
+def test_after_a_loss_a_job_with_a_small_share_waits_for_no_whole_turn(
+    lost: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world = World(seed=1)
+    stores = [StoreHealth(f"store{number}", "serving") for number in range(5)]
+    monkeypatch.setattr(MemoryStorage, "health", lambda _: Health(None, tuple(stores)))
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=12)
+        traces = [hungry_trace(2.0, f"look{min(number, 5)}", world.chance) for number in range(50)]
+        jobs = [await world.submit(trace, f"key{n}") for n, trace in enumerate(traces)]
+        await asyncio.sleep(100)
+        lost_s = world.now_s
+        if lost == "a store":
+            stores.pop()
+            world.is_electing = True
+            await asyncio.sleep(13)
+            world.is_electing = False
+        else:
+            world.coordinators[0].machine.is_dead = True
+        await asyncio.sleep(lost_s + 55 - world.now_s)
+        for job in jobs:
+            moments_s = [lost_s, *_starts_s(world, job, lost_s), world.now_s]
+            assert max(later - each for each, later in pairwise(moments_s)) < 25
 
     world.run(story())
 

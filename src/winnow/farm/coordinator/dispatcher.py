@@ -34,6 +34,9 @@ FORGIVE_WITHIN_S = 300.0
 STARVING_S = 5.0
 # A job is charged for its replay and this much more. The rest is a store or a worker that stalled.
 OVERHEAD_S = 1.5
+# For this long after a loss, a job that has waited long goes first, whatever its share. It cannot
+# be so at all times, or a flood of look-alikes would get a turn for each of its jobs.
+RECOVERY_S = 60.0
 
 
 def _earned_s(outcome: Outcome) -> float:
@@ -59,15 +62,16 @@ class Dispatcher:
         self._stopping: set[Duty] = set()
         self._written_off: dict[str, tuple[Run, float]] = {}
         self._planner = Planner(stopwatch)
+        self._recovering_until_s = -math.inf
         self._has_new_tasks = False  # since the idle workers were last looked at
 
-    def adopt(self, run: Run, now_s: float, is_first_of_group: bool) -> None:
+    def adopt(self, run: Run, now_s: float, is_first_of_group: bool, is_taken_over: bool) -> None:
         job = run.job
         key = self._campaigns_key if job.group == CAMPAIGNS else job.job
         claim = self.scheduler.open_claim(key, job.group, job.lane)
         claim.urgent += is_first_of_group
-        holding = self._holdings[job.job] = Holding(run, claim, is_first_of_group)
-        if run.has_begun:
+        holding = self._holdings[job.job] = Holding(run, claim, is_first_of_group, now_s)
+        if run.has_begun and is_taken_over:
             holding.interrupt(now_s)
         self._review(holding, now_s)
         self.place_idle(now_s)
@@ -84,6 +88,10 @@ class Dispatcher:
         holding.claim.waiting -= holding.counted[0]
         if holding.claim.key != self._campaigns_key:
             self.scheduler.close_claim(holding.claim.key)
+
+    def note_loss(self, now_s: float) -> None:
+        """Of a store or a coordinator, which holds up every job."""
+        self._recovering_until_s = now_s + RECOVERY_S
 
     def saved(self, run: Run, count: int) -> None:
         """The first `count` of the run's entries are in the ledger."""
@@ -158,7 +166,7 @@ class Dispatcher:
         if call.task == duty.task.id and call.has_started and not duty.has_started:
             duty.has_started = True
             if holding := self._holding_of(duty.run):
-                holding.interrupted_s = None
+                holding.interrupted_s, holding.started_s = None, now_s
         if call.task != duty.task.id:
             if duty.is_held or duty.stop_reason is not None or call.resting:
                 self._lose(duty, duty.stop_reason or "its worker let go of it", now_s)
@@ -264,6 +272,9 @@ class Dispatcher:
         run = holding.run
         run.retry_absent(now_s)
         holding.claim.is_resuming = holding.is_resuming
+        holding.claim.overdue_s = (
+            holding.overdue_s(now_s) if now_s < self._recovering_until_s else 0
+        )
         if isinstance(run, MinimizeRun):
             slots = self.scheduler.slots_for(holding.claim)
             with run.taking_the_blame:

@@ -10,6 +10,7 @@ from winnow.farm.messages import Call, Replay, Task
 # When more jobs are in a hurry than there are workers, each still gets as far as starting: its
 # task is safe from pre-emption for the first of these times, or until it starts, up to the second.
 SAFE_FOR_S = (2.0, 10.0)
+OVERDUE_S = 10.0
 
 
 @dataclass(eq=False)
@@ -50,6 +51,7 @@ class Holding:
     run: Run
     claim: Claim
     is_first_of_group: bool
+    started_s: float  # its latest replay; or when it was adopted
     duties: dict[str, Duty] = field(default_factory=dict)
     counted: tuple[int, int] = (0, 0)  # its part of the claim's `waiting` and `spare_waiting`
     # When it lost a coordinator or a worker, if none of its replays has started since.
@@ -64,4 +66,14 @@ class Holding:
         """It goes first until a worker has one of its replays. A chore is no substitute."""
         if self.interrupted_s is None or self.run.absences:
             return False
-        return not any(duty.is_replay and not duty.stop_reason for duty in self.duties.values())
+        return not self._has_a_replay_out()
+
+    def overdue_s(self, now_s: float) -> float:
+        waited_s = now_s - self.started_s
+        is_search = self.run.has_begun and self.claim.group != CAMPAIGNS and not self.run.absences
+        return (
+            waited_s if waited_s > OVERDUE_S and is_search and not self._has_a_replay_out() else 0.0
+        )
+
+    def _has_a_replay_out(self) -> bool:
+        return any(duty.is_replay and not duty.stop_reason for duty in self.duties.values())

@@ -89,7 +89,8 @@ class Keeper:
             is_first = is_first_of_group(job, self._catalog.held.values())
             run = CampaignRun(job) if job.campaign else await self._resume(job, limits)
             self._run = run
-            self._dispatcher.adopt(run, asyncio.get_running_loop().time(), is_first)
+            now_s = asyncio.get_running_loop().time()
+            self._dispatcher.adopt(run, now_s, is_first, is_taken_over=self._job.owner is not None)
             self._act()
             await self._follow(run)
         except ConflictError:

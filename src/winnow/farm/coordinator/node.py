@@ -63,6 +63,7 @@ class Coordinator:
         self._newest_write = EMPTY  # of a job's record, by anyone
         self._has_news = asyncio.Event()
         self._announced = EMPTY
+        self._at_work: set[str] = set()  # coordinators and stores
 
     @property
     def is_current(self) -> bool:
@@ -96,15 +97,20 @@ class Coordinator:
                     self._read_s = _now_s()
             except StoreError as error:
                 logger.warning("cannot read the ledger: %s", error)
+                self.dispatcher.note_loss(_now_s())
                 await asyncio.sleep(RETRY_S)
             else:
                 self._take_jobs()
-                if self._read_s is not None:
-                    await asyncio.sleep(self._read_s + least_s - _now_s())
-                if self._newest_write <= self.catalog.read_up_to:
-                    self._has_news.clear()
-                    with suppress(TimeoutError):
-                        await asyncio.wait_for(self._has_news.wait(), least_s)
+                await self._await_news(least_s)
+
+    async def _await_news(self, least_s: float) -> None:
+        """Returns when there is news and the last read is so long ago, or soon in any case."""
+        await asyncio.sleep((self._read_s or 0.0) + least_s - _now_s())
+        if self._newest_write <= self.catalog.read_up_to:
+            self._has_news.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(least_s):
+                    await self._has_news.wait()
 
     async def _keep_ticking(self) -> None:
         rolled_s = float("-inf")
@@ -115,6 +121,7 @@ class Coordinator:
             bulletin = self.dispatcher.tick(now_s)
             is_roll_due = now_s - rolled_s >= ROLL_EVERY_S
             if self.is_current and is_roll_due:
+                self._look_for_losses(now_s)
                 rolled_s = now_s
                 self._outgoing.put_nowait((messages.ROLL, self.session.encode()))
             if self.is_current and (is_roll_due or self._keepers or self.dispatcher.workers):
@@ -122,6 +129,13 @@ class Coordinator:
             self._announce()
             self._act()
             await asyncio.sleep(TICK_S)
+
+    def _look_for_losses(self, now_s: float) -> None:
+        stores = self.storage.health().stores
+        at_work = {*self.present(), *(store.name for store in stores if store.state == "serving")}
+        if self._at_work - at_work:
+            self.dispatcher.note_loss(now_s)
+        self._at_work = at_work
 
     def _announce(self) -> None:
         if self.catalog.newest_write > self._announced:

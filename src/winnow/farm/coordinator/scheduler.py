@@ -51,10 +51,13 @@ class Claim(Struct, array_like=True, gc=False):
     is_resuming: bool = False  # it lost a coordinator or a worker, and awaits its next replay
     share: float = 0.0
     lane: Lane = "ordinary"
+    overdue_s: float = 0.0  # after a loss, how long it has gone without a replay, if too long
 
     @property
     def precedence(self) -> int:
-        return 2 if self.urgent else int(self.is_resuming)
+        if self.urgent:
+            return 3
+        return 2 if self.is_resuming else int(self.overdue_s > 0)
 
     @property
     def demand(self) -> int:
@@ -62,10 +65,10 @@ class Claim(Struct, array_like=True, gc=False):
 
     def served(self) -> None:
         self.urgent = max(self.urgent - 1, 0)
-        self.is_resuming = False
+        self.is_resuming, self.overdue_s = False, 0.0
 
-    def need(self) -> tuple[int, float]:
-        return self.precedence, self.hunger()
+    def need(self) -> tuple[int, float, float]:
+        return self.precedence, self.overdue_s, self.hunger()
 
     def hunger(self) -> float:
         """What it would be owed half-way through one more task."""
@@ -162,9 +165,9 @@ class Scheduler:
             self._ranked = sorted(self._claims, key=Claim.need, reverse=True)
         claims = self.own.values() if only_own else self._ranked
 
-        def need(claim: Claim) -> tuple[int, float]:
+        def need(claim: Claim) -> tuple[int, float, float]:
             stay_s = min(STAY_FOR_S, claim.share * LONGEST_TURN_S) if claim.key == warm_job else 0
-            return claim.precedence, claim.hunger() + stay_s
+            return claim.precedence, claim.overdue_s, claim.hunger() + stay_s
 
         entitled = (
             claim

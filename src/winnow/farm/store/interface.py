@@ -137,7 +137,7 @@ class Storage(Protocol):
     def bus(self) -> Bus: ...
 
     def health(self) -> Health:
-        """As last heard, up to two seconds ago. For display."""
+        """As last heard, up to two seconds ago. No promise of safety may rest on it."""
 
     async def require_writable(self) -> None:
         """Proves by a write that there is a quorum with room, or raises UnavailableError.
