@@ -1,6 +1,7 @@
 """The main benchmark: failing traces arrive at once, and each must come back certified and right.
 
 With --workers it starts a farm on this machine. Without, it uses the one at WINNOW_URL.
+`python -m bench.waits` shows where the time went, from what --json wrote.
 """
 
 import argparse
@@ -20,11 +21,14 @@ from bench.corpus import BUGS, SIZES, Case, kestrel, make_case
 from bench.farm.rig import local_farm, machine
 from winnow.farm.api.shapes import CampaignRequest
 from winnow.farm.client import Client, FarmError
+from winnow.farm.history import History
 from winnow.farm.jobs import Job
 from winnow.minimize.certificate import CertificateError, verify
 from winnow.trace.topology_file import load_topology
 
 POLL_S = 0.5
+# The traces arrive at a farm that is already busy fuzzing.
+CAMPAIGNS_HEAD_START_S = 8.0
 
 
 class Row(Struct):
@@ -41,6 +45,14 @@ class Row(Struct):
     lost: int
     worker_s: float
     cpu_s: float  # of the replays that ended
+    status: Job
+    history: History
+
+
+class Measurement(Struct):
+    workers: int
+    began_unix_s: float
+    rows: list[Row]
 
 
 def choose_mix(count: int, seed: int) -> list[str]:
@@ -51,10 +63,12 @@ def choose_mix(count: int, seed: int) -> list[str]:
     return names[:count] + chance.choices(names, weights, k=max(count - len(names), 0))
 
 
-def measure(client: Client, cases: list[Case], campaigns: int, limit_s: float) -> list[Row]:
+def measure(client: Client, cases: list[Case], campaigns: int, limit_s: float) -> Measurement:
     files = [case.path.read_bytes() for case in cases]
+    workers = client.farm().workers
     background = _start_campaigns(client, cases[0], campaigns) if campaigns else []
-    began_s = time.monotonic()
+    began_s, began_unix_s = time.monotonic(), time.time()
+    print(f"submitting at {began_unix_s:.1f}", file=sys.stderr)
     with ThreadPoolExecutor(len(files)) as pool:
         jobs = [str(receipt.job) for receipt in pool.map(client.submit, files)]
         waits_s: dict[str, float] = {}
@@ -67,10 +81,8 @@ def measure(client: Client, cases: list[Case], campaigns: int, limit_s: float) -
                         progress = f"{len(waits_s)} of {len(jobs)} after {waits_s[job.job]:.0f} s"
                         print(progress, file=sys.stderr)
         list(pool.map(client.cancel, jobs + background))
-    return [
-        _judge(client, case, client.status(job), waits_s.get(job))
-        for case, job in zip(cases, jobs, strict=True)
-    ]
+        rows = pool.map(partial(_judge, client), cases, jobs, map(waits_s.get, jobs))
+        return Measurement(workers, began_unix_s, list(rows))
 
 
 def _start_campaigns(client: Client, like: Case, count: int) -> list[str]:
@@ -78,11 +90,14 @@ def _start_campaigns(client: Client, like: Case, count: int) -> list[str]:
     request = CampaignRequest(
         kestrel([]), load_topology(like.topology), like.seed, like.events, count
     )
-    return client.start_campaign(request)
+    jobs = client.start_campaign(request)
+    time.sleep(CAMPAIGNS_HEAD_START_S)
+    return jobs
 
 
-def _judge(client: Client, case: Case, job: Job, wait_s: float | None) -> Row:
-    attempts = client.history(job.job).attempts
+def _judge(client: Client, case: Case, job_id: str, wait_s: float | None) -> Row:
+    job, history = client.status(job_id), client.history(job_id)
+    attempts = history.attempts
     return Row(
         bug=case.bug,
         seed=case.seed,
@@ -97,6 +112,8 @@ def _judge(client: Client, case: Case, job: Job, wait_s: float | None) -> Row:
         lost=sum(each.outcome == "lost" for each in attempts),
         worker_s=job.worker_s,
         cpu_s=sum(each.cpu_s for each in attempts),
+        status=job,
+        history=history,
     )
 
 
@@ -110,8 +127,9 @@ def compare(result: bytes, case: Case) -> str:
     return "exact" if len(kept) == len(case.cause) else f"{len(kept) - len(case.cause)} extra"
 
 
-def report(rows: list[Row], workers: int) -> bool:
+def report(measurement: Measurement) -> bool:
     """True if every trace was certified, with its true cause."""
+    rows, workers = measurement.rows, measurement.workers
     for row in sorted(rows, key=lambda each: each.wait_s or float("inf")):
         wait = "never" if row.wait_s is None else f"{row.wait_s:.0f} s"
         print(
@@ -136,6 +154,7 @@ def report(rows: list[Row], workers: int) -> bool:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--traces", type=int, default=8)
+    parser.add_argument("--copies", type=int, default=1, help="jobs to submit for each trace")
     parser.add_argument("--workers", type=int, help="start a farm here, with this many")
     parser.add_argument("--size", choices=SIZES, default="full")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: fresh")
@@ -144,7 +163,7 @@ def main() -> None:
     parser.add_argument("--all-bugs", action="store_true", help="every bug is in every build")
     parser.add_argument("--campaigns", type=int, default=0, help="runs to fuzz meanwhile")
     parser.add_argument("--limit-s", type=float, default=1800)
-    parser.add_argument("--json", type=Path, help="write the rows here too")
+    parser.add_argument("--json", type=Path, help="write every job's history here")
     arguments = parser.parse_args()
 
     bugs = choose_mix(arguments.traces, arguments.seed)
@@ -157,11 +176,11 @@ def main() -> None:
         cases = list(pool.map(record, bugs, seeds))
 
     def run(client: Client) -> bool:
-        workers = client.farm().workers
-        rows = measure(client, cases, arguments.campaigns, arguments.limit_s)
+        every_case = cases * arguments.copies
+        measurement = measure(client, every_case, arguments.campaigns, arguments.limit_s)
         if arguments.json:
-            arguments.json.write_bytes(msgspec.json.format(msgspec.json.encode(rows)))
-        return report(rows, workers)
+            arguments.json.write_bytes(msgspec.json.encode(measurement))
+        return report(measurement)
 
     if arguments.workers is None:
         sys.exit(not run(Client.from_environment()))
