@@ -1,8 +1,9 @@
 """Leaves out parts of a lead, side by side. The parts may be inputs, orderings or switches.
 
-Each cut is chosen as if every replay still running will miss. So cuts that run at the same time
-leave out different parts, and their hits merge by themselves: what any of them left out is hardly
-suspect any more, and is left out of all later cuts.
+A cut's parts are chosen as if every replay still running will miss, and its size by what is known.
+So cuts that run at the same time leave out different parts, each as boldly as if it were alone.
+Their hits merge by themselves: what any of them left out is hardly suspect any more, and is left
+out of all later cuts.
 """
 
 from collections.abc import Callable, Hashable, Iterable, Mapping

@@ -20,6 +20,8 @@ from winnow.minimize.parts import Clues, Parts
 _GUESSES_BEFORE_WHOLE = 12
 _WHOLE_TRIES = 8
 _TRIES_PAST_ANOTHER_BUG = 150
+# With so few, single inputs are cut on any slots that the last cuts of pairs leave free.
+_FEW_INPUTS = 32
 # One cut in so many keeps the lead's pace, in case the bug needs time.
 _PACED_EVERY, _PACED_EVERY_WHILE_GUESSING = 12, 4
 # Such cuts get this much time at first, and twice as much each time that so many have missed.
@@ -130,10 +132,11 @@ class InputPass:
             lacking = due - len(self._evidence.paced_trials)
             if lacking > 0:
                 self._cutting(pairs, is_paced=True).ask(agenda, most=lacking)
-        if self._cutting(pairs, self._is_paced).ask(agenda):
-            return True
-        singles = self._parts.singles
-        return len(singles) > len(pairs) and self._cutting(singles, self._is_paced).ask(agenda)
+        is_open = self._cutting(pairs, self._is_paced).ask(agenda)
+        count = len(self.lead.subsequence.inputs)
+        if count == len(pairs) or (is_open and (agenda.is_full or count > _FEW_INPUTS)):
+            return is_open
+        return self._cutting(self._parts.singles, self._is_paced).ask(agenda) or is_open
 
     def _ask_for_checks(self, agenda: Agenda) -> bool:
         standard = self._standard
@@ -144,10 +147,21 @@ class InputPass:
         patient = [] if self._is_paced else self._parts.each_less_one_patiently(self._pace_s)
         for position, check in enumerate(checks):
             trial = self._evidence.trial(check)
-            is_open |= agenda.want(trial, standard.tries_to_rule_out(trial))
+            is_open |= agenda.want(trial, standard.tries_to_rule_out(trial) - self._slower(trial))
             for each in patient[position] if position < len(patient) else ():
                 is_open |= agenda.want(self._evidence.trial(each), 1)
         return is_open
+
+    def _slower(self, trial: Trial) -> int:
+        """The misses of the same inputs with more time, which stand when the lead's gaps shrink."""
+        if not self._is_paced or self._is_strict:
+            return 0
+        return sum(
+            other.missed
+            for other in self._evidence.paced_trials
+            if other.gaps_s > trial.gaps_s and not other.hits
+            if other.subsequence.inputs == trial.subsequence.inputs
+        )
 
     def _ask_for_shorter_gaps(self, agenda: Agenda) -> bool:
         if not self.lead.gaps_s:

@@ -48,6 +48,12 @@ class OrderingPass:
         if self._fenced and self._is_final:
             self._kept, self.lead = _orderings_of(self._fenced.subsequence), self._fenced
 
+    @property
+    def has_a_hope(self) -> bool:
+        """Whether a candidate with fewer orderings is trusted, or has yet to miss."""
+        is_unbeaten = not self._trials or any(not trial.misses for _, trial in self._trials)
+        return is_unbeaten or self.lead is not self._full
+
     def ask(self, agenda: Agenda) -> bool:
         """False once there is nothing more to try."""
         replays = sum(trial.tries for _, trial in self._trials)
@@ -76,14 +82,16 @@ class OrderingPass:
 
     def _ask_for_guesses(self, agenda: Agenda) -> bool:
         """Many bugs are no race at all, and most others need only what the inputs aimed at."""
+        guesses = dict.fromkeys([frozenset(), frozenset(filter(_is_aimed, self._kept))])
+        trials = [self._trial_of(guess) for guess in guesses if guess != self._kept]
+        trials = [trial for trial in trials if not self._standard.rules_out(trial)]
         is_open = False
-        for guess in dict.fromkeys([frozenset(), frozenset(filter(_is_aimed, self._kept))]):
-            trial = self._trial_of(guess)
-            if guess == self._kept or self._standard.rules_out(trial):
-                continue
+        for trial in trials:
             if trial.hits and agenda.want(trial, self._standard.tries_to_trust(trial)):
                 return True
             is_open |= agenda.want(trial, self._standard.tries_to_rule_out(trial))
+        if trials and not trials[-1].tries:  # the safer guess is likely to hit
+            agenda.want(trials[-1], self._standard.tries_to_trust(trials[-1]), speculative=True)
         return is_open
 
     def _priors(self) -> dict[Ordering, float]:

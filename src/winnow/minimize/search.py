@@ -43,6 +43,8 @@ _REPLAYS_KEPT_FOR_THE_END = 15
 _WORK_FOR_THE_FIRST_INTERIM, _WORK_FOR_EACH_INTERIM = 3, 8
 # A lead that is larger than this is far from the end, and may be reported without being vetted.
 _FAR_FROM_MINIMAL = 32
+# With a lead this small, one more result along the way would come hardly sooner than the last.
+_NEAR_THE_END = 6
 _INCONCLUSIVE_TO_GIVE_UP = 40
 _MISSES_FOR_A_VERDICT = 2
 
@@ -151,7 +153,7 @@ class Search:
         if stage is Stage.CHECKING:
             orderings.ask(agenda)
             return []
-        is_due = orderings.lead is inputs.lead and not inputs.lead.is_feeble
+        is_due = not (orderings.has_a_hope or inputs.lead.is_feeble)
         if is_due or self._has_batch(inputs.lead):
             if report := self._report(inputs.lead):
                 return [report]
@@ -228,7 +230,7 @@ class Search:
             if self._has_batch(lead) and self._certify(lead, agenda):
                 return []
         leads = [lead for lead in leads if best is None or 3 * len(lead.inputs) <= best.inputs]
-        if leads:
+        if leads and (best is None or len(inputs.lead.inputs) > _NEAR_THE_END):
             # Leads come fast, so stay with one that has been started on.
             lead = next((each for each in leads if each.tries + each.running > 1), leads[0])
             cost_s = BATCH_SIZE * self._timeline.cost_s(lead.subsequence)
