@@ -11,10 +11,8 @@ import argparse
 import random
 import secrets
 import statistics
-import struct
 import sys
 import time
-import zlib
 from collections import Counter
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
@@ -23,17 +21,14 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
-import zstandard
 from msgspec import Struct
-from msgspec.structs import replace
 
 from bench.corpus import BUGS, SIZES, Case, make_case
+from bench.disguise import disguised
 from bench.farm.rig import farm_or_local, machine
 from bench.main import compare
 from winnow.farm.client import Client, FarmError
 from winnow.farm.jobs import Job
-from winnow.trace import blocks
-from winnow.trace.events import Header
 
 POLL_S = 0.25
 SUBMITTERS = 12
@@ -59,22 +54,6 @@ class Results(Struct):
     submitting_s: float
     duplicates: dict[str, int]  # by what had become of them when the last rare one was done
     answers: dict[str, int]  # of a sample of those that were done
-
-
-def disguised(trace: bytes, target_name: str) -> bytes:
-    """The same recording under a new run id. Its records are not packed again, which is slow."""
-    first, *rest = blocks.split_blocks(trace)
-    header = msgspec.msgpack.decode(first.unpack(), type=Header)
-    target = replace(header.target, name=target_name)
-    content = msgspec.msgpack.encode(replace(header, run_id=secrets.token_hex(16), target=target))
-    parts = [struct.pack(">8sH", blocks.MAGIC, blocks.VERSION)]
-    checksum = zlib.crc32(parts[0])
-    first = blocks.Block(first.kind, memoryview(zstandard.compress(content)), len(content))
-    for kind, packed, size_bytes in (first, *rest):
-        block = struct.pack(">cII", kind.value, len(packed), size_bytes) + packed
-        checksum = zlib.crc32(block, checksum)
-        parts += [block, struct.pack(">I", checksum)]
-    return b"".join(parts)
 
 
 @dataclass

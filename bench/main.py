@@ -9,6 +9,7 @@ import random
 import statistics
 import sys
 import time
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -17,18 +18,16 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from bench.corpus import BUGS, SIZES, Case, kestrel, make_case
-from bench.farm.rig import local_farm, machine
-from winnow.farm.api.shapes import CampaignRequest
+from bench.corpus import BUGS, SIZES, Case, make_case
+from bench.disguise import disguised
+from bench.farm.rig import farm_or_local, machine
+from bench.meanwhile import busy, worker_seconds
 from winnow.farm.client import Client, FarmError
 from winnow.farm.history import History
 from winnow.farm.jobs import Job
 from winnow.minimize.certificate import CertificateError, verify
-from winnow.trace.topology_file import load_topology
 
 POLL_S = 0.5
-# The traces arrive at a farm that is already busy fuzzing.
-CAMPAIGNS_HEAD_START_S = 8.0
 
 
 class Row(Struct):
@@ -53,6 +52,7 @@ class Measurement(Struct):
     workers: int
     began_unix_s: float
     rows: list[Row]
+    worker_s: dict[str, float]  # of the whole farm, by "activity/whether tasks were waiting"
 
 
 def choose_mix(count: int, seed: int) -> list[str]:
@@ -63,10 +63,10 @@ def choose_mix(count: int, seed: int) -> list[str]:
     return names[:count] + chance.choices(names, weights, k=max(count - len(names), 0))
 
 
-def measure(client: Client, cases: list[Case], campaigns: int, limit_s: float) -> Measurement:
+def measure(client: Client, cases: list[Case], copies: int, limit_s: float) -> Measurement:
     files = [case.path.read_bytes() for case in cases]
-    workers = client.farm().workers
-    background = _start_campaigns(client, cases[0], campaigns) if campaigns else []
+    files += [disguised(file) for file in files * (copies - 1)]
+    workers, seconds_before = client.farm().workers, worker_seconds()
     began_s, began_unix_s = time.monotonic(), time.time()
     print(f"submitting at {began_unix_s:.1f}", file=sys.stderr)
     with ThreadPoolExecutor(len(files)) as pool:
@@ -80,19 +80,19 @@ def measure(client: Client, cases: list[Case], campaigns: int, limit_s: float) -
                         waits_s[job.job] = time.monotonic() - began_s
                         progress = f"{len(waits_s)} of {len(jobs)} after {waits_s[job.job]:.0f} s"
                         print(progress, file=sys.stderr)
-        list(pool.map(client.cancel, jobs + background))
-        rows = pool.map(partial(_judge, client), cases, jobs, map(waits_s.get, jobs))
-        return Measurement(workers, began_unix_s, list(rows))
+        spent = _spent_since(seconds_before)
+        list(pool.map(client.cancel, jobs))
+        rows = pool.map(partial(_judge, client), cases * copies, jobs, map(waits_s.get, jobs))
+        return Measurement(workers, began_unix_s, list(rows), spent)
 
 
-def _start_campaigns(client: Client, like: Case, count: int) -> list[str]:
-    """On a build with no bug, so that they keep their workers and add no jobs."""
-    request = CampaignRequest(
-        kestrel([]), load_topology(like.topology), like.seed, like.events, count
-    )
-    jobs = client.start_campaign(request)
-    time.sleep(CAMPAIGNS_HEAD_START_S)
-    return jobs
+def _spent_since(before: dict[str, Counter[str]]) -> dict[str, float]:
+    """A coordinator that was lost meanwhile is left out."""
+    spent: Counter[str] = Counter()
+    for url, seconds in worker_seconds().items():
+        if url in before:
+            spent += seconds - before[url]
+    return dict(spent)
 
 
 def _judge(client: Client, case: Case, job_id: str, wait_s: float | None) -> Row:
@@ -140,15 +140,30 @@ def report(measurement: Measurement) -> bool:
     finished = sum(row.wait_s is not None for row in rows)
     exact = sum(row.answer == "exact" for row in rows)
     padded = sum(row.answer.endswith(" extra") for row in rows)
+    probes = sum(each.is_probe for row in rows for each in row.history.attempts)
     print(
         f"{len(rows)} traces on {workers} workers (this machine: {machine()})\n"
-        f"finished {finished} of {len(rows)}: {exact} exact, {padded} with extra inputs\n"
+        f"finished {finished} of {len(rows)}: {exact} exact, {padded} with extra inputs; "
+        f"{probes} probes used another job's result\n"
+        f"{_outside_replays(measurement.worker_s)}\n"
         f"core-seconds {sum(row.worker_s for row in rows):.0f} held by workers, "
         f"{sum(row.cpu_s for row in rows):.0f} of CPU in replays\n"
         f"median wait {statistics.median(waits_s):.1f} s\n"
         f"slowest wait {max(waits_s):.1f} s"
     )
     return finished == exact + padded == len(rows)
+
+
+def _outside_replays(worker_s: dict[str, float]) -> str:
+    pressed_s = {key: each for key, each in worker_s.items() if key.endswith("/waiting")}
+    total_s = max(sum(pressed_s.values()), 1e-9)
+    parts = {key.removesuffix("/waiting"): each / total_s for key, each in pressed_s.items()}
+    outside = {key: part for key, part in parts.items() if key not in ("replay", "fuzz")}
+    listed = ", ".join(f"{key} {part:.1%}" for key, part in sorted(outside.items()))
+    return (
+        f"of {total_s:.0f} worker-seconds with tasks waiting, {sum(outside.values()):.1%} "
+        f"were outside replays ({listed}), and {parts.get('fuzz', 0):.0%} were campaigns'"
+    )
 
 
 def main() -> None:
@@ -162,6 +177,7 @@ def main() -> None:
     parser.add_argument("--recorders", type=int, default=4, help="traces to record at once")
     parser.add_argument("--all-bugs", action="store_true", help="every bug is in every build")
     parser.add_argument("--campaigns", type=int, default=0, help="runs to fuzz meanwhile")
+    parser.add_argument("--ingest", type=float, default=0, help="GB a minute to save meanwhile")
     parser.add_argument("--limit-s", type=float, default=1800)
     parser.add_argument("--json", type=Path, help="write every job's history here")
     arguments = parser.parse_args()
@@ -175,17 +191,11 @@ def main() -> None:
     with ProcessPoolExecutor(arguments.recorders) as pool:
         cases = list(pool.map(record, bugs, seeds))
 
-    def run(client: Client) -> bool:
-        every_case = cases * arguments.copies
-        measurement = measure(client, every_case, arguments.campaigns, arguments.limit_s)
-        if arguments.json:
-            arguments.json.write_bytes(msgspec.json.encode(measurement))
-        return report(measurement)
-
-    if arguments.workers is None:
-        sys.exit(not run(Client.from_environment()))
-    with local_farm(arguments.workers) as rig:
-        sys.exit(not run(rig.client))
+    with farm_or_local(arguments.workers), busy(cases, arguments.campaigns, arguments.ingest):
+        measurement = measure(Client.from_environment(), cases, arguments.copies, arguments.limit_s)
+    if arguments.json:
+        arguments.json.write_bytes(msgspec.json.encode(measurement))
+    sys.exit(not report(measurement))
 
 
 if __name__ == "__main__":

@@ -10,9 +10,7 @@ and the controller's own notes must say that this bug fired.
 import argparse
 import os
 import random
-import re
 import secrets
-import ssl
 import statistics
 import sys
 import time
@@ -21,13 +19,13 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-import httpx
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from bench.corpus import kestrel
 from bench.farm.rig import farm_or_local, machine
+from bench.meanwhile import scrape
 from bench.morning.fuzzed import culprit
 from winnow.farm.api.shapes import CampaignRequest
 from winnow.farm.client import Client, FarmError
@@ -106,13 +104,8 @@ def _jobs_of(client: Client, name: str) -> tuple[list[Job], list[Job]]:
 
 
 def _memory_mib(url: str) -> int | None:
-    headers = {"Authorization": f"Bearer {os.environ['WINNOW_TOKEN']}"}
-    context = ssl.create_default_context(cafile=os.environ.get("WINNOW_CA_FILE") or None)
-    with suppress(httpx.HTTPError):
-        text = httpx.get(f"{url}/metrics", headers=headers, verify=context, trust_env=False).text
-        if found := re.search(r"^process_resident_memory_bytes (\S+)", text, re.MULTILINE):
-            return round(float(found[1]) / 2**20)
-    return None
+    samples = scrape(url, "process_resident_memory_bytes")
+    return round(samples[0].value / 2**20) if samples else None
 
 
 def watch(client: Client, name: str, began_unix_s: float, limit_s: float) -> list[Sample]:
