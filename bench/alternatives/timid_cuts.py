@@ -15,4 +15,4 @@ class TimidBelief(Belief):
 
 
 def make_cuts_timid() -> None:
-    cutting.Belief = TimidBelief  # type: ignore[attr-defined, misc]
+    cutting.Belief = TimidBelief  # type: ignore[attr-defined]

@@ -24,6 +24,11 @@ _LEAST_CHANCE = 0.2
 _MOST_BLAME = 30.0
 # Spares the logarithms a chance of exactly 1.
 _NEARLY = 1 - 1e-12
+# Parts whose log-odds are about this close are drawn at random, for cuts that run beside others.
+_SHUFFLED_WITHIN = 0.3
+# Made once, which also keeps a plan a function of the log.
+_SHUFFLES = np.exp(np.random.default_rng(0).gumbel(scale=_SHUFFLED_WITHIN, size=2**14))
+_SHUFFLE_STRIDE = 1237
 
 
 @dataclass(frozen=True)
@@ -51,9 +56,12 @@ class Belief:
         for _ in range(_SWEEPS - 1 if len(shared) > 1 else 0):
             for row, (left_out, ratio) in enumerate(shared):
                 applied[row] = self._apply(left_out, ratio, odds[left_out] * applied[row])
+        self._needless: Floats = 1 / (1 + odds)
+        self._supposed = 0
 
     def suppose(self, left_out: Indices, blame: float) -> None:
-        """Takes in one more outcome, without reconsidering the earlier ones."""
+        """Steers later cuts away from these parts, as if a replay without them had missed."""
+        self._supposed += 1
         self._apply(left_out, _ratio(blame), self._odds[left_out])
 
     def is_all_pinned(self, pinned_at: float) -> bool:
@@ -80,10 +88,18 @@ class Belief:
 
     def _unpinned(self, pinned_at: float) -> tuple[Indices, Floats]:
         """Parts from the least suspect up, and the chance that all up to each one can go."""
-        # Ties keep their order, so that cuts are runs of neighbours: causes cluster in time.
-        order = np.minimum(self._odds, 1e30).astype(np.float32).argsort(kind="stable")
-        order = order[: np.count_nonzero(self._odds < pinned_at / (1 - pinned_at))]
-        return order, np.multiply.accumulate(1 / (1 + self._odds[order]))
+        ranks = np.minimum(self._odds, 1e30)
+        if self._supposed:
+            # Cuts that cross each other tell more together.
+            first = self._supposed * _SHUFFLE_STRIDE
+            ranks *= _SHUFFLES.take(np.arange(first, first + len(ranks)), mode="wrap")
+            order = ranks.argsort()
+        else:
+            # Ties keep their order, so a lone cut is a run of neighbours: causes cluster in time.
+            order = ranks.astype(np.float32).argsort(kind="stable")
+        order = order[self._odds[order] < pinned_at / (1 - pinned_at)]
+        # What is only supposed makes no cut more timid.
+        return order, np.multiply.accumulate(self._needless[order])
 
     def _apply(self, left_out: Indices, ratio: float, odds_without: Floats) -> Floats:
         """Shares out one outcome's blame, and gives what it divided each part's odds by."""
