@@ -96,6 +96,17 @@ def farm_or_local(workers: int | None) -> Iterator[None]:
             yield
 
 
+@contextmanager
+def running_farm(config_folder: Path) -> Iterator[Rig]:
+    """One that runs elsewhere, so the rig has no nodes. It should have no workers yet."""
+    with tempfile.TemporaryDirectory(prefix="winnow-farm-") as folder:
+        farm = LocalFarm(Path(folder))
+        farm.config_folder.symlink_to(config_folder.resolve())
+        rig = Rig(farm)
+        wait_until(lambda: rig.client.farm().workers == 0, 60)
+        yield rig
+
+
 def wait_until(holds: Callable[[], object], within_s: float) -> float:
     """Gives the time that it took."""
     began_s = time.monotonic()

@@ -28,6 +28,8 @@ class History:
     append_s: list[float] = field(default_factory=list)
     put_s: list[float] = field(default_factory=list)
     last_append_at_s: float = field(default_factory=time.monotonic)
+    longest_gap_s: float = 0.0  # between two acknowledged appends
+    failed_appends: int = 0
     broken: list[str] = field(default_factory=list)
 
     def saw(self, log: str, version: int, entry: bytes) -> None:
@@ -50,16 +52,20 @@ async def keep_appending(
             version = await storage.ledger.append(log, [entry], version)
         except (ConflictError, UnavailableError):
             history.refused.add(entry)
+            history.failed_appends += 1
             version = None
         except UnknownOutcomeError:
+            history.failed_appends += 1
             version = None
         except DamagedError as error:
             history.broken.append(str(error))
             await asyncio.sleep(5)
         else:
             history.saw(log, version, entry)
-            history.last_append_at_s = time.monotonic()
-            history.append_s.append(history.last_append_at_s - began_s)
+            now_s = time.monotonic()
+            history.append_s.append(now_s - began_s)
+            history.longest_gap_s = max(history.longest_gap_s, now_s - history.last_append_at_s)
+            history.last_append_at_s = now_s
 
 
 async def check_log(storage: Storage, log: str, history: History, whole: bool) -> int:

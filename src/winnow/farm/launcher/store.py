@@ -107,7 +107,7 @@ class Store:
             leaps=self._disk.leaps,
             damaged=tuple(sorted(self._disk.damaged)),
             free_bytes=self._free_bytes,
-            nearly_full=self._free_bytes < self._config.reserve_bytes,
+            reserve_bytes=self._config.reserve_bytes,
         )
         if (watch := self._watch) is None:
             return report

@@ -7,7 +7,7 @@ from writing rubbish. A reader takes any message that has the right hash.
 import asyncio
 import collections
 import contextlib
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -58,15 +58,16 @@ async def write_piece(shelf: Stream, subject: str, data: bytes, expect: int | No
 
 
 class ReplicatedBlobs:
-    def __init__(self, groups: Sequence[Group], is_fit: Callable[[int], bool]) -> None:
+    def __init__(self, groups: Sequence[Group], unfit_groups: Callable[[], set[int]]) -> None:
         self._groups = groups
-        self._is_fit = is_fit
+        self._unfit_groups = unfit_groups
         self._write_slots = asyncio.Semaphore(WRITES_IN_FLIGHT)
 
     async def put(self, source: bytes | Path) -> str:
         manifest = await asyncio.to_thread(pieces.manifest_of, source)
         blob_id = pieces.digest(manifest.encode())
-        groups = sorted(self._in_order(blob_id), key=lambda group: not self._is_fit(group.number))
+        unfit = self._unfit_groups()
+        groups = sorted(self._in_order(blob_id), key=lambda group: group.number in unfit)
         for group in groups[:-1]:
             with contextlib.suppress(StoreError):
                 await self._put(shelf_of(group, blob_id), blob_id, manifest, source)
@@ -136,18 +137,9 @@ class ReplicatedBlobs:
         if not pieces.is_blob_id(blob_id):
             raise NoSuchBlobError(f"{blob_id!r} is not a blob's id")
         shelves = [shelf_of(group, blob_id) for group in self._in_order(blob_id)]
-        doubt: StoreError | None = None
         for search in (self._any_copy, self._search_thoroughly):
-            for shelf in shelves:
-                try:
-                    data = await search(shelf, f"{shelf.name}.{blob_id}.{blob_id}")
-                except UnavailableError as error:
-                    doubt = error
-                    continue
-                if data is not None:
-                    return shelf, Manifest.decode(data)
-        if doubt is not None:
-            raise doubt
+            if found := await _first_manifest(search, shelves, blob_id):
+                return found
         for shelf in shelves:
             if await self._has_any(shelf, f"{shelf.name}.{blob_id}.*"):
                 raise DamagedError(f"blob {blob_id} has lost its manifest, or was never finished")
@@ -195,6 +187,30 @@ class ReplicatedBlobs:
             return await shelf.next_message(link, subjects, 1) is not None
 
         return any(await first_answers(shelf.links, ask, QUORUM, HEDGE_S))
+
+
+async def _first_manifest(
+    search: Callable[[Stream, str], Awaitable[bytes | None]],
+    shelves: Sequence[Stream],
+    blob_id: str,
+) -> tuple[Stream, Manifest] | None:
+    """Asks all groups at once, so that one in trouble does not hold up the blobs of another."""
+
+    async def ask(shelf: Stream) -> tuple[Stream, Manifest] | None:
+        data = await search(shelf, f"{shelf.name}.{blob_id}.{blob_id}")
+        return None if data is None else (shelf, Manifest.decode(data))
+
+    searches = [asyncio.create_task(ask(shelf)) for shelf in shelves]
+    try:
+        for ended in asyncio.as_completed(searches):
+            with contextlib.suppress(UnavailableError):
+                if found := await ended:
+                    return found
+        # A group that could not be searched may have it.
+        await asyncio.gather(*searches)
+        return None
+    finally:
+        abandon(searches)
 
 
 async def _overlapped(

@@ -12,6 +12,7 @@ from winnow.farm.store.bus import StoreBus
 from winnow.farm.store.interface import Health, UnavailableError
 from winnow.farm.store.ledger import ReplicatedLedger
 from winnow.farm.store.links import stop
+from winnow.farm.store.placement import UNFIT_GROUPS, Hearsay, keep_telling_workers
 from winnow.farm.store.streams import RETRY_S, Group
 from winnow.farm.store.witness import Witness
 
@@ -27,15 +28,16 @@ class ReplicatedStorage:
         assert self.groups[0].ledger is not None
         self._ledger_stream = self.groups[0].ledger
         self.ledger = ReplicatedLedger(self._ledger_stream, self.witness)
-        self.blobs = ReplicatedBlobs(self.groups, lambda group: not self.witness.unfitness(group))
+        self.hearsay = Hearsay()
+        adviser = self.witness if access.roll_call_secret else self.hearsay
+        self.blobs = ReplicatedBlobs(self.groups, adviser.unfit_groups)
         self.bus = StoreBus(access)
 
     def health(self) -> Health:
         return self.witness.health()
 
     async def require_writable(self) -> None:
-        # Whatever the other groups could take, every trace and campaign needs the ledger's.
-        if reason := self.witness.lack_of_room(group=0):
+        if reason := self.witness.lack_of_room():
             raise UnavailableError(reason)
         deadline_s = time.monotonic() + ELECTION_S
         while True:
@@ -59,6 +61,10 @@ async def connect(access: Access, folder: Path) -> AsyncIterator[ReplicatedStora
     tasks = [asyncio.create_task(storage.bus.run())]
     if access.roll_call_secret:
         tasks.append(asyncio.create_task(storage.witness.run()))
+        if len(storage.groups) > 1:
+            tasks.append(asyncio.create_task(keep_telling_workers(storage.witness, storage.bus)))
+    else:
+        await storage.bus.subscribe(UNFIT_GROUPS, storage.hearsay.hear)
     try:
         # So that on a healthy farm the first message is not lost, nor the first health bad.
         with contextlib.suppress(TimeoutError):

@@ -15,6 +15,7 @@ from typing import Literal, TypeVar
 import nats.errors
 from nats.aio.client import Client
 from nats.aio.msg import Msg
+from nats.protocol.parser import AWAITING_MSG_PAYLOAD, Parser
 
 from winnow.farm.config import Access, StoreAddress
 
@@ -23,6 +24,8 @@ Account = Literal["ledger", "blobs", "bus", "system"]
 
 REDIAL_S = 0.3
 CONNECT_S = 3
+# A store that is in the middle of an answer gets this many times as long as one that is silent.
+PATIENCE_WITH_SENDERS = 4
 
 logger = logging.getLogger(__name__)
 Answer = TypeVar("Answer")
@@ -36,7 +39,23 @@ class NotDeliveredError(NoAnswerError):
     """The request certainly reached nobody."""
 
 
+class _Parser(Parser):
+    heard_at_s = 0.0
+
+    async def parse(self, data: bytes = b"") -> None:
+        self.heard_at_s = time.monotonic()
+        await super().parse(data)
+
+
 class _Client(Client):
+    def __init__(self) -> None:
+        super().__init__()
+        self._ps: _Parser = _Parser(self)
+
+    def is_receiving(self, within_s: float) -> bool:
+        is_midway = self._ps.state == AWAITING_MSG_PAYLOAD
+        return is_midway and time.monotonic() - self._ps.heard_at_s < within_s
+
     async def _close(self, status: int, do_cbs: bool = True) -> None:
         # nats-py flushes even a connection that is lost, and then never gets to its cleaning up.
         if not self.is_connected:
@@ -48,7 +67,7 @@ def host_and_port(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
-async def dial(access: Access, store: StoreAddress, account: Account, ping_s: int) -> Client:
+async def dial(access: Access, store: StoreAddress, account: Account, ping_s: int) -> _Client:
     """A connection that is never redialled, and whose writes never block."""
 
     async def note(error: Exception) -> None:
@@ -98,7 +117,7 @@ class Link:
         # There are many workers, and none of them has to notice a lost quorum quickly.
         ping_s = 10 if access.role == "worker" else 1
         self._dial = functools.partial(dial, access, store, account, ping_s)
-        self._client: Client | None = None
+        self._client: _Client | None = None
         self._keeper: asyncio.Task[None] | None = None
         self._is_closed = False
         self._tried = asyncio.Event()
@@ -109,6 +128,10 @@ class Link:
     @property
     def known_down(self) -> bool:
         return self._tried.is_set() and not (self._client and self._client.is_connected)
+
+    def is_receiving(self, within_s: float) -> bool:
+        """Whether part of a message has come, the last of it so recently."""
+        return self._client is not None and self._client.is_receiving(within_s)
 
     async def close(self) -> None:
         self._is_closed = True
@@ -169,7 +192,7 @@ class Link:
             self._tried.set()
             await asyncio.sleep(REDIAL_S * random.uniform(0.5, 1.5))
 
-    async def _hold(self, client: Client) -> None:
+    async def _hold(self, client: _Client) -> None:
         try:
             await client.subscribe(f"{self._inbox}.*", cb=self._receive)
             self._client = client
@@ -208,11 +231,18 @@ async def first_answers(
     """
     spare: Iterator[Link] = iter(by_promise(links))
     running: dict[asyncio.Future[Answer], Link] = {}
+    asked_at_s: dict[Link, float] = {}
     answers: list[Answer] = []
 
     def start(count: int) -> None:
         for link in itertools.islice(spare, count):
             running[asyncio.ensure_future(ask(link))] = link
+            asked_at_s[link] = time.monotonic()
+
+    def is_on_its_way(link: Link) -> bool:
+        # In a crowd every answer is slow, and asking twice would make them all slower.
+        waited_s = time.monotonic() - asked_at_s[link]
+        return link.is_receiving(hedge_s) and waited_s < hedge_s * PATIENCE_WITH_SENDERS
 
     start(needed)
     try:
@@ -221,7 +251,7 @@ async def first_answers(
             if not done:
                 for link in running.values():
                     link.let_down_at_s = time.monotonic()
-                start(needed - len(answers))
+                start(max(needed - len(answers) - sum(map(is_on_its_way, running.values())), 0))
             for task in done:
                 link = running.pop(task)
                 try:

@@ -44,7 +44,7 @@ class Report(Struct, frozen=True):
     intact: bool = False  # its disk has forgotten nothing, as far as anyone has said
     leaps: tuple[Leap, ...] = ()
     free_bytes: int = 0
-    nearly_full: bool = False
+    reserve_bytes: int = 0
     in_touch: bool = False  # its server has routes to enough others for a quorum
     positions: dict[str, int] = {}  # the last sequence number of each stream
     applied_terms: dict[str, int] = {}  # for each stream, a Raft term of which it applied an entry
@@ -53,6 +53,10 @@ class Report(Struct, frozen=True):
     wants_restart: bool = False
     damaged: tuple[str, ...] = ()  # the streams whose replicas are due to be fetched afresh
     ledger_lost: int = 0  # the last message of the ledger of which it could find no copy anywhere
+
+    @property
+    def nearly_full(self) -> bool:
+        return self.free_bytes < self.reserve_bytes
 
     @property
     def is_serving(self) -> bool:

@@ -17,6 +17,8 @@ from winnow.farm.store.roll_call import RollCall
 from winnow.farm.store.streams import LEDGER
 
 CALL_EVERY_S = 0.25
+# While another group takes the blobs, the ledger may grow into this much of the reserve.
+LEDGERS_SHARE_OF_RESERVE = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +33,7 @@ class _Memory(Struct):
 class Witness:
     def __init__(self, access: Access, folder: Path) -> None:
         self._stores = access.stores
+        self._groups = {store.group for store in access.stores}
         self._path = folder / f"witness-{access.farm_id}"
         self._file = MemoFile(self._path, _Memory)
         self._memory = self._file.load() or _Memory()
@@ -65,27 +68,42 @@ class Witness:
                     " (see docs/operations.md, Salvage)"
                 )
 
-    def lack_of_room(self, group: int) -> str | None:
+    def lack_of_room(self) -> str | None:
+        """Why there is no room for new campaigns and traces, if there is none."""
+        blobs_can_go_elsewhere = self._groups - {0} - self.unfit_groups()
+        return self._lack_of_room(0, LEDGERS_SHARE_OF_RESERVE if blobs_can_go_elsewhere else 0)
+
+    def hears_stores(self) -> bool:
+        return bool(self._roll_call.reports())
+
+    def unfit_groups(self) -> set[int]:
+        """Those that should not be given new blobs."""
+        return {
+            group
+            for group in self._groups
+            if self._lack_of_room(group) or self._lack_of_quorum(group)
+        }
+
+    def _lack_of_room(self, group: int, usable_share_of_reserve: float = 0) -> str | None:
         reports = self._roll_call.reports()
         for store in self._stores:
-            report = reports.get(store.name)
-            if store.group == group and report is not None and report.nearly_full:
+            if store.group != group or (report := reports.get(store.name)) is None:
+                continue
+            if report.free_bytes < report.reserve_bytes * (1 - usable_share_of_reserve):
                 return (
                     f"the disk of {store.name} is nearly full ({report.free_bytes // 2**20} MiB"
                     " free): make room, or set a retention"
                 )
         return None
 
-    def unfitness(self, group: int) -> str | None:
-        """Why this group should not be given new traces, if it should not."""
+    def _lack_of_quorum(self, group: int) -> str | None:
         serving = self._roll_call.serving()
         count = sum(store.name in serving for store in self._stores if store.group == group)
-        if count < QUORUM:
-            return self.lack_of_room(group) or (
-                f"no storage quorum: {count} of {REPLICAS} stores are serving,"
-                f" and {QUORUM} are needed"
-            )
-        return self.lack_of_room(group)
+        if count >= QUORUM:
+            return None
+        return (
+            f"no storage quorum: {count} of {REPLICAS} stores are serving, and {QUORUM} are needed"
+        )
 
     def health(self) -> Health:
         reports = self._roll_call.reports()
@@ -95,7 +113,9 @@ class Witness:
             else StoreHealth(store.name, "unreachable")
             for store in self._stores
         )
-        return Health(self._gone_back() if self._memory.gone_back else self.unfitness(0), stores)
+        if self._memory.gone_back:
+            return Health(self._gone_back(), stores)
+        return Health(self.lack_of_room() or self._lack_of_quorum(0), stores)
 
     def _gone_back(self) -> str:
         return (
