@@ -4,6 +4,7 @@ python -m bench.storage.crowd CONFIG_FOLDER --workers 600
 
 Each worker has connections of its own, and dials when it first fetches, as a real one does. To
 share a crowd among machines, give each the same --seed and --start-at, and a part of the workers.
+The appends here share the crowd's machine: `bench.storage.probe` on another shows the stores alone.
 """
 
 import argparse
@@ -41,7 +42,9 @@ async def _fetch_at(access: Access, blob_ids: Sequence[str], start_unix_s: float
     return await asyncio.gather(*map(worker, blob_ids))
 
 
-async def crowd(farm: Farm, workers: int, processes: int, seed: int, start_unix_s: float) -> None:
+async def fetch_in_a_crowd(
+    farm: Farm, workers: int, processes: int, seed: int, start_unix_s: float
+) -> None:
     chance = random.Random(seed)
     async with client(farm.coordinator.access) as storage:
         traces = [await storage.blobs.put(chance.randbytes(TRACE_BYTES)) for _ in range(TRACES)]
@@ -70,7 +73,9 @@ def main() -> None:
     parser.add_argument("--start-at", type=float, default=time.time() + GET_READY_S)
     options = parser.parse_args()
     farm = load_farm(options.config)
-    uvloop.run(crowd(farm, options.workers, options.processes, options.seed, options.start_at))
+    uvloop.run(
+        fetch_in_a_crowd(farm, options.workers, options.processes, options.seed, options.start_at)
+    )
 
 
 if __name__ == "__main__":

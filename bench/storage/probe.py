@@ -56,9 +56,10 @@ async def run(options: argparse.Namespace) -> None:
                 await asyncio.wait_for(told_to_end.wait(), options.window)
             print(f"{clock}  {load.spread(history.append_s[count:])}", flush=True)
         seconds = time.monotonic() - began_s
+        longest_gap_s = max(history.longest_gap_s, time.monotonic() - history.last_append_at_s)
     print(f"appends: {load.spread(history.append_s)}")
     # An append that fails has no time of its own, but it shows here.
-    print(f"  {history.failed_appends} failed; at most {history.longest_gap_s:.2f} s between two")
+    print(f"  {history.failed_appends} failed; at most {longest_gap_s:.2f} s between two")
     if history.blobs:
         print(
             f"puts, at {history.blob_bytes / seconds / 1e6:.0f} MB/s: {load.spread(history.put_s)}"

@@ -30,9 +30,13 @@ class Rig:
     async def up(self) -> None:
         await bring_up(self.farm, [node for node in self.farm.plan(0) if node.role == "store"])
 
-    async def add_group(self) -> None:
+    def plan_group(self) -> None:
+        """Puts another group in the configuration. `up` starts it."""
         grown = configure.with_more_stores(self.farm.config(), [configure.LOOPBACK] * len(STORES))
         configure.save_farm(grown, self.farm.config_folder)
+
+    async def add_group(self) -> None:
+        self.plan_group()
         await self.up()
 
     def client(

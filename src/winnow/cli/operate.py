@@ -140,15 +140,23 @@ def configure(
     places = [("store", each.name, each.host) for each in farm.store.access.stores]
     places += [("coordinator", each.name, each.host) for each in farm.coordinator.coordinators]
     url = ",".join(farm.urls)
-    lines = [
-        f"Copy each role's file from {out} to its machines, and run:",
-        *(
-            f"  on {host}: winnow {role} --config {role}.json --name {name} --dir DIR"
-            for role, name, host in places
-        ),
-        "  on each worker: winnow worker --config worker.json --dir DIR",
-        f"Clients need WINNOW_URL={url}, and a WINNOW_TOKEN from {files.COORDINATOR_FILE}.",
+    commands = [
+        f"  on {host}: winnow {role} --config {role}.json --name {name} --dir DIR"
+        for role, name, host in places
     ]
+    if add_stores is None:
+        lines = [
+            f"Copy each role's file from {out} to its machines, and run:",
+            *commands,
+            "  on each worker: winnow worker --config worker.json --dir DIR",
+            f"Clients need WINNOW_URL={url}, and a WINNOW_TOKEN from {files.COORDINATOR_FILE}.",
+        ]
+    else:
+        lines = [
+            f"First restart every worker and coordinator, in turn, with its new file from {out}.",
+            f"Only then copy {files.STORE_FILE} to the new stores, and run:",
+            *commands[: len(farm.store.access.stores)][-len(_hosts(add_stores)) :],
+        ]
     result = {
         "url": url,
         "tokens": {token.name: token.secret for token in farm.coordinator.tokens},

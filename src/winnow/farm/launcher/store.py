@@ -15,6 +15,7 @@ from msgspec import structs
 from winnow.farm.config import REPLICAS, StoreAddress, StoreConfig, load_config
 from winnow.farm.launcher import admission, raft_log, standing
 from winnow.farm.launcher.admission import Decision, Way
+from winnow.farm.launcher.balance import keep_balancing
 from winnow.farm.launcher.disk import EVERYTHING, Disk
 from winnow.farm.launcher.recovery import Recovery
 from winnow.farm.launcher.server import (
@@ -284,6 +285,7 @@ class Store:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._keep_stamping(server))
                     tasks.create_task(watch.run())
+                    tasks.create_task(keep_balancing(self._group, self._report, self._others))
                     raise _exited(await server.wait(), while_starting=not watch.caught_up)
             finally:
                 self._watch = None

@@ -1,6 +1,7 @@
 """Connections to stores. Each stays with one store, so that we know whose answer we hold."""
 
 import asyncio
+import collections
 import contextlib
 import functools
 import itertools
@@ -231,18 +232,16 @@ async def first_answers(
     """
     spare: Iterator[Link] = iter(by_promise(links))
     running: dict[asyncio.Future[Answer], Link] = {}
-    asked_at_s: dict[Link, float] = {}
+    waits: collections.Counter[Link] = collections.Counter()  # each of `hedge_s`
     answers: list[Answer] = []
 
     def start(count: int) -> None:
         for link in itertools.islice(spare, count):
             running[asyncio.ensure_future(ask(link))] = link
-            asked_at_s[link] = time.monotonic()
 
     def is_on_its_way(link: Link) -> bool:
         # In a crowd every answer is slow, and asking twice would make them all slower.
-        waited_s = time.monotonic() - asked_at_s[link]
-        return link.is_receiving(hedge_s) and waited_s < hedge_s * PATIENCE_WITH_SENDERS
+        return link.is_receiving(hedge_s) and waits[link] < PATIENCE_WITH_SENDERS
 
     start(needed)
     try:
@@ -251,7 +250,9 @@ async def first_answers(
             if not done:
                 for link in running.values():
                     link.let_down_at_s = time.monotonic()
-                start(max(needed - len(answers) - sum(map(is_on_its_way, running.values())), 0))
+                    waits[link] += 1
+                on_their_way = sum(map(is_on_its_way, running.values()))
+                start(max(needed - len(answers) - on_their_way, 0))
             for task in done:
                 link = running.pop(task)
                 try:
