@@ -28,6 +28,15 @@ def test_groups_share_first_and_their_jobs_second() -> None:
     assert (shares["rare"], shares["fuzz"], shares["flood0"]) == pytest.approx((45, 10, 5))
 
 
+def test_a_job_in_front_plans_for_and_gets_as_much_as_all_its_look_alikes() -> None:
+    scheduler = _scheduler(100, *((f"flood{number}", "flood", 0, 50) for number in range(50)))
+    novel = scheduler.open_claim("novel", "flood", "front")
+    scheduler.reckon(HeadCount(100), now_s=0.1)
+    novel.waiting = scheduler.slots_for(novel)
+    scheduler.reckon(HeadCount(100), now_s=0.2)
+    assert (novel.share, scheduler.own["flood0"].share) == pytest.approx((50, 1))
+
+
 def test_speculation_gets_only_a_worker_that_nobody_needs() -> None:
     scheduler = _scheduler(10, ("greedy", "a", 9, 1), ("guessing", "b", 0, 0))
     scheduler.own["guessing"].spare_waiting = 5

@@ -112,7 +112,7 @@ class Scheduler:
         self._campaign_share = campaign_share
         self._bulletins: dict[str, tuple[Bulletin, float]] = {}
         self._claims: list[Claim] = []
-        self._even_split: dict[str, float] = {}
+        self._even_split: dict[tuple[str, Lane], float] = {}
         self._unclaimed_each = 0.0
         self._reckoned_s: float | None = None
         self._ranked: list[Claim] | None = None  # the neediest first, when last we looked
@@ -157,7 +157,8 @@ class Scheduler:
 
     def slots_for(self, claim: Claim) -> int:
         """How many workers a job should plan for: a little more than it can expect."""
-        expected = max(claim.share, self._even_split.get(claim.group, 0.0)) + self._unclaimed_each
+        even_split = self._even_split.get((claim.group, claim.lane), 0.0)
+        expected = max(claim.share, even_split) + self._unclaimed_each
         return max(1, min(math.floor(expected) + 1, self.workers))
 
     def pick(self, warm_job: str | None, only_own: bool = False) -> Pick | None:
@@ -265,22 +266,24 @@ class Scheduler:
 
         capacity = self.workers - kept
         shares = fill(capacity, demands)
-        for claims, share in zip(groups.values(), shares, strict=True):
-            _share_among_lanes(share, claims)
-        self._even_split = {
-            group: capacity / len(groups) / len(claims) for group, claims in groups.items()
-        }
+        self._even_split = {}
+        for (group, claims), share in zip(groups.items(), shares, strict=True):
+            lanes = _share_among_lanes(share, claims)
+            for lane, in_lane in lanes.items():
+                self._even_split[group, lane] = capacity / len(groups) / len(lanes) / len(in_lane)
         jobs = len(self._claims) - len(campaigns)
         self._unclaimed_each = (capacity - sum(shares)) / max(jobs, 1)
 
 
-def _share_among_lanes(capacity: float, claims: list[Claim]) -> None:
+def _share_among_lanes(capacity: float, claims: list[Claim]) -> dict[Lane, list[Claim]]:
+    """Gives the claims in each."""
     lanes: dict[Lane, list[Claim]] = defaultdict(list)
     for claim in claims:
         lanes[claim.lane].append(claim)
     demands = [sum(claim.demand for claim in lane) for lane in lanes.values()]
     for lane, share in zip(lanes.values(), fill(capacity, demands), strict=True):
         _share_out(share, lane)
+    return lanes
 
 
 def _share_out(capacity: float, claims: list[Claim]) -> None:
