@@ -45,6 +45,23 @@ def test_speculation_gets_only_a_worker_that_nobody_needs() -> None:
     assert scheduler.pick(None) == Pick(scheduler.own["guessing"], speculative=True)
 
 
+def test_spare_workers_go_to_a_job_that_somebody_waits_for() -> None:
+    done = [(f"done{number}", "a", 0, 0) for number in range(9)]
+    scheduler = _scheduler(50, ("slow", "a", 4, 0), *done)
+    for claim in scheduler.own.values():
+        claim.is_done, claim.spare_waiting = claim.key != "slow", 5
+    scheduler.own["slow"].spare_running = 20
+    scheduler.reckon(HeadCount(50), now_s=0.1)
+    assert scheduler.pick("done0") == Pick(scheduler.own["slow"], speculative=True)
+    assert scheduler.slots_for(scheduler.own["slow"]) == 50
+    assert scheduler.slots_for(scheduler.own["done0"]) == 5
+
+
+def test_a_lone_job_on_a_large_farm_does_not_spend_its_attempts_in_a_few_rounds() -> None:
+    scheduler = _scheduler(1000, ("lone", "a", 0, 12))
+    assert scheduler.slots_for(scheduler.own["lone"]) <= 64
+
+
 def test_speculation_gives_way_to_need_and_need_does_not() -> None:
     scheduler = _scheduler(10, ("early", "a", 8, 0), ("late", "b", 0, 5))
     scheduler.own["early"].spare_running = 2

@@ -280,7 +280,7 @@ class Dispatcher:
             with run.taking_the_blame:
                 if unwanted := self._planner.review(run, slots, now_s, holding.claim.urgent > 0):
                     self._stop_unwanted(holding, unwanted)
-            holding.claim.cost_s = run.cost_s
+            holding.claim.cost_s, holding.claim.is_done = run.cost_s, run.close_at_s < math.inf
         self._count_wants(holding)
         if run.unsaved or run.failure is not None or run.is_standing_back:
             self.changed.add(run.job.job)

@@ -33,6 +33,9 @@ BULLETIN_LASTS_S = 3.0
 PRE_EMPT_AGAIN_S = 0.5
 # A free worker is offered to its own job, and to so many of those that were neediest a moment ago.
 SHORTLIST = 6
+# More hardly shorten a search, and would use up its budget of attempts in a few rounds.
+MOST_SLOTS = 64
+MOST_SLOTS_WHEN_DONE = 12
 
 
 class Claim(Struct, array_like=True, gc=False):
@@ -52,6 +55,7 @@ class Claim(Struct, array_like=True, gc=False):
     share: float = 0.0
     lane: Lane = "ordinary"
     overdue_s: float = 0.0  # after a loss, how long it has gone without a replay, if too long
+    is_done: bool = False  # nobody waits for it: it only seeks a smaller topology
 
     @property
     def precedence(self) -> int:
@@ -113,7 +117,7 @@ class Scheduler:
         self._bulletins: dict[str, tuple[Bulletin, float]] = {}
         self._claims: list[Claim] = []
         self._even_split: dict[tuple[str, Lane], float] = {}
-        self._unclaimed_each = 0.0
+        self._unclaimed = self._unclaimed_each = 0.0
         self._reckoned_s: float | None = None
         self._ranked: list[Claim] | None = None  # the neediest first, when last we looked
         self._pre_empted_s: dict[str, float] = {}
@@ -159,7 +163,9 @@ class Scheduler:
         """How many workers a job should plan for: a little more than it can expect."""
         even_split = self._even_split.get((claim.group, claim.lane), 0.0)
         expected = max(claim.share, even_split) + self._unclaimed_each
-        return max(1, min(math.floor(expected) + 1, self.workers))
+        if claim.is_done:
+            expected = min(self._unclaimed / max(len(self._claims), 1), MOST_SLOTS_WHEN_DONE)
+        return max(1, min(math.floor(expected) + 1, self.workers, MOST_SLOTS))
 
     def pick(self, warm_job: str | None, only_own: bool = False) -> Pick | None:
         if self._ranked is None:
@@ -184,7 +190,10 @@ class Scheduler:
         if shortlist:
             return Pick(max(shortlist, key=need))
         if speculating := [claim for claim in claims if claim.spare_waiting]:
-            least = min(speculating, key=lambda each: each.spare_running - (each.key == warm_job))
+            least = min(
+                speculating,
+                key=lambda each: (each.is_done, each.spare_running - (each.key == warm_job)),
+            )
             return Pick(least, speculative=True)
         return next((Pick(claim) for claim in claims if claim.waiting), None)
 
@@ -256,7 +265,10 @@ class Scheduler:
     def _divide(self) -> None:
         groups: dict[str, list[Claim]] = defaultdict(list)
         for claim in self._claims:
-            groups[claim.group].append(claim)
+            if claim.demand or not claim.is_done:
+                groups[claim.group].append(claim)
+            else:
+                claim.share = 0.0
         campaigns = groups.pop(CAMPAIGNS, [])
         demands = [sum(claim.demand for claim in claims) for claims in groups.values()]
         guesses = sum(claim.spare_running + claim.spare_waiting for claim in self._claims)
@@ -271,8 +283,8 @@ class Scheduler:
             lanes = _share_among_lanes(share, claims)
             for lane, in_lane in lanes.items():
                 self._even_split[group, lane] = capacity / len(groups) / len(lanes) / len(in_lane)
-        jobs = len(self._claims) - len(campaigns)
-        self._unclaimed_each = (capacity - sum(shares)) / max(jobs, 1)
+        self._unclaimed = capacity - sum(shares)
+        self._unclaimed_each = self._unclaimed / max(sum(map(len, groups.values())), 1)
 
 
 def _share_among_lanes(capacity: float, claims: list[Claim]) -> dict[Lane, list[Claim]]:
