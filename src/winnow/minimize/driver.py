@@ -7,6 +7,7 @@ from pathlib import Path
 
 from winnow.minimize.agenda import Ask
 from winnow.minimize.certificate import build_result
+from winnow.minimize.crowding import Crowding
 from winnow.minimize.entries import (
     Certificate,
     Closed,
@@ -42,6 +43,7 @@ class Driver:
         self._folder = folder
         self._pool = Pool(replay)
         self._out = out
+        self._crowding = Crowding()
         # False if a budget ended the search. The same command then carries on with it.
         self.ran_to_its_end = True
 
@@ -53,7 +55,7 @@ class Driver:
             while not self._ledger.closed:
                 if budget_s is not None and time.monotonic() - began_s >= budget_s:
                     self._search.wrap_up(f"the budget of {budget_s:g} s ran out")
-                plan = self._search.plan(jobs)
+                plan = self._search.plan(self._crowding.slots(jobs))
                 self._record(plan.entries)
                 self._stop(plan.stop)
                 self._start(plan.start)
@@ -102,11 +104,13 @@ class Driver:
             self._pool.stop(number)
 
     def _collect(self) -> None:
-        for number, attempt in self._pool.collect(_TICK_S).items():
+        for number, answer in self._pool.collect(_TICK_S).items():
+            in_batch = self._ledger.running[number].running[number].in_batch
+            attempt = self._crowding.weigh(answer, len(self._ledger.running), in_batch)
             log = self._folder.log_path(number)
             if self._ledger.is_new_finding(attempt):
                 write_whole(finding_path(self._out, number), log.read_bytes())
-            if self._ledger.running[number].running[number].in_batch and log.exists():
+            if in_batch and log.exists():
                 self._folder.keep_log(number)
             else:
                 log.unlink(missing_ok=True)

@@ -185,7 +185,8 @@ class Evidence:
             trial.last_reason = attempt.reason
             self.has_missed = True
         elif attempt.outcome == "inconclusive":
-            trial.inconclusive += 1
+            # A crowded machine says nothing about the candidate, however often it happens.
+            trial.inconclusive += not attempt.was_starved
             self.last_inconclusive = attempt
         else:
             trial.hits += 1

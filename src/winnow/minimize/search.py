@@ -257,7 +257,7 @@ class Search:
                 return False
             agenda.want_one_more(trial)
             return True
-        if len(standing.replaced) >= _MOST_REPLACED:
+        if sum(not each.attempt.was_starved for each in standing.replaced) >= _MOST_REPLACED:
             return False
         agenda.want_batch(trial.subsequence, standing.batch_places)
         return True

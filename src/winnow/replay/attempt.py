@@ -77,7 +77,17 @@ class Attempt(Struct, frozen=True):
     # Of those, the ones that made something wait in this run.
     binding_ids: tuple[int, ...] | None = None
     has_run: bool = True  # False if the controller did not start, or flooded; it then has no log
+    # Other programs took its cores, so badly that no miss would have counted. A hit may have this.
+    was_starved: bool = False
     tally: Tally = msgspec.field(default_factory=Tally)
     phases: Phases | None = None
     # Of a hit: the inputs after which it would have waited far longer than the violation took.
     ample_waits_s: dict[int, float] = {}
+
+
+def for_a_batch(attempt: Attempt) -> Attempt:
+    """A starved miss is replaced. So must a starved hit be, or the feeblest lead would pass."""
+    if attempt.was_starved and attempt.outcome == "reproduced":
+        reason = "it reproduced, but on a machine so overloaded that a miss would not have counted"
+        return msgspec.structs.replace(attempt, outcome="inconclusive", reason=reason)
+    return attempt

@@ -113,6 +113,7 @@ class Replayer:
                 )
                 cpu_s = _cpu_s() - cpu_before_s
                 attempt = replace(attempt, seconds=ended_s - began_s, cpu_s=cpu_s, phases=phases)
+                attempt = replace(attempt, was_starved=replay.was_starved(cpu_s))
                 attachments = {ATTEMPT: msgspec.msgpack.encode(attempt)}
                 if keeps_plan:
                     attachments[PLAN] = msgspec.msgpack.encode(plan)
@@ -151,6 +152,8 @@ class Replay:
         self._disturbed_s: float | None = None
         self._last_master: int | None = None
         self._drift = ""
+        self._shortage = ""
+        self._cpu_wait_s = 0.0
         self._cpu_wait_before_s = own_cpu_wait_s()
         self._cpu_before_s = time.process_time()
 
@@ -225,12 +228,14 @@ class Replay:
         recorded, seen = self._plan.violation, self._run.violation
         binding_ids = None if attempt.ordering_ids is None else self.gate.binding_ids
         attempt = replace(attempt, violation=seen, tally=self.gate.tally, binding_ids=binding_ids)
-        if self._run.was_starved:
-            return replace(attempt, violation=None, reason="the controller was starved of CPU")
+        self._shortage = self._lack_of_cpu()
+        is_unprovoked = seen is not None and seen.after_input is None
+        if self._shortage and (self._was_upset() or is_unprovoked):
+            return replace(attempt, violation=None, reason=self._shortage)
         if recorded and seen and same_violation(recorded, seen):
             return replace(attempt, outcome="reproduced", ample_waits_s=self._ample_waits_s())
-        doubt = self._doubt()
-        if seen and seen.after_input is None:
+        doubt = self._shortage or self._drift
+        if is_unprovoked:
             doubt = "an invariant was violated before any input"
         if doubt:
             return replace(attempt, reason=doubt)
@@ -243,12 +248,23 @@ class Replay:
         took_s = {number: seen_s - at_s for number, at_s in self._input_times_s.items()}
         return ample_waits_s(self._plan.ending, took_s, self._run.testbed.target.check.grace_s)
 
-    def _doubt(self) -> str:
-        """Why this run cannot count as a miss, if there is a reason."""
-        testbed = self._run.testbed
-        waited_s = own_cpu_wait_s() - self._cpu_wait_before_s
+    def was_starved(self, cpu_s: float) -> bool:
+        """Whether it lacked CPU, and not just because its own controller used it all."""
+        return bool(self._shortage) and self._cpu_wait_s > cpu_s
+
+    def _lack_of_cpu(self) -> str:
+        """Why this run cannot count as a miss, if the machine is the reason."""
+        self._cpu_wait_s = waited_s = own_cpu_wait_s() - self._cpu_wait_before_s
+        if self._run.was_starved:
+            return "the controller was starved of CPU"
         if waited_s > _STARVED_RATIO * (time.process_time() - self._cpu_before_s):
             return f"the machine is overloaded: Winnow waited {waited_s:.1f} s for a core"
-        if testbed.stalled_s:
-            return f"Winnow was frozen for {testbed.stalled_s:.1f} s"
-        return self._drift
+        stalled_s = self._run.testbed.stalled_s
+        return f"Winnow was frozen for {stalled_s:.1f} s" if stalled_s else ""
+
+    def _was_upset(self) -> bool:
+        """Then a violation may be the machine's doing, and not the inputs'.
+
+        Winnow carries the replicas' heartbeats, so to freeze it is to partition them.
+        """
+        return bool(self._run.was_starved or self._run.testbed.stalled_s or self._drift)

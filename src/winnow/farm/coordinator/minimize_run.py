@@ -4,6 +4,8 @@ import math
 from collections import deque
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Progress, Run
 from winnow.farm.history import (
     Claimed,
@@ -31,6 +33,7 @@ from winnow.minimize.agenda import Ask
 from winnow.minimize.causes import cause_of
 from winnow.minimize.entries import Certificate, Closed, Reported, Started
 from winnow.minimize.search import Limits, Search
+from winnow.replay.attempt import for_a_batch
 
 # How long asks are used after an answer has made them stale: at no strain, and at the most.
 STALE_FOR_S = (0.25, 2.0)
@@ -179,6 +182,8 @@ class MinimizeRun(LoggedRun):
             self._record(Logged(replay.number, replayed.log))
         elif replay.keep_log and replayed.attempt.outcome != "inconclusive":
             return False
+        if replay.keep_log:
+            replayed = replace(replayed, attempt=for_a_batch(replayed.attempt))
         if not self._end(replay, replayed):
             return False
         self._answers += 1

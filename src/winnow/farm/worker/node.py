@@ -25,6 +25,7 @@ from winnow.farm.messages import (
     Order,
     Outcome,
     Replay,
+    Replayed,
     Survey,
     Taken,
     Task,
@@ -32,6 +33,7 @@ from winnow.farm.messages import (
 )
 from winnow.farm.store.interface import Bus, DamagedError, NoSuchBlobError, StoreError
 from winnow.farm.worker.meter import Meter
+from winnow.replay.attempt import Attempt
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +44,7 @@ ROLL_LASTS_S = 1.5
 FINDING_PATIENCE_S = 10.0
 REST_S = 0.5
 LONGEST_REST_S = 8.0
+LONGEST_GIVING_WAY_S = 120.0
 
 _FIRST_ACTIVITY: dict[type, Activity] = {
     Survey: "survey",
@@ -89,6 +92,7 @@ class Worker:
         self._duty: _Duty | None = None
         self._begun: deque[str] = deque(maxlen=64)
         self._failures = 0
+        self._giving_way_s = 0.0
         self._rest_until_s = 0.0
         self._has_news = asyncio.Event()
         self._permit_came = asyncio.Event()
@@ -245,8 +249,24 @@ class Worker:
         # A broken worker fails fast, and would otherwise swallow more tasks than any other.
         self._failures = self._failures + 1 if isinstance(outcome, Failed) else 0
         rest_s = min(REST_S * self._failures**2, LONGEST_REST_S)
+        if isinstance(outcome, Replayed):
+            rest_s = self._give_way(outcome.attempt)
         self._rest_until_s = max(self._rest_until_s, _now_s() + rest_s)
         duty.outcome = outcome
+
+    def _give_way(self, attempt: Attempt) -> float:
+        """How long to leave the machine's cores to others.
+
+        Workers that share a machine starve together. Their rests are random, so that a few come
+        back first, find room, and carry on without a rest while the others wait ever longer.
+        """
+        if not attempt.was_starved:
+            self._giving_way_s /= 2
+            return 0.0
+        self._giving_way_s = min(2 * max(self._giving_way_s, attempt.seconds), LONGEST_GIVING_WAY_S)
+        rest_s = self._chance.uniform(0, self._giving_way_s)
+        logger.warning("a replay was starved of CPU; resting for %.0f s", rest_s)
+        return rest_s
 
     def _after(self, duty: _Duty) -> None:
         if self._duty is duty:
