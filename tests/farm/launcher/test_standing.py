@@ -1,4 +1,5 @@
-from winnow.farm.launcher.standing import CURRENT_S, Pace, is_dead_end
+from winnow.farm.launcher.server import RaftState
+from winnow.farm.launcher.standing import CURRENT_S, DeadEnds, Pace, is_dead_end
 from winnow.farm.store.roll_call import Report
 
 
@@ -23,6 +24,23 @@ def test_no_log_is_dropped_on_the_word_of_a_damaged_replica() -> None:
 
 def test_a_replica_that_only_missed_writes_is_left_to_catch_up() -> None:
     assert not is_dead_end("ledger", 4, 0, applied(5))
+
+
+def ages_s(*terms_and_ends: tuple[int, int]) -> dict[str, float]:
+    """Of a log of term 4 that is looked at each second, while term 5 is applied elsewhere."""
+    dead_ends, ages = DeadEnds(), {}
+    for second, (term, last_index) in enumerate(terms_and_ends):
+        state = RaftState(term, last_term=4, last_index=last_index, committed=10, applied=10)
+        ages = dead_ends.ages_s({"ledger": state}, applied(5), second)
+    return ages
+
+
+def test_a_log_that_the_old_leader_fed_is_a_dead_end_while_nats_walks_it_back() -> None:
+    assert ages_s((4, 50), (4, 60), (5, 70), (5, 69)) == {"ledger": 3}
+
+
+def test_a_log_that_the_new_leader_is_filling_is_no_dead_end_even_if_that_stalls() -> None:
+    assert ages_s((5, 10), (5, 60), (5, 60), (5, 60)) == {}
 
 
 def test_a_replica_that_could_not_be_compared_with_a_quorum_is_not_current() -> None:

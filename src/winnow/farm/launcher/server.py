@@ -26,6 +26,8 @@ from winnow.farm.store.streams import LEDGER, SHELVES
 from winnow.trace.errors import BadInputError
 
 STOP_S = 10.0
+# A server that is catching up may never stop by itself. To kill it costs only time as it starts.
+HURRIED_STOP_S = 2.0
 # Left alone, Go lets a busy server's garbage grow to gigabytes. This is a target and no limit.
 MEMORY_TARGET = "1GiB"
 
@@ -186,6 +188,7 @@ async def server_on_its_own(
         }
         async with _running(config, settings, files) as server:
             yield server, _running(config, company, files)
+            await stop(server, HURRIED_STOP_S)
 
 
 class _MemoryFiles(contextlib.ExitStack):
@@ -219,12 +222,16 @@ async def _running(
     try:
         yield process
     finally:
-        with contextlib.suppress(ProcessLookupError, TimeoutError):
-            process.terminate()
-            async with asyncio.timeout(STOP_S):
-                await process.wait()
-        kill(process)
-        await process.wait()
+        await stop(process, STOP_S)
+
+
+async def stop(process: Process, within_s: float) -> None:
+    with contextlib.suppress(ProcessLookupError, TimeoutError):
+        process.terminate()
+        async with asyncio.timeout(within_s):
+            await process.wait()
+    kill(process)
+    await process.wait()
 
 
 def kill(process: Process) -> None:
@@ -244,6 +251,7 @@ class Replica(Struct, frozen=True):
 class RaftState(Struct, frozen=True):
     """How far the server has got in one Raft group's log."""
 
+    term: int  # the latest that it has heard of
     last_term: int = msgspec.field(name="pterm")
     last_index: int = msgspec.field(name="pindex")
     committed: int

@@ -14,6 +14,7 @@ import math
 from collections.abc import Mapping, Sequence
 
 from winnow.farm.config import QUORUM
+from winnow.farm.launcher.server import RaftState
 from winnow.farm.store.roll_call import Report
 
 # A replica is current if it has all that the others had this long ago.
@@ -31,6 +32,31 @@ def is_superseded(stream: str, last_term: int, others: Sequence[Report]) -> bool
 
 def is_dead_end(stream: str, last_term: int, uncommitted: int, others: Sequence[Report]) -> bool:
     return uncommitted > SHORT_END and is_superseded(stream, last_term, others)
+
+
+class DeadEnds:
+    """Watches the logs of a running server."""
+
+    def __init__(self) -> None:
+        self._states: Mapping[str, RaftState] = {}
+        self._fed_in_term: dict[str, int] = {}
+        self._since_s: dict[str, float] = {}
+
+    def ages_s(
+        self, states: Mapping[str, RaftState], others: Sequence[Report], now_s: float
+    ) -> dict[str, float]:
+        """For how long each log that is a dead end has been one."""
+        since_s = {}
+        for stream, state in states.items():
+            before = self._states.get(stream, state)
+            if state.last_index > before.last_index:
+                self._fed_in_term[stream] = before.term
+            # A log that is catching up ends in old entries too, but the new leader sent those.
+            term = max(state.last_term, self._fed_in_term.get(stream, 0))
+            if is_dead_end(stream, term, state.last_index - state.committed, others):
+                since_s[stream] = self._since_s.get(stream, now_s)
+        self._states, self._since_s = states, since_s
+        return {stream: now_s - at_s for stream, at_s in since_s.items()}
 
 
 class Pace:

@@ -19,12 +19,14 @@ from winnow.farm.launcher.balance import keep_balancing
 from winnow.farm.launcher.disk import EVERYTHING, Disk
 from winnow.farm.launcher.recovery import Recovery
 from winnow.farm.launcher.server import (
+    HURRIED_STOP_S,
     Monitor,
     Replica,
     find_binary,
     kill,
     server_in_farm,
     server_on_its_own,
+    stop,
     stream_settings,
 )
 from winnow.farm.launcher.watch import DeadEndError, StopServerError, Watch, ledger_with_holes
@@ -130,15 +132,15 @@ class Store:
             logger.info("waiting: %s", reason)
         self._waiting_for = reason
 
-    def _note_stop(self, stop: StopServerError) -> None:
-        logger.warning("the server was stopped: %s", stop)
-        self._stopped_for_dead_end = isinstance(stop, DeadEndError)
+    def _note_stop(self, cause: StopServerError) -> None:
+        logger.warning("the server was stopped: %s", cause)
+        self._stopped_for_dead_end = isinstance(cause, DeadEndError)
         if self._stopped_for_dead_end:
             # If it cannot be dropped, restarts must not keep the other streams down.
-            self._dead_end_s *= 2
-        if stop.suspect is not None and stop.suspect == self._last_suspect:
-            self._failed_twice.add(stop.suspect)
-        self._last_suspect = stop.suspect
+            self._dead_end_s *= 4
+        if cause.suspect is not None and cause.suspect == self._last_suspect:
+            self._failed_twice.add(cause.suspect)
+        self._last_suspect = cause.suspect
 
     async def _be_admitted(self) -> None:
         self._disk.load()
@@ -287,6 +289,11 @@ class Store:
                     tasks.create_task(watch.run())
                     tasks.create_task(keep_balancing(self._group, self._report, self._others))
                     raise _exited(await server.wait(), while_starting=not watch.caught_up)
+            except* DeadEndError:
+                self._watch = None
+                self._wait_for("its server is stopping")
+                await stop(server, HURRIED_STOP_S)
+                raise
             finally:
                 self._watch = None
                 self._wait_for("its server is stopping")

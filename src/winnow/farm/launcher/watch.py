@@ -75,7 +75,7 @@ class Watch:
         self._pace = standing.Pace([stream.name for stream in group.streams])
         self._raft: dict[str, RaftState] = {}  # by stream; empty while the server does not answer
         self._dead_end_s = dead_end_s
-        self._dead_end_since_s: dict[str, float] = {}
+        self._dead_ends = standing.DeadEnds()
         self._scrubbed: set[str] = set()
         self._files = {
             stream.name: ReplicaFiles(disk.stream_folder(stream.name)) for stream in group.streams
@@ -214,17 +214,9 @@ class Watch:
 
     def _require_no_dead_end(self) -> None:
         """This does not wait its turn: the quorum may be waiting for just this replica."""
-        now_s = time.monotonic()
-        others = self._others()
-        self._dead_end_since_s = {
-            name: self._dead_end_since_s.get(name, now_s)
-            for name, state in self._raft.items()
-            if standing.is_dead_end(
-                name, state.last_term, state.last_index - state.committed, others
-            )
-        }
-        for name, since_s in self._dead_end_since_s.items():
-            if now_s - since_s >= self._dead_end_s:
+        ages_s = self._dead_ends.ages_s(self._raft, self._others(), time.monotonic())
+        for name, age_s in ages_s.items():
+            if age_s >= self._dead_end_s:
                 raise DeadEndError(f"its log of {name} ends in writes that were overruled")
 
     def _require_progress(self) -> None:
