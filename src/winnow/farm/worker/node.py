@@ -44,6 +44,8 @@ ROLL_LASTS_S = 1.5
 FINDING_PATIENCE_S = 10.0
 REST_S = 0.5
 LONGEST_REST_S = 8.0
+# The longest rest after a starved replay: how it changes with each starved one, and each sound one.
+GIVING_WAY_GROWS_BY, GIVING_WAY_FADES_TO = 4.0, 0.8
 LONGEST_GIVING_WAY_S = 120.0
 
 _FIRST_ACTIVITY: dict[type, Activity] = {
@@ -261,9 +263,10 @@ class Worker:
         back first, find room, and carry on without a rest while the others wait ever longer.
         """
         if not attempt.was_starved:
-            self._giving_way_s /= 2
+            self._giving_way_s *= GIVING_WAY_FADES_TO
             return 0.0
-        self._giving_way_s = min(2 * max(self._giving_way_s, attempt.seconds), LONGEST_GIVING_WAY_S)
+        grown_s = GIVING_WAY_GROWS_BY * max(self._giving_way_s, attempt.seconds)
+        self._giving_way_s = min(grown_s, LONGEST_GIVING_WAY_S)
         rest_s = self._chance.uniform(0, self._giving_way_s)
         logger.warning("a replay was starved of CPU; resting for %.0f s", rest_s)
         return rest_s
