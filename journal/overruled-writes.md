@@ -49,7 +49,12 @@ The decision is made from the files, once the server is down. Between a look at 
 have caught up, and acknowledged something new.
 
 The first version did not cut a file. It moved the whole log aside, and relied on the snapshot that NATS takes as it stops.
-That passed the tests. In the first round under load, a server stopped without taking one, and the log rightly stayed.
+That passed the tests. In the first round under load, a server seems to have stopped without taking one, and the log stayed.
+
+The second version restarted two servers that were only catching up. Their logs ended in uncommitted entries of an old term,
+as a dead end does, but the new leader had just sent those. Worse, a server that is catching up may not stop when it is told
+to, and the launcher waited 10 s for it. Writes stood still for 22.7 s. A log that has grown under the new leader is now
+left alone, and a server gets 2 s to stop for a dead end or after an inspection.
 
 ## Two more changes
 

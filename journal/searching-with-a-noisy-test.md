@@ -39,7 +39,7 @@ With 15 replays at a time, on 30 traces, the figures are in [docs/minimization.m
 for feeble leads below came after that run. With them, and seed 33 (all bugs on, 8 jobs): 10 of 10 exact and clean, 58
 replays (108), 29 s (68), 97% of further replays. On a machine with a load of 50 to 90 on 32 cores, one medium-sized
 result reproduced in only 9 of 20, one exported scenario triggered in 1 of 5, and one result showed a violation in 1 of
-5 replays with its bug off, which we did not explain.
+5 replays with its bug off. [starved-replays.md](starved-replays.md) has the likely reason.
 
 More slots help, but far from in proportion. Against the stand-in (2,000 inputs, 4 needed, no hints; medians of 6):
 

@@ -17,7 +17,9 @@ from winnow.trace.file import encode_trace
 STARVED = Attempt("inconclusive", "", reason="the machine is overloaded", was_starved=True)
 
 
-def replay_with_room_for(cores: int, running: Path, subsequence: Subsequence, log: Path) -> Attempt:
+def replay_with_room_for(
+    cores: int, running: Path, subsequence: Subsequence, log: Path, *_: object
+) -> Attempt:
     """A starved replay may hit, and cannot miss."""
     run_id = secrets.token_hex(16)
     (running / run_id).touch()
@@ -43,7 +45,7 @@ def test_a_search_with_too_many_jobs_still_finds_the_cause(tmp_path: Path) -> No
 def test_a_search_on_a_machine_that_never_has_room_ends(tmp_path: Path) -> None:
     (tmp_path / "running").mkdir()
     ledger = minimize(tmp_path, partial(replay_with_room_for, -1, tmp_path / "running"))
-    assert ledger.finished is not None
+    assert any(standing.hits for standing in ledger.standings.values())
     assert ledger.replays < 1000
 
 
