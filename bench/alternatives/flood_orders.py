@@ -2,6 +2,7 @@
 
 The rare one comes after 800 duplicates, and 200 more follow it. A replay takes 3 s, and loading a
 trace 1.5 s. It has the same kinds of input as they do, and two more that it needs as well.
+A bug with other looks comes with it. That one gives its search no hints, so it can use many workers.
 """
 
 import argparse
@@ -14,8 +15,10 @@ from functools import partial
 from typing import Any
 from unittest.mock import patch
 
+from bench.farm.standin import Planted
 from tests.farm.simulation.flood import COMMON, Kind, planted_as, submit_planted
 from tests.farm.simulation.world import World
+from tests.minimize.planted import Bug
 from winnow.farm.coordinator import keeper
 from winnow.farm.coordinator.backlog import Backlog
 
@@ -46,32 +49,35 @@ WAYS: dict[str, Callable[[], list[Any]]] = {
     "newest-first": lambda: _by_arrival(_newest_first),
     "short-turns": lambda: [
         *_by_arrival(_oldest_first),
-        patch.object(keeper, "REPLAYS_IN_A_TURN", 10),
+        patch.multiple(keeper, REPLAYS_IN_A_TURN=10, LEAST_TURN_S=0),
     ],
     "probes": list,
 }
 
 
-async def _wait_s(world: World, job: str) -> float:
-    began_s = world.now_s
+async def _wait_s(world: World, planted: Planted, look: str) -> float:
+    began_s, job = world.now_s, await submit_planted(world, planted, look)
     while world.job(job).is_open:
         await asyncio.sleep(0.5)
-    assert world.job(job).inputs == len(RARE.suspects), world.job(job)
+    assert world.job(job).inputs == len(planted.bug.causes[0]), world.job(job)
     return world.now_s - began_s
 
 
 async def _measure(world: World, workers: int, duplicates: int, rate: float) -> str:
-    async def submit(kind: Kind, look: str = "flood") -> str:
+    async def submit(kind: Kind) -> str:
         await asyncio.sleep(1 / ARRIVALS_EACH_S)
-        return await submit_planted(world, planted_as(kind, world.chance, INPUTS), look)
+        return await submit_planted(world, planted_as(kind, world.chance, INPUTS))
 
     await world.start(3, workers)
-    idle_s = await _wait_s(world, await submit(RARE, "idle"))
+    rare = planted_as(RARE, world.chance, INPUTS)
+    hard = Planted(Bug(1000, (frozenset(world.chance.sample(range(2, 1000, 4), 6)),)), 3.0, 1.5)
+    idle_s = [await _wait_s(world, planted, "idle") for planted in (rare, hard)]
     flood = [await submit(Kind(rate=rate)) for _ in range(duplicates * 4 // 5)]
-    alike = asyncio.create_task(_wait_s(world, await submit(RARE)))
-    other = asyncio.create_task(_wait_s(world, await submit(RARE, "other")))
+    alike = asyncio.create_task(_wait_s(world, rare, "flood"))
+    other = asyncio.create_task(_wait_s(world, hard, "other"))
     flood += [await submit(Kind(rate=rate)) for _ in range(duplicates // 5)]
-    waits = f"idle {idle_s:.0f} s, other looks {await other:.0f} s, same looks {await alike:.0f} s"
+    waits = f"same looks {await alike:.0f} s (idle {idle_s[0]:.0f}), "
+    waits += f"other looks {await other:.0f} s (idle {idle_s[1]:.0f})"
     jobs = [world.job(job) for job in flood]
     lines = [job.ranking.line for job in jobs if job.ranking]
     return (

@@ -34,7 +34,7 @@ def test_the_group_with_the_fewest_going_is_admitted_first() -> None:
 def test_a_new_group_gets_its_first_few_going_on_a_full_farm() -> None:
     backlog = backlog_of(*_waiting("flood", 9), *_waiting("rare", FIRST_FEW))
     admitted = admit(_held("flood", LEAST_ACTIVE), backlog, 8)
-    assert _in_lane(admitted, "ordinary") == ["r1", "r2", "r3"]
+    assert [admitted[job] for job in ("r1", "r2", "r3")] == ["front", "ordinary", "ordinary"]
 
 
 def test_nothing_is_probed_or_moved_up_while_there_is_room() -> None:

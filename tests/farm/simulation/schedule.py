@@ -44,7 +44,7 @@ def run_flooded_schedule(seed: int) -> Tally:
     schedule = _FloodedSchedule(World(seed))
     with (
         patch.multiple(admission, LEAST_ACTIVE=1, FIRST_FEW=1, LEAST_IN_FRONT=1),
-        patch.object(keeper, "REPLAYS_IN_A_TURN", 12),
+        patch.multiple(keeper, REPLAYS_IN_A_TURN=12, LEAST_TURN_S=0),
     ):
         return schedule.world.run(schedule.play())
 

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from bench.farm.fairness import time_within
 from bench.farm.standin import Planted, hungry_trace
 from tests.farm.simulation.flood import COMMON, Kind, planted_as, submit_planted
 from tests.farm.simulation.schedule import check_answer, check_records, check_starts
@@ -64,6 +65,19 @@ def test_rare_bugs_overtake_the_duplicates_which_all_finish_in_the_end() -> None
     world.run(story())
 
 
+def test_a_bug_with_other_looks_gets_workers_for_its_guesses_behind_a_flood() -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=60)
+        await _submit(world, Kind(), 150)
+        job = await world.submit(hungry_trace(2.0, "other", world.chance), "key")
+        await asyncio.sleep(15)
+        assert time_within(world.spans()[job], world.now_s - 8, world.now_s) / 8 > 20
+
+    world.run(story())
+
+
 def test_a_farm_with_room_probes_nothing() -> None:
     world = World(seed=1)
 
@@ -105,6 +119,7 @@ def test_probes_keep_the_promises_when_their_coordinator_is_lost(fault: str) -> 
 
 def test_endless_searches_do_not_keep_a_look_alike_out(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(keeper, "REPLAYS_IN_A_TURN", 60)
+    monkeypatch.setattr(keeper, "LEAST_TURN_S", 0)
     world = World(seed=1)
 
     async def story() -> None:

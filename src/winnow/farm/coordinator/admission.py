@@ -71,7 +71,7 @@ def home_of(job_id: str, sessions: Collection[str]) -> str:
 def admit(held: Iterable[Job], backlog: Backlog, workers: int) -> dict[str, Lane]:
     """The waiting jobs that should begin, the most pressing first, and in which lanes.
 
-    Only those for which there is no room are probed or moved to the front.
+    While there is room for all, none is probed or moved to the front.
     """
     going = Counter((job.group, job.lane) for job in held if job.is_active)
     campaign_room = max(workers + FIRST_FEW - going.pop((CAMPAIGNS, "ordinary"), 0), 0)
@@ -81,7 +81,11 @@ def admit(held: Iterable[Job], backlog: Backlog, workers: int) -> dict[str, Lane
     crowded = backlog.crowded(set(_by_turns(going, backlog, groups, room, but_for=())))
 
     admitted: dict[str, Lane] = {}
-    part = workers // max(len({group for group, _ in going}.union(groups)), 1)
+    under_way = {group for group, _ in going}
+    part = workers // max(len(under_way.union(groups)), 1)
+    for group in groups if crowded else ():
+        if group not in under_way:
+            admitted |= dict.fromkeys(islice(backlog.promising(group), 1), "front")
     for group in crowded:
         places = max(part // WORKERS_FOR_EACH_IN_FRONT, LEAST_IN_FRONT) - going[group, "front"]
         admitted |= dict.fromkeys(islice(backlog.promising(group), max(places, 0)), "front")

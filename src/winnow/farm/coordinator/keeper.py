@@ -36,6 +36,7 @@ PERMIT_MARGIN_S = 0.5
 COUNT_EVERY_S = (2.0, 30.0)
 # Most searches need a quarter of this. One that may need thousands lets the others by.
 REPLAYS_IN_A_TURN = 400
+LEAST_TURN_S = 90.0  # a search with hundreds of workers has that many in a few rounds
 
 
 class Keeper:
@@ -61,6 +62,7 @@ class Keeper:
         self._lease: Lease | None = None
         self._is_claimed = False
         self._run: Run | None = None
+        self._began_s = asyncio.get_running_loop().time()
 
     @property
     def is_deposed(self) -> bool:
@@ -70,6 +72,7 @@ class Keeper:
         """`job` is its latest record."""
         run = self._run
         is_long = job.replays - self._job.replays >= REPLAYS_IN_A_TURN
+        is_long &= asyncio.get_running_loop().time() - self._began_s >= LEAST_TURN_S
         if is_long and job.is_open and isinstance(run, MinimizeRun) and run.ranking is None:
             why = f"it has had {job.replays:,} replays, and others that look like it are waiting"
             run.ranking = Ranking("set-aside", why)

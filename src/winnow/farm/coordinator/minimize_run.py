@@ -111,10 +111,11 @@ class MinimizeRun(LoggedRun):
         if search.ledger.finished is not None:
             self.close_at_s = min(self.close_at_s, now_s + EXTRA_SEARCH_S)
         self._planned, self._answers = (min(slots, most), now_s), 0
-        for speculative in (False, True):
-            self._asks[speculative] = deque(
-                ask for ask in plan.start if ask.speculative == speculative
-            )
+        # A flood leaves no worker spare, so a job in front may spend its share on guesses.
+        needs_all = self.job.lane == "front" and search.ledger.finished is None
+        self._asks = {False: deque(), True: deque()}
+        for ask in plan.start:
+            self._asks[ask.speculative and not needs_all].append(ask)
         if plan.start and not self.cost_s:
             self.cost_s = plan.start[0].cost_s
         return list(plan.stop)
