@@ -45,7 +45,8 @@ def test_a_search_with_too_many_jobs_still_finds_the_cause(tmp_path: Path) -> No
 def test_a_search_on_a_machine_that_never_has_room_ends(tmp_path: Path) -> None:
     (tmp_path / "running").mkdir()
     ledger = minimize(tmp_path, partial(replay_with_room_for, -1, tmp_path / "running"))
-    assert any(standing.hits for standing in ledger.standings.values())
+    assert ledger.finished is not None
+    assert ledger.finished.reason == f"its replays are inconclusive: {STARVED.reason}"
     assert ledger.replays < 1000
 
 
