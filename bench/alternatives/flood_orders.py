@@ -2,7 +2,7 @@
 
 The rare one comes after 800 duplicates, and 200 more follow it. A replay takes 3 s, and loading a
 trace 1.5 s. It has the same kinds of input as they do, and two more that it needs as well.
-A bug with other looks comes with it. That one gives its search no hints, so it can use many workers.
+A bug with other looks comes with it. That one gives its search no hints, so it can use many slots.
 """
 
 import argparse
@@ -82,7 +82,7 @@ async def _measure(world: World, workers: int, duplicates: int, rate: float) -> 
     lines = [job.ranking.line for job in jobs if job.ranking]
     return (
         f"{waits}; by then {sum(not job.is_open for job in jobs)} duplicates were done, "
-        f"{lines.count('duplicate')} known as such and {lines.count('novel')} taken for novel"
+        f"{lines.count('duplicate')} known as such and {len(lines) - lines.count('duplicate')} not"
     )
 
 

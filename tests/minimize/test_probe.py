@@ -35,18 +35,20 @@ def test_a_duplicate_costs_one_hit_and_one_miss_for_each_other_input() -> None:
 
 
 def test_a_bug_that_needs_more_than_the_known_cause_is_no_duplicate() -> None:
-    assert _probe([FLAP], _needing(0, 1, 2))[0] == Conclusion("does-not-fail")
+    assert _probe([FLAP], _needing(0, 1, 2))[0] == Conclusion("unexplained")
 
 
 def test_a_bug_that_needs_less_than_the_known_cause_is_no_duplicate() -> None:
     assert _probe([FLAP], _needing(2))[0] == Conclusion("fails-with-less", 0)
 
 
-def test_a_trace_without_the_inputs_of_any_known_cause_costs_no_replay() -> None:
-    assert _probe([cause_made_of("switch-down switch 1")], _needing()) == (
-        Conclusion("no-match"),
-        0,
-    )
+def test_a_trace_that_fails_without_a_kind_that_the_known_cause_needs_is_novel() -> None:
+    assert _probe([FLAP], _needing(0, 1))[0] == Conclusion("fails-without")
+
+
+def test_failing_without_one_known_cause_is_not_enough_if_it_may_be_another() -> None:
+    causes = [FLAP, cause_made_of("host-move host h9", "host-move host h9")]
+    assert _probe(causes, _needing(0, 1))[0] == Conclusion("unexplained")
 
 
 def test_every_known_cause_has_a_try_before_any_has_a_second() -> None:
@@ -55,9 +57,12 @@ def test_every_known_cause_has_a_try_before_any_has_a_second() -> None:
 
 
 def test_a_flaky_duplicate_is_known_after_two_misses() -> None:
-    outcomes: list[Outcome] = ["missed", "missed", "reproduced", "missed"]
-    assert _probe([FLAP], lambda _: outcomes.pop(0))[0].finding == "duplicate"
+    outcomes: list[Outcome] = ["missed", "missed", "reproduced"]
+    assert (
+        _probe([FLAP], lambda kept: outcomes.pop(0) if kept == {0, 2} else "missed")[0].finding
+        == "duplicate"
+    )
 
 
 def test_a_probe_ends_though_every_replay_is_inconclusive() -> None:
-    assert _probe([FLAP], lambda _: "inconclusive") == (Conclusion("does-not-fail"), 3)
+    assert _probe([FLAP], lambda _: "inconclusive") == (Conclusion("unexplained"), 5)

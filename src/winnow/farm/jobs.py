@@ -15,7 +15,7 @@ Kind = Literal["minimize", "campaign"]
 State = Literal["queued", "running", "done", "not-certified", "failed", "cancelled"]
 # A group's share is divided among its lanes. All its jobs are ordinary unless some have to wait.
 Lane = Literal["ordinary", "probing", "front"]
-Line = Literal["unprobed", "novel", "duplicate", "set-aside"]
+Line = Literal["unprobed", "novel", "unexplained", "duplicate", "set-aside"]
 
 OPEN_STATES = ("queued", "running")
 
@@ -24,7 +24,8 @@ CAMPAIGNS = "campaigns"
 
 _WAITS: dict[Line, str] = {
     "unprobed": "it waits for a place among the active jobs",
-    "novel": "it waits ahead of the duplicates",
+    "novel": "it waits ahead of its look-alikes",
+    "unexplained": "it waits ahead of the duplicates",
     "duplicate": "it waits behind those that may be new",
     "set-aside": "it has been set aside",
 }

@@ -7,7 +7,7 @@ Among such, the best are the most suspect, and stand to each other and to the wi
 import hashlib
 import heapq
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection
 from itertools import islice
 
 from msgspec import Struct
@@ -19,6 +19,9 @@ from winnow.replay.attempt import END, Gap, Subsequence
 # A larger result has most likely kept noise, and no other trace will have its like.
 MOST_DEEDS = 16
 _BEAM = 6
+_LATEST = 2
+_SUSPECTS = 10
+_MOST_KINDS = 4
 # How much likelier a match is for each soft likeness that it shares with the cause.
 _LIKENESS = 4.0
 
@@ -43,6 +46,11 @@ class Cause(Struct, frozen=True, omit_defaults=True):
         """Leaves out what differs between two runs of one bug."""
         essence = [(deed.kind, deed.same_thing_as) for deed in self.deeds]
         return hashlib.sha256(ascii(essence).encode()).hexdigest()[:12]
+
+    def needed_kinds(self) -> list[str]:
+        """A hold only arranges the timing, which another run of the bug may get in another way."""
+        kinds = dict.fromkeys(deed.kind for deed in self.deeds)
+        return [kind for kind in kinds if kind.split()[0] not in ("hold", "release")][-_MOST_KINDS:]
 
 
 def cause_of(outline: Outline, result: Subsequence) -> Cause | None:
@@ -83,11 +91,11 @@ class Matcher:
 
     def __init__(self, outline: Outline) -> None:
         self._named = _named_by_witnesses(outline)
-        # Each list has the most suspect first.
+        effective = (each for each in outline.inputs if each.had_effect)
+        self._ranked = sorted(effective, key=lambda each: (-each.suspicion, -each.number))
         self._by_kind: dict[str, list[OutlinedInput]] = defaultdict(list)
-        for each in sorted(outline.inputs, key=lambda each: (-each.suspicion, -each.number)):
-            if each.had_effect:
-                self._by_kind[each.kind].append(each)
+        for each in self._ranked:
+            self._by_kind[each.kind].append(each)
 
     def matches(self, cause: Cause) -> list[Subsequence]:
         """The inputs that would be this cause, if the trace had it; the likeliest first."""
@@ -96,22 +104,29 @@ class Matcher:
             longer = (
                 (score * self._fit(deed, each, later), (each, *later))
                 for score, later in beam
-                for each in islice(self._candidates(deed, later), _BEAM)
+                for each in self._candidates(deed, later)
             )
             beam = heapq.nlargest(_BEAM, longer, key=lambda match: match[0])
         return [_at_its_pace(cause, match) for _, match in beam]
 
-    def _candidates(self, deed: Deed, later: tuple[OutlinedInput, ...]) -> Iterator[OutlinedInput]:
-        found = iter(self._by_kind.get(deed.kind, ()))
-        if not later:
-            return found
+    def suspects_without(self, kinds: Collection[str]) -> Subsequence:
+        """The most suspect inputs of all other kinds, each failure with its recovery."""
+        allowed = [each for each in self._ranked if each.kind not in kinds]
+        numbers = {each.number for each in allowed}
+        kept = {each.number for each in allowed[:_SUSPECTS]}
+        pairs = [{each.failure, each.number} for each in allowed if each.failure is not None]
+        kept.update(*(pair for pair in pairs if pair & kept))
+        return Subsequence(tuple(sorted(kept & numbers)))
+
+    def _candidates(self, deed: Deed, later: tuple[OutlinedInput, ...]) -> list[OutlinedInput]:
+        found = self._by_kind.get(deed.kind, [])
+        earlier = (each for each in found if not later or each.number < later[0].number)
+        if not deed.same_thing_as:
+            return list(islice(earlier, _BEAM))
         things = [set(later[at].touched) for at in deed.same_thing_as]
-        return (
-            each
-            for each in found
-            if each.number < later[0].number
-            if not any(touched.isdisjoint(each.touched) for touched in things)
-        )
+        alike = (each for each in earlier if all(map(set(each.touched).intersection, things)))
+        # Only the latest, or a long cause would skip so many that it ran out of inputs.
+        return heapq.nlargest(_LATEST, alike, key=lambda each: each.number)
 
     def _fit(self, deed: Deed, candidate: OutlinedInput, later: tuple[OutlinedInput, ...]) -> float:
         seen = _deed_of(candidate, later, self._named)

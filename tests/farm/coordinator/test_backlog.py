@@ -27,8 +27,9 @@ def test_every_waiting_job_has_one_place_in_its_groups_turn() -> None:
         job_in("flood", "set aside", ranking=Ranking("set-aside", "")),
         job_in("flood", "unprobed"),
         job_in("flood", "duplicate", ranking=Ranking("duplicate", "")),
+        job_in("flood", "odd", ranking=Ranking("unexplained", "", None, (cause().identity(),))),
         novel("flood", "novel"),
     ]
     backlog = backlog_of(*results("flood"), *jobs)
-    assert [backlog.ahead_of(job) for job in jobs] == [3, 2, 1, 0]
+    assert [backlog.ahead_of(job) for job in jobs] == [4, 3, 2, 1, 0]
     assert len(list(backlog.in_turn("flood"))) == len(jobs)

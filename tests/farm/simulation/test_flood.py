@@ -57,8 +57,8 @@ def test_rare_bugs_overtake_the_duplicates_which_all_finish_in_the_end() -> None
             flood |= await _submit(world, Kind(), 5)
         await world.until(lambda: not _open(world, rare), within_s=600)
         assert _open(world, flood) > len(flood) / 2
-        for job in map(world.job, rare):
-            assert job.ranking is not None and job.ranking.line == "novel"
+        lines = [job.ranking and job.ranking.line for job in map(world.job, rare)]
+        assert lines == ["unexplained", "novel", "novel"]
         await world.until(lambda: not _open(world, flood), within_s=600)
         _check_promises(world, flood | rare)
 

@@ -1,8 +1,9 @@
 """The jobs that wait, and the causes that their groups are known to have. No I/O.
 
-Each group has four lines, oldest first. A job starts among the `unprobed`. A probe moves it to the
-`novel` or the `duplicate`, and a search that has had a long turn joins the `set-aside`. A novel
-job is probed again when its group has learned another cause, or a second flood would bury it.
+Each group has five lines, oldest first. A job starts among the `unprobed`. A probe moves it to the
+`novel`, the `unexplained` or the `duplicate`, and a search that has had a long turn joins the
+`set-aside`. All but a duplicate is probed again when its group has learned another cause, or a
+second flood would bury a rare bug.
 """
 
 from collections import Counter, defaultdict
@@ -60,10 +61,10 @@ class Backlog:
         if lines is None:
             return iter(())
         unsorted = self.worth_a_probe(group)
-        return chain(self._novel(group), lines["duplicate"], unsorted, lines["set-aside"])
+        return chain(self._maybe_new(group), lines["duplicate"], unsorted, lines["set-aside"])
 
     def promising(self, group: str) -> Iterator[str]:
-        return chain(self._novel(group), self._lines[group]["set-aside"])
+        return chain(self._maybe_new(group), self._lines[group]["set-aside"])
 
     def worth_a_probe(self, group: str) -> Iterator[str]:
         return self._not_duplicates(group, is_tried=False)
@@ -82,13 +83,13 @@ class Backlog:
         places = enumerate(self.in_turn(job.group))
         return next((place for place, each in places if each == job.job), None)
 
-    def _novel(self, group: str) -> Iterator[str]:
-        """While no cause is known, every job is."""
+    def _maybe_new(self, group: str) -> Iterator[str]:
+        """While no cause is known, every job may be."""
         return self._not_duplicates(group, is_tried=True)
 
     def _not_duplicates(self, group: str, is_tried: bool) -> Iterator[str]:
         lines, known = self._lines[group], {each.identity for each in self.known(group)}
-        for job, probed_for in lines["novel"].items():
+        for job, probed_for in chain(lines["novel"].items(), lines["unexplained"].items()):
             if (known.issubset(probed_for) or len(probed_for) >= MOST_PROBED_FOR) == is_tried:
                 yield job
         if is_tried != bool(known):

@@ -3,18 +3,21 @@
 from winnow.farm.coordinator.backlog import Known
 from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Needs, Progress
 from winnow.farm.history import Entry, Outlined, Probed
-from winnow.farm.jobs import Job, Ranking
+from winnow.farm.jobs import Job, Line, Ranking
 from winnow.farm.messages import Outcome, Replay, Replayed, Survey, Surveyed, Work, unpack_outline
 from winnow.minimize.entries import Ended, Lost, Started
 from winnow.minimize.probe import Conclusion, Probe
 from winnow.replay.attempt import Subsequence
 
-_WHY = {
-    "duplicate": "a probe found that it fails with just the inputs that make job {like} fail",
-    "fails-with-less": "a probe found that it fails without a part of the cause of job {like}",
-    "does-not-fail": "a probe found that no known cause makes it fail",
-    "no-match": "a probe found none of the known causes among its inputs",
-    "unknown": "a probe could not read its trace",
+_RANKINGS: dict[str, tuple[Line, str]] = {
+    "duplicate": (
+        "duplicate",
+        "found that it fails with just the inputs that make job {like} fail",
+    ),
+    "fails-with-less": ("novel", "found that it fails without a part of the cause of job {like}"),
+    "fails-without": ("novel", "found that it fails without any known cause"),
+    "unexplained": ("unexplained", "could not make it fail by a known cause"),
+    "unread": ("unexplained", "could not read its trace"),
 }
 
 
@@ -25,8 +28,7 @@ class ProbeRun(LoggedRun):
         super().__init__(job)
         assert job.trace is not None
         self._trace = job.trace
-        self._probed_before = job.ranking.probed_for if job.ranking else ()
-        self._known = [each for each in known if each.identity not in self._probed_before]
+        self._known = known  # what an earlier probe tried is in the log, and is not run again
         self._probe: Probe | None = None
         self._study: str | None = None
 
@@ -72,7 +74,7 @@ class ProbeRun(LoggedRun):
 
     def _back_off(self, needs: Needs, reason: str, began_s: float, now_s: float) -> None:
         """It is for the job's search to wait for the trace, and to say so."""
-        self.ranking = self._ranking_of(Conclusion("unknown"))
+        self.ranking = self._ranking_of(Conclusion("unread"))
 
     def _next_step(self) -> Subsequence | None:
         """None once it has come to a conclusion."""
@@ -85,12 +87,13 @@ class ProbeRun(LoggedRun):
 
     def _ranking_of(self, conclusion: Conclusion) -> Ranking:
         like = None if conclusion.cause is None else self._known[conclusion.cause].job
-        is_duplicate = conclusion.finding == "duplicate"
+        line, why = _RANKINGS[conclusion.finding]
+        before = self.job.ranking.probed_for if self.job.ranking else ()
         return Ranking(
-            line="duplicate" if is_duplicate else "novel",
-            why=_WHY[conclusion.finding].format(like=like),
-            like=like if is_duplicate else None,
-            probed_for=(*self._probed_before, *(each.identity for each in self._known)),
+            line=line,
+            why=f"a probe {why.format(like=like)}",
+            like=like if line == "duplicate" else None,
+            probed_for=tuple(sorted({*before, *(each.identity for each in self._known)})),
         )
 
     def _apply(self, entry: Entry) -> None:
