@@ -1,5 +1,12 @@
 from winnow.farm.launcher.server import RaftState
-from winnow.farm.launcher.standing import CURRENT_S, DeadEnds, Pace, is_dead_end
+from winnow.farm.launcher.standing import (
+    CURRENT_S,
+    SWAMPED_S,
+    DeadEnds,
+    Pace,
+    is_dead_end,
+    is_only_swamped,
+)
 from winnow.farm.store.roll_call import Report
 
 
@@ -64,3 +71,10 @@ def test_a_replica_that_moves_but_does_not_keep_up_is_behind() -> None:
     for second in range(20):
         pace.compare({"ledger": 50 * second}, at(100 * second, 100 * second), now_s=second)
     assert pace.behind(19) == {"ledger"}
+
+
+def test_writes_to_other_streams_do_not_excuse_a_frozen_one_for_ever() -> None:
+    unwritten_s = {"ledger": 1000.0, "blobs0": 1.0}
+    assert is_only_swamped("ledger", SWAMPED_S - 1, unwritten_s)
+    assert not is_only_swamped("ledger", SWAMPED_S + 1, unwritten_s)
+    assert is_only_swamped("blobs0", SWAMPED_S + 1, unwritten_s)

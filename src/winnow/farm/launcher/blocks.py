@@ -6,9 +6,11 @@ a checksum (8). NATS's checksum is ignored: the data carries one of our own.
 """
 
 import bisect
+import math
 import os
 import re
 import struct
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -71,6 +73,14 @@ def is_good(stored: Stored) -> bool:
 def blocks_in(folder: Path) -> list[Path]:
     """Oldest first. `folder` is a stream's, or a Raft group's."""
     return sorted(folder.glob("msgs/*.blk"), key=lambda path: (len(path.name), path.name))
+
+
+def seconds_since_written(folder: Path) -> float:
+    try:
+        # The clock may have been set back since.
+        return abs(time.time() - blocks_in(folder)[-1].stat().st_mtime)
+    except (IndexError, FileNotFoundError):
+        return math.inf
 
 
 def read_block(path: Path, stream: str) -> Block:

@@ -21,6 +21,10 @@ from winnow.farm.store.roll_call import Report
 CURRENT_S = 3.0
 # NATS undoes this many entries in about the time that a restart takes.
 SHORT_END = 2
+# A replica that others are ahead of, and that has not moved for this long, is stuck.
+STUCK_S = 30.0
+# In a swamped server, the ledger's messages wait half a minute or so behind those of the refill.
+SWAMPED_S = 300.0
 
 
 def is_superseded(stream: str, last_term: int, others: Sequence[Report]) -> bool:
@@ -57,6 +61,16 @@ class DeadEnds:
                 since_s[stream] = self._since_s.get(stream, now_s)
         self._states, self._since_s = states, since_s
         return {stream: now_s - at_s for stream, at_s in since_s.items()}
+
+
+def is_only_swamped(stream: str, unmoved_s: float, unwritten_s: Mapping[str, float]) -> bool:
+    """Whether a server that does not say how far it is may be at work, going by its blocks' ages.
+
+    A refill that comes faster than the disk can take it holds up every answer, for as long as it
+    lasts. A restart would only make it longer.
+    """
+    is_writing = min(unwritten_s.values()) < STUCK_S
+    return is_writing and min(unmoved_s, unwritten_s[stream]) < SWAMPED_S
 
 
 class Pace:

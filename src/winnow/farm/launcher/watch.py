@@ -3,15 +3,18 @@
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import time
 from collections.abc import Callable
 
 from winnow.farm.config import QUORUM
 from winnow.farm.launcher import raft_log, standing
+from winnow.farm.launcher.blocks import seconds_since_written
 from winnow.farm.launcher.disk import EVERYTHING, Disk
 from winnow.farm.launcher.scrub import ReplicaFiles, Scrub
 from winnow.farm.launcher.server import Monitor, RaftState, Replica, stream_settings
+from winnow.farm.launcher.standing import STUCK_S
 from winnow.farm.store.bus import BEACON, BEACON_EVERY_S
 from winnow.farm.store.interface import StoreError
 from winnow.farm.store.links import Link, NoAnswerError
@@ -21,8 +24,6 @@ from winnow.farm.store.streams import LEDGER, Group, Stream
 CHECK_EVERY_S = 0.5
 NEWEST_BLOCKS_EVERY_S = 2.0
 SCRUB_REST_S = 20.0
-# A replica that others are ahead of, and that has not moved for this long, is stuck.
-STUCK_S = 30.0
 LEADERLESS_S = 60.0
 
 logger = logging.getLogger(__name__)
@@ -70,6 +71,7 @@ class Watch:
         self._has_routes = False
         self._cache_is_bad = False
         self._led_at_s = self.began_s
+        self._silent_at_s = -math.inf  # when the server last failed to say how far it is
         self._leaderless_s = LEADERLESS_S * random.uniform(1, 2)  # so that stores take turns
         self._behind_since: dict[str, tuple[int, float]] = {}
         self._pace = standing.Pace([stream.name for stream in group.streams])
@@ -172,6 +174,7 @@ class Watch:
                 await self._take_standing()
             except NoAnswerError:
                 self._raft = {}
+                self._silent_at_s = time.monotonic()
             for name, replica in self.replicas.items():
                 if replica.raft_group and replica.last_sequence:
                     self._disk.raft_groups[name] = replica.raft_group
@@ -183,7 +186,7 @@ class Watch:
                 raise StopServerError("it dropped damaged messages of the ledger")
             holed_before = holed
             self._require_no_dead_end()
-            self._require_progress()
+            await self._require_progress()
             self._require_leaders()
             await self._hand_over_damaged()
             self._restart_in_turn()
@@ -219,7 +222,7 @@ class Watch:
             if age_s >= self._dead_end_s:
                 raise DeadEndError(f"its log of {name} ends in writes that were overruled")
 
-    def _require_progress(self) -> None:
+    async def _require_progress(self) -> None:
         """NATS answers a failed write or a bad file by freezing a stream until a restart."""
         serving = self._serving()
         for stream in self._group.streams:
@@ -229,10 +232,21 @@ class Watch:
             last_position, since_s = self._behind_since.get(stream.name, (-1, 0.0))
             if ahead < QUORUM - 1 or position != last_position:
                 self._behind_since[stream.name] = (position, time.monotonic())
-            elif time.monotonic() - since_s > STUCK_S:
+            elif await self._is_stuck(stream.name, time.monotonic() - since_s):
                 # If it has no routes, the fault is the network's and not the disk's.
                 suspect = (stream.name if replica else EVERYTHING) if self.in_touch else None
                 raise StopServerError(f"its replica of {stream.name} is stuck", suspect)
+
+    async def _is_stuck(self, stream: str, unmoved_s: float) -> bool:
+        if unmoved_s <= STUCK_S:
+            return False
+        if time.monotonic() - self._silent_at_s > STUCK_S:
+            return True
+        unwritten_s = {
+            name: await asyncio.to_thread(seconds_since_written, self._disk.stream_folder(name))
+            for name in self._files
+        }
+        return not standing.is_only_swamped(stream, unmoved_s, unwritten_s)
 
     def _require_leaders(self) -> None:
         """A last resort against faults in NATS itself, of which one has been seen."""
