@@ -1,6 +1,7 @@
 # The stores under load, and under faults
 
 All five stores and their clients were on one machine and one disk, with no coordinators or workers. Each figure is one run.
+[Separate machines, and larger stores](storage-on-separate-machines.md) came later.
 "Idle" is an 8-core VM that ran nothing else. "Busy" is 32 shared cores, at a load of 60 to 105.
 
 ## Speed
@@ -17,7 +18,7 @@ All five stores and their clients were on one machine and one disk, with no coor
 | `refill`: a wiped store is serving again, beside ingest and appends | 2.5 GB in 10 and 11 s | **5 GB in 30 s** |
 | all five killed, and serving again | 13 and 14 s | 13 s, with 5 GB |
 
-Nothing above 5.4 GB a store was tried. After a crash NATS reads every block, so that start will grow with the data. The
+Nothing above 5.4 GB a store was tried here. After a crash NATS reads every block, so that start will grow with the data. The
 kills here leave the page cache warm, which a real power cut would not.
 
 Appends share a route with the blobs' replication (see [returning-stores.md](returning-stores.md) for why). The table shows
@@ -32,14 +33,14 @@ it, a refill of 5 GB took 3.0 GiB. The likely cause is NATS's cache, which keeps
 ## A second group
 
 On one busy machine a second group adds nothing: 6.4 GB a minute, against 7.2 with one. To imitate separate machines,
-`--cores-per-group 2` pins each group to two cores of the idle VM. They still share its disk.
+each group was pinned to two cores of the idle VM, by an option that has since been removed. They still shared its disk.
 
 | Groups | GB a minute, two runs |
 |---|---|
 | 1 | 3.5, 4.3 |
 | 2 | 6.0, 5.1 |
 
-So ingest grows, by a fifth to two thirds here. It has not been measured on separate machines.
+So ingest grows, by a fifth to two thirds here.
 
 ## Faults
 
