@@ -11,8 +11,8 @@ from pathlib import Path
 
 from chaos.history import FILE_NAME, History, read_events
 from chaos.lab import Lab, isolate
-from chaos.load import FULL, LIGHT
-from chaos.nemesis import random_rounds
+from chaos.load import FLOOD, FULL, LIGHT
+from chaos.nemesis import at_random_groups, random_rounds
 from chaos.run import run
 from chaos.verdict import judge
 
@@ -22,7 +22,12 @@ def _arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--minutes", type=float, default=20, help="of random rounds")
     parser.add_argument("--rounds", nargs="+", help="play these instead; see chaos/nemesis.py")
-    parser.add_argument("--light", action="store_true", help="for two cores; judges no deadline")
+    load = parser.add_mutually_exclusive_group()
+    load.add_argument("--light", action="store_true", help="for two cores; judges no deadline")
+    load.add_argument(
+        "--flood", action="store_true", help="more look-alikes than there is room for"
+    )
+    parser.add_argument("--groups", type=int, default=1, help="of five stores each")
     parser.add_argument("--folder", type=Path, help="by default, out/chaos/SEED-TIME")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only check an earlier run")
     return parser.parse_args()
@@ -37,9 +42,10 @@ def main() -> int:
     folder = (arguments.folder or default).resolve()
     print(f"seed {arguments.seed}, in {folder}", flush=True)
     ends_s = time.monotonic() + 60 * arguments.minutes
-    drawn = itertools.takewhile(lambda _: time.monotonic() < ends_s, random_rounds(arguments.seed))
-    mix = LIGHT if arguments.light else FULL
-    lab = Lab(folder, mix.workers, is_isolated)
+    endless = at_random_groups(random_rounds(arguments.seed), arguments.groups, arguments.seed)
+    drawn = itertools.takewhile(lambda _: time.monotonic() < ends_s, endless)
+    mix = LIGHT if arguments.light else FLOOD if arguments.flood else FULL
+    lab = Lab(folder, mix.workers, is_isolated, arguments.groups)
     run(lab, mix, arguments.seed, arguments.rounds or drawn)
     if not _judge(folder, arguments.light):
         print(f"\nThe machines' disks are kept, in {folder / 'disks'}")

@@ -5,6 +5,10 @@ from msgspec import Struct
 OPEN_STATES = ("queued", "running")
 
 
+class Ranking(Struct, frozen=True):
+    line: str
+
+
 class Status(Struct, frozen=True, omit_defaults=True):
     job: str
     kind: str
@@ -21,11 +25,18 @@ class Status(Struct, frozen=True, omit_defaults=True):
     trace: str | None = None
     found_job: str | None = None
     owner: str | None = None
+    lane: str = "ordinary"
+    ranking: Ranking | None = None
     digest: str = ""  # of the whole answer, with the fields that are not kept here
 
     @property
     def is_open(self) -> bool:
         return self.state in OPEN_STATES
+
+    @property
+    def is_set_aside(self) -> bool:
+        """And waits for its next turn."""
+        return self.is_open and self.owner is None and self.ranking == Ranking("set-aside")
 
 
 class AttemptRow(Struct, frozen=True, omit_defaults=True):
@@ -37,6 +48,7 @@ class AttemptRow(Struct, frozen=True, omit_defaults=True):
     run_id: str = ""
     log: str | None = None
     ended_unix_s: float | None = None
+    is_probe: bool = False
 
 
 class VerdictRow(Struct, frozen=True):

@@ -62,6 +62,9 @@ class Audit:
         self._for_each({*traces, *found}, self._fetch)
         self._for_each([each for each in statuses if each.kind == "minimize"], self._read_job)
 
+    def follow_bugs(self, bugs: Iterable[str]) -> None:
+        self._for_each(bugs, lambda bug: self._insist(lambda: self._client().follow(bug)))
+
     def read_logs(self, statuses: tuple[Status, ...]) -> None:
         """Comes after the workers' notes are gathered: a job that has ended may still replay."""
         jobs = [status.job for status in statuses if status.kind == "minimize"]

@@ -21,12 +21,14 @@ from chaos.history import (
     Event,
     Examined,
     Fetched,
+    Followed,
     Inspected,
     Launched,
     Listed,
     Outcome,
     Polled,
     Recorder,
+    Regrouped,
     Submitted,
 )
 from winnow.minimize.certificate import log_name, read_certificate
@@ -131,6 +133,25 @@ class Client:
         call, body = self._send("GET", path)
         result = _read_result(body, parse_cover(original)) if call.is_ok else None
         return self._noted(Examined(call, job, result_id, result))
+
+    def sorted_bugs(self) -> list[str]:
+        call, body = self._send("GET", "/v1/bugs")
+        bugs = json.loads(body)["bugs"] if call.is_ok else []
+        return [each["bug"] for each in bugs if each["state"] != "unsorted"]
+
+    def merge(self, bug: str, into: str, key: str) -> Call:
+        request = msgspec.json.encode({"into": into})
+        call, _ = self._send("POST", f"/v1/bugs/{bug}/merge?key={key}", request)
+        return self._noted(Regrouped(call, bug, should_lead_to=into)).call
+
+    def undo_merge(self, bug: str, into: str, key: str) -> Call:
+        call, _ = self._send("POST", f"/v1/bugs/{into}/split?key={key}", b'{"jobs": []}')
+        return self._noted(Regrouped(call, bug, should_lead_to=bug)).call
+
+    def follow(self, bug: str) -> Followed:
+        call, body = self._send("GET", f"/v1/bugs/{bug}")
+        leads_to = json.loads(body)["bug"]["bug"] if call.is_ok else None
+        return self._noted(Followed(call, bug, leads_to))
 
     def sees_only_idle_workers(self) -> bool:
         call, body = self._send("GET", "/v1/farm")

@@ -21,6 +21,9 @@ FILE_NAME = "history.jsonl.zst"
 # The client that reads everything back once the faults are over.
 AUDITOR = "auditor"
 
+# Jobs look alike only if their targets have one name. Every other target is named by its label.
+FLOOD_TARGET = "flood"
+
 # Clocks are only ever skewed by whole hours, so that the true time can be worked out afterwards.
 SKEW_STEP_S = 3600
 
@@ -51,7 +54,7 @@ class Submitted(_Event, frozen=True):
     call: Call
     key: str
     sha256: str
-    label: str | None  # the name of its target; None if it asks for no job
+    label: str | None  # None if it asks for no job
     trace: str | None = None
     job: str | None = None
 
@@ -98,6 +101,20 @@ class Examined(_Event, frozen=True):
     job: str
     result_id: str | None = None
     result: Result | None = None
+
+
+class Regrouped(_Event, frozen=True):
+    """A merge of `bug` into another was asked for; or, if it should lead to itself, its undoing."""
+
+    call: Call
+    bug: str
+    should_lead_to: str
+
+
+class Followed(_Event, frozen=True):
+    call: Call
+    bug: str
+    leads_to: str | None = None
 
 
 class Planted(_Event, frozen=True):
@@ -154,7 +171,9 @@ class Stuck(_Event, frozen=True):
     at_s: float
 
 
-Request = Submitted | Launched | Polled | Listed | Fetched | Inspected | Examined
+Request = (
+    Submitted | Launched | Polled | Listed | Fetched | Inspected | Examined | Regrouped | Followed
+)
 Event = Request | Planted | ReplayStarted | ControllerStarts | Struck | Spell | Exited | Stuck
 
 Kind = TypeVar("Kind", bound=_Event)
@@ -195,6 +214,18 @@ class History:
         lists = [each for each in self.of(Listed) if each.is_complete]
         audited = [each.statuses for each in lists if each.call.client == AUDITOR]
         return {status.job: status for status in audited[-1]} if audited else {}
+
+    def final_labels(self) -> dict[str, str]:
+        """What each job was asked for as. A flood shares one target, so its bytes must tell."""
+        by_hash = {each.sha256: each.label for each in self.of(Submitted)}
+        by_trace = {
+            each.trace: by_hash.get(each.sha256) for each in self.of(Fetched) if each.sha256
+        }
+        return {
+            job: (status.target == FLOOD_TARGET and by_trace.get(status.trace or ""))
+            or status.target
+            for job, status in self.final_statuses().items()
+        }
 
     def final_logs(self) -> dict[str, JobLog]:
         audited = [each for each in self.of(Inspected) if each.call.client == AUDITOR]

@@ -58,7 +58,7 @@ def _may_isolate() -> bool:
 
 
 class Lab:
-    def __init__(self, folder: Path, workers: int, is_isolated: bool) -> None:
+    def __init__(self, folder: Path, workers: int, is_isolated: bool, groups: int = 1) -> None:
         self.folder = folder
         self.is_isolated = is_isolated
         for part in ("logs", "clocks", "networks"):
@@ -66,7 +66,8 @@ class Lab:
         if is_isolated:
             network.build_router()
         self.machines: list[Machine] = []
-        self.stores = self._add("store", 5)
+        self.stores = self._add("store", 5 * groups)
+        self.groups = [self.stores[first : first + 5] for first in range(0, 5 * groups, 5)]
         self.coordinators = self._add("coordinator", 3)
         self.workers = self._add("worker", workers)
         self._configure()
@@ -115,8 +116,9 @@ class Lab:
         stores = subprocess.run(command, capture_output=True, text=True)
         return f"not every store is whole: {stores.stdout}" if stores.returncode else None
 
-    def leader(self, of: str) -> Machine:
+    def leader(self, of: str, group: int = 1) -> Machine:
         """The store that last said in its log that it leads the `ledger`, or any of the `blobs`."""
+        of = of if group == 1 else "blobs"  # only the first has a ledger
 
         def claimed_at(store: Machine) -> bytes:
             with store.log.open("rb") as log:
@@ -124,7 +126,7 @@ class Lab:
                 claims = _LEADER.findall(log.read())
             return max((when for when, what in claims if what.decode() == of), default=b"")
 
-        return max(self.stores, key=claimed_at)
+        return max(self.groups[group - 1], key=claimed_at)
 
     def _add(self, role: Role, count: int) -> list[Machine]:
         for name in (f"{role}{number + 1}" for number in range(count)):

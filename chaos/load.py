@@ -12,11 +12,14 @@ from typing import NamedTuple
 
 from chaos import material
 from chaos.client import Access, Client
-from chaos.history import Call, Planted, Recorder, Submitted
+from chaos.history import FLOOD_TARGET, Call, Planted, Recorder, Submitted
 from chaos.material import Specimen
 
 _RETRY_S = 0.3
 _RECENT = 60
+# Such a search takes some 500 replays, and one is set aside after 400.
+_LONG_WIRES = 64
+_LONG_JOBS = 3
 
 
 class Mix(NamedTuple):
@@ -27,6 +30,7 @@ class Mix(NamedTuple):
     campaign_gap_s: float
     has_kestrel: bool
     workers: int  # that it takes to keep up
+    is_flood: bool = False  # all jobs look alike, a few are long, and bugs are merged and split
 
 
 FULL = Mix(
@@ -41,6 +45,8 @@ FULL = Mix(
 LIGHT = Mix(
     jobs=3, readers=6, uploaders=2, uploads_per_s=6, campaign_gap_s=8, has_kestrel=False, workers=3
 )
+# A farm of this size has room for 64 jobs. The rest are probed, moved up and set aside.
+FLOOD = FULL._replace(jobs=100, has_kestrel=False, is_flood=True)
 
 
 class Load:
@@ -52,13 +58,14 @@ class Load:
         self._mix = mix
         self._seed = seed
         self._starts = starts
-        self._specimens = _specimens(seed, mix.has_kestrel)
+        self._specimens = _specimens(seed, mix)
         self._is_over = threading.Event()
         self._acknowledged = threading.Condition()
         self._last_acknowledgement: Call | None = None
         self._clients: list[Future[None]] = []
         self.traces: list[str] = []
         self.jobs: list[str] = []
+        self.merged_bugs: list[str] = []
 
     def start(self) -> None:
         mix = self._mix
@@ -69,6 +76,8 @@ class Load:
             ("campaigner", self._launch_campaigns, 1),
             ("reader", self._read, mix.readers),
         ]
+        if mix.is_flood:
+            roles += [("plodder", self._submit_long_jobs, _LONG_JOBS), ("sorter", self._merge, 1)]
         pool = ThreadPoolExecutor(sum(count for _, _, count in roles))
         for name, role, count in roles:
             for number in range(count):
@@ -98,21 +107,23 @@ class Load:
                 return
             yield f"{client.name}-{self._seed}-{number}"
 
-    def _insist(self, client: Client, send: Callable[[], Call]) -> None:
-        """Repeats a request until it is done. Half of those that are refused are given up."""
-        is_in_doubt = False
+    def _insist(self, client: Client, send: Callable[[], Call]) -> bool:
+        """Repeats a request until it is done, and says if it was. Half the refused are given up."""
+        is_in_doubt = is_done = False
         while not self._is_over.is_set():
             call = send()
             if call.is_ok:
+                is_done = True
                 with self._acknowledged:
                     self._last_acknowledgement = call
                     self._acknowledged.notify_all()
                 if client.rng.random() < 0.8:
-                    return
+                    break
             is_in_doubt |= call.outcome != "refused"
             self._is_over.wait(_RETRY_S)
             if not is_in_doubt and client.rng.random() < 0.5:
-                return
+                break
+        return is_done
 
     def _submit(self, client: Client, send: Callable[[], Submitted]) -> Submitted | None:
         receipts: list[Submitted] = []
@@ -128,17 +139,27 @@ class Load:
         self._insist(client, send_and_keep)
         return receipts[0] if receipts else None
 
-    def _plant(self, client: Client, label: str) -> bytes:
-        specimen = client.rng.choice(self._specimens)
+    def _plant(self, specimen: Specimen, label: str) -> bytes:
         self._recorder.add(Planted(label, specimen.cause, specimen.is_certain))
-        return specimen.labelled(label, self._starts)
+        return specimen.labelled(label, self._starts, FLOOD_TARGET if self._mix.is_flood else None)
 
     def _submit_jobs(self, client: Client) -> None:
         for key in self._keys(client):
-            data = self._plant(client, key)
-            receipt = self._submit(client, partial(client.submit, data, key, key))
-            if receipt and receipt.job:
-                self._follow(client, receipt.job, data)
+            self._see_through(client, client.rng.choice(self._specimens), key)
+
+    def _submit_long_jobs(self, client: Client) -> None:
+        """Only into a full farm: one that was admitted at once would crawl along with the rest."""
+        specimen = material.tripwire_specimen(client.rng, wires=_LONG_WIRES, flaps=10)
+        while len(self.jobs) < self._mix.jobs and not self._is_over.wait(1):
+            pass
+        for key in self._keys(client):
+            self._see_through(client, specimen, key)
+
+    def _see_through(self, client: Client, specimen: Specimen, key: str) -> None:
+        data = self._plant(specimen, key)
+        receipt = self._submit(client, partial(client.submit, data, key, key))
+        if receipt and receipt.job:
+            self._follow(client, receipt.job, data)
 
     def _follow(self, client: Client, job: str, original: bytes) -> None:
         cancel_at_s = time.time() + client.rng.uniform(0, 30) if client.rng.random() < 0.06 else 0
@@ -158,7 +179,7 @@ class Load:
 
     def _submit_jobs_by_command(self, client: Client) -> None:
         for key in self._keys(client):
-            data = self._plant(client, key)
+            data = self._plant(client.rng.choice(self._specimens), key)
             receipt = self._submit(client, partial(client.submit_by_command, data, key, key))
             while receipt and receipt.job and not self._is_over.wait(5):
                 status = client.poll_by_command(receipt.job).status
@@ -185,6 +206,25 @@ class Load:
         self.jobs += answer.jobs
         return answer.call
 
+    def _merge(self, client: Client) -> None:
+        """No bug takes part twice, so where each should lead is beyond doubt."""
+        used: set[str] = set()
+        for key in self._keys(client):
+            unused = sorted(set(client.sorted_bugs()) - used)
+            if len(unused) >= 2:
+                bug, into = client.rng.sample(unused, 2)
+                used |= {bug, into}
+                self.merged_bugs.append(bug)
+                is_merged = self._insist(client, partial(client.merge, bug, into, key))
+                client.follow(bug)
+                if is_merged and client.rng.random() < 0.5:
+                    self._is_over.wait(client.rng.uniform(0, 10))
+                    self._insist(client, partial(client.undo_merge, bug, into, key))
+                    client.follow(bug)
+            if self.merged_bugs:
+                client.follow(client.rng.choice(self.merged_bugs))
+            self._is_over.wait(client.rng.uniform(0, 4))
+
     def _read(self, client: Client) -> None:
         """Readers differ thirtyfold in pace, and crowd around the newest jobs and traces."""
         rng = client.rng
@@ -207,7 +247,7 @@ def _recent(ids: list[str], rng: random.Random) -> str:
     return ids[-1 - int(min(len(ids), _RECENT) * rng.random() ** 2)]
 
 
-def _specimens(seed: int, has_kestrel: bool) -> list[Specimen]:
+def _specimens(seed: int, mix: Mix) -> list[Specimen]:
     rng = random.Random(seed)
     specimens = [
         material.tripwire_specimen(rng, wires=1, flaps=3),
@@ -215,7 +255,11 @@ def _specimens(seed: int, has_kestrel: bool) -> list[Specimen]:
         material.tripwire_specimen(rng, wires=3, flaps=15),
         material.tripwire_specimen(rng, wires=2, flaps=5, chance=0.75),
     ]
-    if not has_kestrel:
+    if mix.is_flood:
+        # Up to four causes can be known. With six, some jobs are always novel.
+        rare = [material.tripwire_specimen(rng, wires, flaps=5) for wires in (4, 5, 6)]
+        return specimens * 4 + rare
+    if not mix.has_kestrel:
         return specimens
     specimens.append(material.tripwire_specimen(rng, wires=6, flaps=60))
     # A replay of Kestrel costs some ten times as much, so it gets one job in sixteen.

@@ -29,11 +29,11 @@ class Specimen(NamedTuple):
     cause: tuple[int, ...]
     is_certain: bool  # the cause fails every time, and nothing else ever does
 
-    def labelled(self, label: str, starts: Path) -> bytes:
-        """A copy under a name of its own, by which its job can be told from all others."""
+    def labelled(self, label: str, starts: Path, name: str | None = None) -> bytes:
+        """A copy by which its job can be told from all others. Its target's name may be shared."""
         header = self.trace.header
         env = header.target.env | {"LABEL": label, "STARTS": str(starts)}
-        target = replace(header.target, name=label, env=env)
+        target = replace(header.target, name=name or label, env=env)
         return encode_trace(replace(self.trace, header=replace(header, target=target)))
 
 

@@ -1,13 +1,15 @@
 """Plays rounds of faults, one after another.
 
 A round is the name of a plot, such as `blackout`; or faults for different roles, which overlap,
-such as `old-disk:store+pause:coordinator+kill:worker`.
+such as `old-disk:store+pause:coordinator+kill:worker`. With `@2` after it, it is aimed at the
+second group of stores.
 """
 
 import random
 import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from chaos.checks.order import clock
 from chaos.faults import FAULTS
@@ -37,6 +39,13 @@ def random_rounds(seed: int) -> Iterator[str]:
         yield from rng.sample(rounds, len(rounds))
 
 
+def at_random_groups(rounds: Iterable[str], groups: int, seed: int) -> Iterator[str]:
+    """Mostly not the first, which every other run strikes."""
+    rng = random.Random(seed)
+    for name in rounds:
+        yield f"{name}@{rng.randint(2, groups)}" if groups > 1 and rng.random() < 0.7 else name
+
+
 class Nemesis:
     def __init__(self, lab: Lab, load: Load, recorder: Recorder, seed: int) -> None:
         self._lab = lab
@@ -46,17 +55,19 @@ class Nemesis:
 
     def play(self, rounds: Iterable[str]) -> None:
         """Leaves the farm whole, or else writes down why not."""
-        for number, name in enumerate(rounds):
+        for number, aimed in enumerate(rounds):
+            name, _, suffix = aimed.partition("@")
+            group = int(suffix or 1)
             if _needs_a_whole_farm(name) and not self.await_health():
                 return
-            print(f"{clock(time.time())} {name}", flush=True)
+            print(f"{clock(time.time())} {aimed}", flush=True)
             if name not in PLOTS:
                 with ThreadPoolExecutor() as pool:
                     parts = name.split("+")
-                    list(pool.map(self._strike, parts, [number] * len(parts)))
+                    list(pool.map(partial(self._strike, number, group), parts))
             elif self._can_do(name, PLOTS[name].needs_root):
-                PLOTS[name].play(self._stage(number, name))
-            self._stage(number, "lull").wait(0, 6)
+                PLOTS[name].play(self._stage(number, name, group))
+            self._stage(number, "lull", group).wait(0, 6)
         self.await_health()
 
     def await_health(self) -> bool:
@@ -74,27 +85,27 @@ class Nemesis:
             if ailment:
                 well_since_s = time.monotonic()
 
-    def _strike(self, part: str, number: int) -> None:
+    def _strike(self, number: int, group: int, part: str) -> None:
         name, role = part.split(":")
         if not self._can_do(name, FAULTS[name].needs_root):
             return
-        stage = self._stage(number, part)
-        victims = self._victims(role, stage.rng)
+        stage = self._stage(number, part, group)
+        victims = self._victims(role, stage)
         stage.wait(0, 3)
         if stage.rng.random() < 0.5:
             stage.await_acknowledgement()
         FAULTS[name].strike(stage, victims)
 
-    def _victims(self, role: str, rng: random.Random) -> list[Machine]:
-        lab = self._lab
+    def _victims(self, role: str, stage: Stage) -> list[Machine]:
+        lab, rng = self._lab, stage.rng
         if role == "worker":
             return rng.sample(lab.workers, max(1, len(lab.workers) // 3))
         count = rng.choice((1, 2))
         if role == "coordinator":
             return rng.sample(lab.coordinators, count)
-        stores = rng.sample(lab.stores, len(lab.stores))
+        stores = rng.sample(stage.stores, len(stage.stores))
         if aim := rng.choice(("ledger", "ledger", "blobs", None)):
-            stores.insert(0, stores.pop(stores.index(lab.leader(aim))))
+            stores.insert(0, stores.pop(stores.index(stage.leader(aim))))
         return stores[:count]
 
     def _can_do(self, name: str, needs_root: bool) -> bool:
@@ -103,9 +114,9 @@ class Nemesis:
             return False
         return True
 
-    def _stage(self, number: int, part: str) -> Stage:
+    def _stage(self, number: int, part: str, group: int) -> Stage:
         rng = random.Random(f"{self._seed} {number} {part}")
-        return Stage(self._lab, self._recorder, self._load.await_acknowledgement, rng)
+        return Stage(self._lab, self._recorder, self._load.await_acknowledgement, rng, group)
 
 
 def _needs_a_whole_farm(name: str) -> bool:

@@ -22,8 +22,8 @@ class Plot(NamedTuple):
 
 
 def _stores_led_by_the_leader(stage: Stage) -> list[Machine]:
-    leader = stage.lab.leader("ledger")
-    followers = [store for store in stage.lab.stores if store is not leader]
+    leader = stage.leader("ledger")
+    followers = [store for store in stage.stores if store is not leader]
     return [leader, *stage.rng.sample(followers, len(followers))]
 
 
@@ -109,7 +109,11 @@ def _lose_the_quorum(stage: Stage) -> None:
     count = stage.rng.choice((3, 3, 3, 4, 5))
     lost = stage.rng.choice((stores[:count], stores[-count:]))
     with _out_of_reach(stage, lost):
-        stage.hold_a_spell("no-quorum", lost, _REFUSING_S)
+        if stage.group == 1:
+            stage.hold_a_spell("no-quorum", lost, _REFUSING_S)
+        else:
+            # New traces may go to the first group. Those that are away must not seem to be gone.
+            stage.wait(_REFUSING_S, _REFUSING_S)
 
 
 def _run_out_of_room(stage: Stage) -> None:
@@ -133,7 +137,7 @@ def _lose_two(stage: Stage) -> None:
 
 
 def _kill_whoever_acknowledged(stage: Stage) -> None:
-    leaders = {stage.lab.leader("ledger"), stage.lab.leader("blobs")}
+    leaders = {stage.leader("ledger"), stage.leader("blobs")}
     stage.await_acknowledgement()
     with stage.killed([*stage.lab.coordinators, *leaders]):
         stage.wait(0, 5)
@@ -163,7 +167,7 @@ def _split_then_lose_two(stage: Stage) -> None:
 
 def _bridge(stage: Stage) -> None:
     """Two pairs of stores cannot reach each other, and both reach the fifth."""
-    stores = stage.rng.sample(stage.lab.stores, 5)
+    stores = stage.rng.sample(stage.stores, 5)
     with stage.partitioned(stores[:2], stores[3:]):
         stage.wait(10, 20)
 

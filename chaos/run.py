@@ -47,6 +47,7 @@ def _audit(lab: Lab, load: Load, recorder: Recorder, starts: Path) -> None:
     _await_empty_outboxes(lab, recorder)
     statuses = audit.await_the_jobs()
     audit.read_back(statuses, load.traces)
+    audit.follow_bugs(load.merged_bugs)
     notes: list[Event] = [*controller_starts([starts])]
     for worker in lab.workers:
         worker.keep_replay_lines()

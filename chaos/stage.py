@@ -35,11 +35,17 @@ class Stage:
         recorder: Recorder,
         await_acknowledgement: Callable[[], Call | None],
         rng: random.Random,
+        group: int = 1,
     ) -> None:
         self.lab = lab
+        self.group = group  # of stores, at which the faults are aimed
+        self.stores = lab.groups[group - 1]
         self.rng = rng
         self.await_acknowledgement = await_acknowledgement
         self._recorder = recorder
+
+    def leader(self, of: str) -> Machine:
+        return self.lab.leader(of, self.group)
 
     def note(self, fault: str, machines: Machines, detail: str = "") -> None:
         self._recorder.add(Struck(fault, names(machines), time.time(), detail))

@@ -5,12 +5,14 @@ from collections import Counter
 
 from chaos import checks
 from chaos.checks.deadlines import calls_to_refuse, standstills
+from chaos.checks.status import sightings_by_job
 from chaos.history import (
     ControllerStarts,
     Examined,
     Exited,
     History,
     Launched,
+    Regrouped,
     ReplayStarted,
     Struck,
     Submitted,
@@ -25,6 +27,7 @@ def figures(history: History) -> dict[str, object]:
     logs = history.final_logs().values()
     results = {each.result.sha256 for each in history.of(Examined) if each.result}
     refusals_s = [call.answered_s - call.sent_s for call in calls_to_refuse(history)]
+    regroupings = [each for each in history.of(Regrouped) if each.call.is_ok]
     return {
         "seconds": round(max(call.answered_s for call in calls) - calls[0].sent_s),
         "faults": faults.total(),
@@ -35,13 +38,27 @@ def figures(history: History) -> dict[str, object]:
         "jobs": dict(Counter(status.state for status in history.final_statuses().values())),
         "results examined": len(results),
         "attempts recorded": sum(len(log.attempts) for log in logs),
+        "  by probes": sum(row.is_probe for log in logs for row in log.attempts),
         "replays started": len(history.of(ReplayStarted)),
         "  seen by tripwires": sum(each.count for each in history.of(ControllerStarts)),
+        "jobs by their place in line": _places(history),
+        "merges and splits": len({(each.bug, each.should_lead_to) for each in regroupings}),
         "verdicts": sum(len(log.verdicts) for log in logs),
         "nodes that exited": dict(Counter(each.machine for each in history.of(Exited))),
         "refusals": _spread(refusals_s),
         "standstills with two lost": _spread([each.seconds for each in standstills(history)]),
     }
+
+
+def _places(history: History) -> dict[str, int]:
+    """How many jobs were ever seen in each line, and in each lane but the ordinary."""
+    places = {
+        (job, place)
+        for job, sightings in sightings_by_job(history).items()
+        for _, status in sightings
+        for place in (status.lane, status.ranking.line if status.ranking else "ordinary")
+    }
+    return dict(Counter(place for _, place in places if place != "ordinary"))
 
 
 def _spread(seconds: list[float]) -> str:

@@ -5,7 +5,7 @@ An unknown outcome is never held against the farm: a check speaks only of what i
 
 from collections.abc import Callable, Iterator
 
-from chaos.checks import admission, attempts, deadlines, endings, results, status, traces
+from chaos.checks import admission, attempts, bugs, deadlines, endings, results, status, traces
 from chaos.history import History
 
 Check = Callable[[History], Iterator[str]]
@@ -21,6 +21,7 @@ PROMISES: dict[str, Check] = {
     "no-work-without-quorum": admission.nothing_is_accepted_without_a_quorum,
     "accepted-work-is-kept": admission.accepted_work_is_kept,
     "requests-act-once": admission.a_request_acts_once_and_a_refused_one_never,
+    "merges-are-kept": bugs.a_bug_leads_where_it_was_last_put,
     "jobs-end-right": endings.every_job_ends_with_the_right_answer,
     "farm-recovers": endings.the_farm_recovers,
     "answers-are-documented": endings.every_answer_is_a_documented_one,

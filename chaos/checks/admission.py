@@ -31,13 +31,13 @@ def nothing_is_accepted_without_a_quorum(history: History) -> Iterator[str]:
 
 
 def accepted_work_is_kept(history: History) -> Iterator[str]:
-    final = history.final_statuses()
+    final, labels = history.final_statuses(), history.final_labels()
     for write in writes(history):
         count = write.count if isinstance(write, Launched) else int(write.label is not None)
         if write.call.is_ok and len(set(_jobs_of(write))) != count:
             yield f"{write.key} asked for {count} jobs, and got {_jobs_of(write)}"
         for job in _jobs_of(write):
-            if job not in final or final[job].target != write.label:
+            if job not in final or labels[job] != write.label:
                 yield f"job {job} was accepted ({told(write.call)}), and is not there at the end"
     for status in final.values():
         if status.kind == "campaign" and status.state == "done" and status.trace:
@@ -50,9 +50,10 @@ def a_request_acts_once_and_a_refused_one_never(history: History) -> Iterator[st
     by_key = defaultdict(list)
     for write in writes(history):
         by_key[write.key].append(write)
+    labels = history.final_labels()
     asked_for = Counter(
-        status.target
-        for status in history.final_statuses().values()
+        labels[job]
+        for job, status in history.final_statuses().items()
         if not status.submitted_by.startswith("campaign ")
     )
     for key, tries in by_key.items():

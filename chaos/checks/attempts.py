@@ -70,7 +70,7 @@ def no_attempt_runs_twice(history: History) -> Iterator[str]:
     for each in starts:
         if each.job in logs and (each.job, each.attempt, each.subsequence) not in known:
             yield f"{each.worker} ran attempt {each.attempt} of job {each.job}, which is unrecorded"
-    labels = {job: status.target for job, status in history.final_statuses().items()}
+    labels = history.final_labels()
     allowed = Counter(labels.get(job) for job, _ in recorded)
     for counted in history.of(ControllerStarts):
         if counted.label in allowed and counted.count > allowed[counted.label]:

@@ -52,6 +52,9 @@ def standstills(history: History) -> list[Standstill]:
         moments[start.job].append(at_s)
     sightings = sightings_by_job(history)
     moments["reads"] = [each.call.answered_s for seen in sightings.values() for each in seen]
+    for job, seen in sightings.items():
+        # While it is set aside it waits by design. Its clock runs again once it has been taken up.
+        moments[job] += [call.sent_s for call, status in seen if status.is_set_aside]
     longest = []
     for spell in (each for each in history.of(Spell) if each.kind == "two-lost"):
         ends_s = dict.fromkeys(("writes", "reads", "replays"), spell.ended_s)

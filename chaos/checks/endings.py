@@ -8,7 +8,7 @@ from chaos.history import Examined, History, Planted, Polled, Stuck
 
 
 def every_job_ends_with_the_right_answer(history: History) -> Iterator[str]:
-    final = history.final_statuses()
+    final, labels = history.final_statuses(), history.final_labels()
     if not final:
         yield "the jobs could not be listed at the end"
     planted = {each.label: each for each in history.of(Planted)}
@@ -18,8 +18,8 @@ def every_job_ends_with_the_right_answer(history: History) -> Iterator[str]:
         if status.state == "cancelled" and job in may_be_cancelled:
             continue
         result = results.get(status.result) if status.result else None
-        if flaw := _flaw(status, planted.get(status.target), result):
-            yield f"job {job} ({status.target}) {flaw}"
+        if flaw := _flaw(status, planted.get(labels[job]), result):
+            yield f"job {job} ({labels[job]}) {flaw}"
 
 
 def _flaw(status: Status, planted: Planted | None, result: Result | None) -> str:

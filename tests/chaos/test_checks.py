@@ -6,15 +6,26 @@ import pytest
 from msgspec.structs import replace
 
 from chaos import checks
-from chaos.answers import AttemptRow, JobLog, ReplayLog, ReportRow, Result, Status, VerdictRow
+from chaos.answers import (
+    AttemptRow,
+    JobLog,
+    Ranking,
+    ReplayLog,
+    ReportRow,
+    Result,
+    Status,
+    VerdictRow,
+)
 from chaos.history import (
     AUDITOR,
+    FLOOD_TARGET,
     SKEW_STEP_S,
     Call,
     ControllerStarts,
     Event,
     Examined,
     Fetched,
+    Followed,
     History,
     Inspected,
     Launched,
@@ -22,6 +33,7 @@ from chaos.history import (
     Outcome,
     Planted,
     Polled,
+    Regrouped,
     ReplayStarted,
     Spell,
     Struck,
@@ -63,6 +75,8 @@ GOOD: Events = {
     "done": Polled(call(15), "job", DONE),
     "spell": NO_QUORUM,
     "refused": Launched(call(30, "refused"), "other key", "campaign", 1),
+    "merged": Regrouped(call(50), "bug", should_lead_to="other"),
+    "followed": Followed(AUDIT, "bug", leads_to="other"),
     "listed": Listed(AUDIT, (DONE,), is_complete=True),
     "fetched": Fetched(AUDIT, "trace", "bytes"),
     "examined": Examined(AUDIT, "job", "result", RESULT),
@@ -108,6 +122,9 @@ DOCTORED: dict[str, list[Events]] = {
         result_with(replace(LOGS[0], shows_the_violation=False), *LOGS[1:]),
         result_with(replace(LOGS[0], inputs=(3, 4, 7)), *LOGS[1:]),
         log_with(lambda log: one_more_attempt(log, position=5)),
+        log_with(
+            lambda log: replace(log, attempts=(replace(ATTEMPTS[0], is_probe=True), *ATTEMPTS[1:]))
+        ),
         {"examined": Examined(AUDIT, "job", "result", replace(RESULT, original_run_id="run0"))},
         {"examined": Examined(replace(AUDIT, outcome="not-found"), "job", "result")},
     ],
@@ -151,7 +168,17 @@ DOCTORED: dict[str, list[Events]] = {
         ending(DONE, replace(DONE, job="ghost", target="campaign")),
         {"repeat": Submitted(call(3), "key", "bytes", "label", "trace", "another job")},
     ],
+    "merges-are-kept": [
+        {"followed": Followed(AUDIT, "bug", leads_to="bug")},
+        {"followed": Followed(call(60, "not-found"), "bug")},
+        {"undone": Regrouped(call(60), "bug", should_lead_to="bug")},
+        {
+            "undone": Regrouped(call(60, "refused"), "bug", "bug"),
+            "followed": Followed(AUDIT, "bug", "bug"),
+        },
+    ],
     "jobs-end-right": [
+        ending(replace(DONE, target=FLOOD_TARGET)) | {"planted": Planted("label", (3,), True)},
         ending(RUNNING),
         ending(replace(DONE, state="failed")),
         ending(replace(DONE, state="cancelled")),
@@ -172,6 +199,10 @@ HARMLESS: list[Events] = [
     {"overlapping": Polled(call(14.5), "job", RUNNING)},
     {"before the receipt": Fetched(call(1.5, "not-found"), "trace")},
     {"start": replace(START, unix_s=11 + SKEW_STEP_S)},
+    {
+        "maybe undone": Regrouped(call(60, "unknown"), "bug", "bug"),
+        "followed": Followed(AUDIT, "bug", "bug"),
+    },
     {"in doubt": Launched(call(50, "unknown"), "third", "maybe", 1)},
     {"repeat": Submitted(call(21), "key", "bytes", "label", "trace", "job")},
 ]
@@ -186,3 +217,15 @@ def test_what_the_promises_allow_is_not_held_against_the_farm(changes: Events) -
 def test_each_way_of_breaking_a_promise_is_caught(promise: str) -> None:
     for changes in DOCTORED[promise]:
         assert promise in broken_by(changes), changes
+
+
+@pytest.mark.parametrize(("owner", "is_late"), [(None, False), ("coordinator", True)])
+def test_a_job_that_was_set_aside_may_wait_only_until_it_is_taken_up(
+    owner: str | None, is_late: bool
+) -> None:
+    status = replace(RUNNING, owner=owner, ranking=Ranking("set-aside"))
+    events: list[Event] = [Spell("two-lost", 50, 86)]
+    for at_s in range(45, 95, 5):
+        events += [Polled(call(at_s), "job", status), Launched(call(at_s), f"{at_s}", "other", 1)]
+        events.append(replace(START, job="other", unix_s=at_s))
+    assert ("resumption-within-30-s" in checks.broken(History(events), checks.DEADLINES)) is is_late

@@ -4,21 +4,26 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from chaos.history import FILE_NAME, History, read_events
 from chaos.verdict import figures
 
-ROUNDS = (
-    "flipped-bit:store+pause:coordinator+full-disk:worker",
-    "blackout",
-    "destroy-the-holders",
-    "lose-the-quorum",
-    "mute:store+kill:coordinator+pause:worker",
-)
+ROUNDS = {
+    "aimed": ("blackout", "destroy-the-holders", "lose-the-quorum"),
+    "overlapping": (
+        "flipped-bit:store+clock-skew:coordinator+full-disk:worker",
+        "mute:store+pause:coordinator+power-loss:worker",
+        "old-disk:store+kill:coordinator+isolate:worker",
+        "slow-disk:store+deafen:coordinator+pause:worker",
+    ),
+}
 
 
-def test_a_farm_under_load_keeps_its_promises_through_faults(tmp_path: Path) -> None:
+@pytest.mark.parametrize("name", ROUNDS)
+def test_a_farm_under_load_keeps_its_promises_through_faults(name: str, tmp_path: Path) -> None:
     command = [sys.executable, "-m", "chaos", "--light", "--folder", str(tmp_path)]
-    subprocess.run([*command, "--rounds", *ROUNDS], cwd=Path(__file__).parents[2], check=True)
+    subprocess.run([*command, "--rounds", *ROUNDS[name]], cwd=Path(__file__).parents[2], check=True)
     counts = figures(History(read_events(tmp_path / FILE_NAME)))
     for what in ("faults", "traces acknowledged", "results examined", "replays started"):
         assert counts[what], f"the run had no {what}, so it shows nothing"

@@ -40,13 +40,14 @@ def test_a_violation_that_comes_while_winnow_keeps_freezing_is_no_hit(
     """Each freeze cuts the replicas off from each other, as the pruned partition would have."""
     pid = pool.submit(os.getpid).result()
     pool.submit(attempt, case.path, ()).result()  # so that the freezes are not spent on imports
-    answer = pool.submit(attempt, case.path, case.cause[1:])
-    while not answer.done():
-        os.kill(pid, signal.SIGSTOP)
-        time.sleep(0.5)
-        os.kill(pid, signal.SIGCONT)
-        time.sleep(0.03)
-    assert (answer.result().outcome, answer.result().violation) == ("inconclusive", None)
+    for _ in range(3):  # the freezes do not bring the violation on every time
+        answer = pool.submit(attempt, case.path, case.cause[1:])
+        while not answer.done():
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.5)
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(0.03)
+        assert (answer.result().outcome, answer.result().violation) == ("inconclusive", None)
 
 
 def test_a_replay_among_busy_programs_says_that_it_was_starved(

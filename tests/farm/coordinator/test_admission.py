@@ -37,6 +37,12 @@ def test_a_new_group_gets_its_first_few_going_on_a_full_farm() -> None:
     assert [admitted[job] for job in ("r1", "r2", "r3")] == ["front", "ordinary", "ordinary"]
 
 
+def test_a_new_group_gets_no_more_than_its_first_few_and_its_front_on_a_full_farm() -> None:
+    admitted = admit(_held("flood", LEAST_ACTIVE), backlog_of(*_waiting("rare", 10)), 8)
+    assert len(_in_lane(admitted, "ordinary")) == FIRST_FEW
+    assert len(admitted) == FIRST_FEW + LEAST_IN_FRONT
+
+
 def test_nothing_is_probed_or_moved_up_while_there_is_room() -> None:
     admitted = admit([], backlog_of(*results("flood"), *_waiting("flood", 200)), 600)
     assert len(_in_lane(admitted, "ordinary")) == len(admitted) == 200

@@ -65,7 +65,11 @@ async def test_blobs_are_written_whole_chunks_at_a_time_and_only_once(rig: Rig) 
     assert list(info["state"]["subjects"].values()) == [1, 1, 1, 1]
 
 
-async def test_blobs_stay_off_the_ledger_s_route_and_reads_off_all_routes(rig: Rig) -> None:
+async def test_blobs_are_replicated_on_the_system_s_route_and_read_off_every_route(
+    rig: Rig,
+) -> None:
+    """The ledger is replicated there too, so an append may queue behind a blob."""
+
     async def routed_bytes(*accounts: str) -> int:
         routes = [
             route for each in await ask_every_server(rig, "ROUTEZ") for route in each["routes"]
