@@ -74,7 +74,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=1000)
     parser.add_argument("--jobs", type=int, default=5800)
     parser.add_argument("--inputs", type=int, default=2000, help="in each trace")
-    parser.add_argument("--replay-s", type=float, default=0.4)
+    parser.add_argument("--replay-s", type=float, default=0.45)
     parser.add_argument("--seconds", type=float, default=60)
     arguments = parser.parse_args()
     with local_farm(0) as rig, ThreadPoolExecutor(50) as pool:
@@ -109,7 +109,7 @@ def main() -> None:
             f" workers in replays {busy:.1%} of the time"
         )
         print(describe_gaps(sightings, from_s, to_s))
-        print(f"{len(view.shares)} jobs active; by state: {view.jobs}")
+        print(f"jobs by state: {view.jobs}")
         print(_describe_results(listed, dict(zip(jobs, bugs, strict=True))))
         print(
             f"coordinators: {', '.join(f'{load:.0%}' for load in loads)} of a core;"

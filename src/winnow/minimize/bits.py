@@ -30,6 +30,8 @@ class Bits:
             for number in numbers.tolist() if isinstance(numbers, np.ndarray) else numbers:
                 mask |= 1 << number
             return cls(mask)
+        if not isinstance(numbers, np.ndarray):
+            numbers = np.fromiter(numbers, np.intp, len(numbers))
         packed = np.packbits(np.bincount(numbers).astype(np.bool_), bitorder="little")
         return cls(int.from_bytes(packed.tobytes(), "little"))
 
@@ -39,6 +41,12 @@ class Bits:
         return flags.view(np.bool_).nonzero()[0]
 
     def sorted(self) -> tuple[int, ...]:
+        if len(self) <= _FEW:
+            numbers, rest = [], self.mask
+            while rest:
+                numbers.append(rest.bit_length() - 1)
+                rest ^= 1 << numbers[-1]
+            return tuple(reversed(numbers))
         shared = _numbers_below(1 << self.mask.bit_length().bit_length())
         return tuple(shared[self.indices()].tolist())
 

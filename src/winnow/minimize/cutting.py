@@ -23,7 +23,7 @@ Member = TypeVar("Member", bound=Hashable)
 # A part this likely to be needed is left out of no more cuts.
 _PINNED_AT = 0.75
 # Beyond this many replays at once, each tells less than the one before.
-_NEEDED_WIDTH = 12
+NEEDED_WIDTH = 12
 # A miss with something that the lead does not have may be due to that, and not to what it lacked.
 _UNMASKED_SHARE = 0.8
 # A cut that is this likely to pass is given all the tries that it needs at once.
@@ -64,7 +64,7 @@ class Cutting:
             trial = self._trial_of(cut)
             before = agenda.pending(trial)
             tries = trial.tries + min(before + 1, _MOST_AT_ONCE)
-            is_open |= agenda.want(trial, tries, speculative=agenda.width >= _NEEDED_WIDTH)
+            is_open |= agenda.want(trial, tries, speculative=agenda.width >= NEEDED_WIDTH)
             asked += agenda.pending(trial) - before
             refused += agenda.pending(trial) == before
             belief.suppose(cut.left_out, miss)

@@ -17,6 +17,7 @@ MOST_TRIES = 24
 # A subsequence that is always inconclusive must not hold the search up for ever.
 _INCONCLUSIVE_AS_ONE_MISS = 3
 _MISSES_OF_A_FEEBLE_LEAD = 8
+_MOST_UNTRIED = 48
 # The odds, as a logarithm, at which a question counts as answered.
 _RULED_OUT = math.log(50)
 _TRUSTED = math.log(90)
@@ -49,7 +50,7 @@ class Trial:
 
     def __post_init__(self) -> None:
         self.inputs = Bits.of(self.subsequence.inputs)
-        self.gaps_s = sum(gap.seconds for gap in self.subsequence.gaps)
+        self.gaps_s = sum([gap.seconds for gap in self.subsequence.gaps])
 
     @property
     def size(self) -> tuple[int, float]:
@@ -133,11 +134,17 @@ class Evidence:
         self.strayed_after: set[int] = set()  # inputs after which another violation came
         self.last_inconclusive: Attempt | None = None
         self._trials: dict[Subsequence, Trial] = {}
+        self._untried: dict[Subsequence, Trial] = {}  # only to save making them again
         self._of_inputs: set[Trial] = set()
         self._by_identity: dict[str, Trial] = {}
 
     def trial(self, subsequence: Subsequence) -> Trial:
-        return self._trials.get(subsequence) or Trial(subsequence)
+        trial = self._trials.get(subsequence) or self._untried.get(subsequence)
+        if trial is None:
+            if len(self._untried) >= _MOST_UNTRIED:
+                self._untried.clear()
+            trial = self._untried[subsequence] = Trial(subsequence)
+        return trial
 
     def record(self, entry: Entry) -> None:
         match entry:
@@ -155,7 +162,9 @@ class Evidence:
                 self._by_identity[identity].verdict = verdict
 
     def _add(self, subsequence: Subsequence) -> Trial:
-        trial = self._trials[subsequence] = Trial(subsequence, rank=len(self._trials))
+        trial = self._untried.pop(subsequence, None) or Trial(subsequence)
+        trial.rank = len(self._trials)
+        self._trials[subsequence] = trial
         if subsequence.orderings is None and subsequence.switches is None:
             self.input_trials.append(trial)
             self._of_inputs.add(trial)

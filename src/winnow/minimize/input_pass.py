@@ -110,6 +110,8 @@ class InputPass:
 
     def _detour(self) -> Trial:
         """The whole trace, less the bursts at which another violation has cut a replay short."""
+        if not self._evidence.strayed_after:
+            return self.lead
         strayed = (self._inputs.get(number) for number in self._evidence.strayed_after)
         bursts = {each.burst for each in strayed if each is not None}
         bursts.discard(max((each.burst for each in self._inputs.values()), default=0))

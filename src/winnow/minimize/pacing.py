@@ -5,6 +5,8 @@ alive as filler, unless the noise is traded for gaps.
 """
 
 import math
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -52,24 +54,52 @@ class Timeline:
         inputs_s = self.input_cost_s * len(subsequence.inputs)
         return self.empty_cost_s + min(inputs_s + gaps_s, _SLACK * self.end_s)
 
-    def arrivals_s(self, lead: Subsequence) -> dict[int, float]:
-        """About when each of a lead's inputs comes in its replay, and END. It errs towards late."""
-        gaps_s = {gap.before: gap.seconds for gap in lead.gaps}
-        arrivals_s, elapsed_s = {}, 0.0
-        for previous, number in zip((None, *lead.inputs), (*lead.inputs, END), strict=True):
+    def at_same_pace(self, lead: Subsequence, kept: tuple[int, ...], total_s: float) -> Subsequence:
+        """Some of a lead's inputs, as far apart in time, by gaps of no more than `total_s` in all.
+
+        The latest gaps come first: most timers that matter still run shortly before the end.
+        """
+        lead_gaps_s = {gap.before: gap.seconds for gap in lead.gaps}
+        gaps = []
+        for last_kept, number in zip((*reversed(kept), None), (END, *reversed(kept)), strict=True):
+            if total_s < _GAP_STEP_S / 2:
+                break
+            first = 0 if last_kept is None else bisect_right(lead.inputs, last_kept)
+            end = len(lead.inputs) if number == END else bisect_left(lead.inputs, number)
+            seconds = lead_gaps_s.get(number, 0.0)
+            if first < end:
+                pruned = lead.inputs[first:end]
+                stretch = zip((last_kept, *pruned), (*pruned, number), strict=True)
+                most_s = min(self._at_s(number) - self._at_s(last_kept), total_s)
+                seconds = _SLACK * self._elapsed_s(stretch, lead_gaps_s, most_s)
+            if seconds >= _GAP_STEP_S:
+                steps = math.ceil(round(seconds / _GAP_STEP_S, 6))
+                seconds = round(min(steps * _GAP_STEP_S, total_s), 2)
+                total_s -= seconds
+                if seconds >= _GAP_STEP_S:
+                    gaps.append(Gap(number, seconds))
+        return Subsequence(kept, gaps=tuple(sorted(gaps, key=_position)))
+
+    def _elapsed_s(
+        self, steps: Iterable[tuple[int | None, int]], gaps_s: dict[int, float], most_s: float
+    ) -> float:
+        elapsed_s = 0.0
+        for previous, number in steps:
             filler_s = _FILLER_SLACK * self._unforced_s(previous, number)
-            arrivals_s[number] = elapsed_s = elapsed_s + max(gaps_s.get(number, 0.0), filler_s)
-        return arrivals_s
+            elapsed_s += max(gaps_s.get(number, 0.0), filler_s)
+            if elapsed_s >= most_s:
+                return most_s
+        return elapsed_s
 
     def with_its_last_timers(self, subsequence: Subsequence) -> Subsequence:
         """Ends no sooner after any of its latest inputs than the recording did."""
-        agos_s = (self.end_s - self.at_s(number) for number in subsequence.inputs)
+        agos_s = (self.end_s - self._at_s(number) for number in subsequence.inputs)
         ago_s = max((each for each in agos_s if each <= self.last_timer_s), default=0.0)
         seconds = round(_SLACK * ago_s, 1)
         is_longer = all(seconds > gap.seconds for gap in subsequence.gaps if gap.before == END)
         return with_time_at_the_end(subsequence, seconds) if seconds and is_longer else subsequence
 
-    def at_s(self, number: int | None) -> float:
+    def _at_s(self, number: int | None) -> float:
         if number is None:
             return 0.0
         return self.end_s if number == END else self.inputs[number].at_s
@@ -79,43 +109,8 @@ class Timeline:
         wait_s = 0.0 if number == END else self.inputs[number].wait_s
         if previous is None:
             return wait_s
-        until_s = min(self.at_s(number), self._settled_s[self.inputs[previous].burst] + wait_s)
-        return max(0.0, until_s - self.at_s(previous))
-
-
-class Pace:
-    """How far apart in time a lead's inputs are."""
-
-    def __init__(self, lead: Subsequence, timeline: Timeline) -> None:
-        self._timeline = timeline
-        self._gaps_s = {gap.before: gap.seconds for gap in lead.gaps}
-        self._arrivals_s = timeline.arrivals_s(lead)
-        self._previous = dict(zip((*lead.inputs, END), (None, *lead.inputs), strict=True))
-
-    def keep(self, kept: tuple[int, ...], total_s: float) -> Subsequence:
-        """Some of the inputs, just as far apart, by gaps that add up to no more than `total_s`.
-
-        The latest gaps come first: most timers that matter still run shortly before the end.
-        """
-        gaps = []
-        for last_kept, number in zip((*reversed(kept), None), (END, *reversed(kept)), strict=True):
-            if total_s < _GAP_STEP_S / 2:
-                break
-            seconds = round(min(self._gap_s(last_kept, number), total_s), 2)
-            total_s -= seconds
-            if seconds >= _GAP_STEP_S:
-                gaps.append(Gap(number, seconds))
-        return Subsequence(kept, gaps=tuple(sorted(gaps, key=_position)))
-
-    def _gap_s(self, last_kept: int | None, number: int) -> float:
-        seconds = self._gaps_s.get(number, 0.0)
-        if self._previous[number] != last_kept:
-            since_s = 0.0 if last_kept is None else self._arrivals_s[last_kept]
-            recorded_s = self._timeline.at_s(number) - self._timeline.at_s(last_kept)
-            seconds = _SLACK * min(self._arrivals_s[number] - since_s, recorded_s)
-        if seconds < _GAP_STEP_S:
-            return 0.0
-        return round(math.ceil(round(seconds / _GAP_STEP_S, 6)) * _GAP_STEP_S, 2)
+        until_s = min(self._at_s(number), self._settled_s[self.inputs[previous].burst] + wait_s)
+        return max(0.0, until_s - self._at_s(previous))
 
 
 def with_time_at_the_end(subsequence: Subsequence, seconds: float) -> Subsequence:

@@ -9,7 +9,7 @@ import numpy as np
 from winnow.minimize.belief import Floats
 from winnow.minimize.bits import Bits, Indices
 from winnow.minimize.outline import Outline
-from winnow.minimize.pacing import Pace, Timeline
+from winnow.minimize.pacing import Timeline
 from winnow.replay.attempt import Subsequence
 
 _OPENING_SIZES = (3, 6, 10, 16, 26)
@@ -43,7 +43,9 @@ class Parts:
         """The members of all other parts."""
         is_kept = np.ones(len(self), np.bool_)
         is_kept[left_out] = False
-        return Bits.of(self._members[is_kept[self._positions]])
+        kept = Bits.of(self._members[is_kept[self._positions]])
+        self._touched[self.members.mask ^ kept.mask] = left_out.copy()  # for when it has been tried
+        return kept
 
     def touched_by(self, mask: int) -> Indices:
         """The parts that hold any of these members."""
@@ -137,7 +139,7 @@ class LeadInputs:
         """With `pace_s`, it keeps the lead's pace by gaps that add up to no more than that."""
         if pace_s is None:
             return Subsequence(kept.sorted())
-        return self._pace.keep(kept.sorted(), pace_s)
+        return self._timeline.at_same_pace(self.lead, kept.sorted(), pace_s)
 
     def each_less_one(self, pace_s: float | None) -> list[Subsequence]:
         """Without each input in turn, and then without each pair."""
@@ -156,10 +158,6 @@ class LeadInputs:
                 for both in islice(spellings, len(self._numbers))
             ]
         return self._patient[pace_s]
-
-    @cached_property
-    def _pace(self) -> Pace:
-        return Pace(self.lead, self._timeline)
 
     @cached_property
     def _pair_positions(self) -> Indices:

@@ -19,6 +19,8 @@ PRESENT_S = 2.5
 # More jobs at once than this would only make each of them slower, and every worker's cache colder.
 LEAST_ACTIVE = 64
 WORKERS_FOR_EACH_JOB = 3
+# A plan costs about the same however many workers it serves, so past this, jobs get more each.
+MANY_ACTIVE, WORKERS_FOR_EACH_OF_MANY = 220, 5
 # However long the queue, a group gets this many jobs going.
 FIRST_FEW = 3
 # These two count the workers of a whole group, of which a lane gets a half or a third. So a probe
@@ -77,7 +79,8 @@ def admit(held: Iterable[Job], backlog: Backlog, workers: int) -> dict[str, Lane
     campaign_room = max(workers + FIRST_FEW - going.pop((CAMPAIGNS, "ordinary"), 0), 0)
     campaigns = islice(backlog.in_turn(CAMPAIGNS), campaign_room)
     groups = [group for group in backlog.groups if group != CAMPAIGNS]
-    room = max(LEAST_ACTIVE, workers // WORKERS_FOR_EACH_JOB) - going.total()
+    most = min(workers // WORKERS_FOR_EACH_JOB, MANY_ACTIVE)
+    room = max(LEAST_ACTIVE, most, workers // WORKERS_FOR_EACH_OF_MANY) - going.total()
     crowded = backlog.crowded(set(_by_turns(going, backlog, groups, room, but_for=())))
 
     admitted: dict[str, Lane] = {}

@@ -110,6 +110,7 @@ class Dispatcher:
         elif call.serial <= worker.call.serial:
             return
         worker.call, worker.heard_s = call, now_s
+        self._plan_the_late(now_s)
         self._idle.pop(call.worker, None)
         if worker.duty is not None:
             self._hear_of(worker.duty, call, now_s)
@@ -130,10 +131,9 @@ class Dispatcher:
             for name, (run, at_s) in self._written_off.items()
             if now_s - at_s < FORGIVE_WITHIN_S
         }
-        self._planner.earn(now_s)
         cut_lingering_short(holding.run for holding in self._holdings.values())
-        late = [self._holdings[run.job.job] for run in self._planner.late]
-        for holding in dict.fromkeys([*late, *self._holdings.values()]):
+        self._plan_the_late(now_s)
+        for holding in self._holdings.values():
             self._review(holding, now_s)
         self._reckon(now_s)
         self.place_idle(now_s)
@@ -284,6 +284,11 @@ class Dispatcher:
         self._count_wants(holding)
         if run.unsaved or run.failure is not None or run.is_standing_back:
             self.changed.add(run.job.job)
+
+    def _plan_the_late(self, now_s: float) -> None:
+        self._planner.earn(now_s)
+        while self._planner.late and self._planner.has_time:
+            self._review(self._holdings[next(iter(self._planner.late)).job.job], now_s)
 
     def _stop_unwanted(self, holding: Holding, numbers: list[int]) -> None:
         for duty in holding.duties.values():

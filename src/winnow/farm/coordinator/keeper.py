@@ -170,7 +170,7 @@ class Keeper:
                 progress, is_over = replace(progress, ranking=run.ranking), True
             await self._save(run)
             least_s, most_s = COUNT_EVERY_S
-            is_due = loop.time() - counted_s >= min(max((counted_s - began_s) / 4, least_s), most_s)
+            is_due = loop.time() - counted_s >= min(max((counted_s - began_s) / 2, least_s), most_s)
             is_news = shown is None or replace(shown, replays=progress.replays) != progress
             if is_over or is_news or (is_due and progress != shown):
                 await self._show(progress, run.worker_s, is_over)

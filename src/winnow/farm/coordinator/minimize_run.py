@@ -31,13 +31,13 @@ from winnow.farm.messages import (
 )
 from winnow.minimize.agenda import Ask
 from winnow.minimize.causes import cause_of
+from winnow.minimize.cutting import NEEDED_WIDTH
 from winnow.minimize.entries import Certificate, Closed, Reported, Started
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import for_a_batch
 
 # How long asks are used after an answer has made them stale: at no strain, and at the most.
 STALE_FOR_S = (0.25, 2.0)
-MOST_AHEAD = 4  # rounds of replays
 # A plan takes time in proportion to this product, and nothing else runs meanwhile. Without a bound,
 # a huge trace would have each coordinator in turn taken for dead.
 ASKS_TIMES_INPUTS = 300_000
@@ -72,6 +72,7 @@ class MinimizeRun(LoggedRun):
         self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}
         self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
         self._answers = 0  # since then
+        self._is_asked_out = False  # the search had use for fewer slots than it was offered
         self.close_at_s = math.inf  # finite once only the extra result is being sought
 
     @property
@@ -90,8 +91,12 @@ class MinimizeRun(LoggedRun):
         planned_slots, planned_s = self._planned
         least_s, most_s = STALE_FOR_S
         is_due = now_s - planned_s >= least_s + strain * (most_s - least_s)
+        if strain and now_s < self.close_at_s < math.inf and not self.tasks:
+            return False  # nobody waits for the smaller topology
         if self._answers:
-            return is_due or not self._asks[False]
+            # One more answer seldom opens a new question, so under strain it waits for several.
+            is_early = self._is_asked_out and self._answers < strain * self.tasks
+            return is_due or not (self._asks[False] or is_early)
         return is_due and (slots > planned_slots or now_s > self.close_at_s)
 
     def plan(self, slots: int, now_s: float, strain: float) -> list[int]:
@@ -103,9 +108,11 @@ class MinimizeRun(LoggedRun):
         assert search is not None
         if now_s > self.close_at_s:
             self._record(Closed())
-        ahead = min(self._answers + 1, math.ceil(strain * MOST_AHEAD * slots))
+        # Any further ahead, the asks would be speculative, and a busy farm has no use for those.
+        ahead = min(2 * self._answers + 1, math.ceil(strain * max(NEEDED_WIDTH - slots, 0)))
         most = len(search.ledger.running) + self._most_asks
-        while (plan := search.plan(min(slots + ahead, most))).entries:
+        offered = min(slots + ahead, most)
+        while (plan := search.plan(offered)).entries:
             for entry in plan.entries:
                 self._record(entry)
         if search.ledger.finished is not None:
@@ -116,6 +123,7 @@ class MinimizeRun(LoggedRun):
         self._asks = {False: deque(), True: deque()}
         for ask in plan.start:
             self._asks[ask.speculative and not needs_all].append(ask)
+        self._is_asked_out = len(search.ledger.running) + len(self._asks[False]) < offered
         if plan.start and not self.cost_s:
             self.cost_s = plan.start[0].cost_s
         return list(plan.stop)

@@ -27,9 +27,13 @@ from winnow.trace.errors import BadInputError
 logger = logging.getLogger(__name__)
 
 TICK_S = 0.1
+# A tick looks at every job, so with very many it comes less often. Workers do not wait for it.
+TICK_S_FOR_EACH_JOB, LONGEST_TICK_S = 0.001, 0.25
+# Calls that come faster than this are taken together, and so are the writes that follow from them.
+ANSWER_EVERY_S = 0.01
 ROLL_EVERY_S = 0.5
 # A read of the ledger costs a write, so without news it is only a safeguard against lost news.
-READ_EVERY_S = (0.1, 2.0)
+READ_EVERY_S = 2.0
 # A coordinator that cannot read the ledger for this long falls silent, so that others take over.
 STALE_S = 10.0
 MAX_CLAIMS_AT_ONCE = 50
@@ -56,6 +60,8 @@ class Coordinator:
         self.worker_time = WorkerTime(round(messages.CALL_EVERY_S / TICK_S))
         self._limits = limits
         self._keepers: dict[str, tuple[Keeper, asyncio.Task[None]]] = {}
+        self._calls: list[Call] = []
+        self._has_calls = asyncio.Event()
         self._findings: set[str] = set()
         self._outgoing: asyncio.Queue[tuple[str, bytes]] = asyncio.Queue()
         self._tasks = asyncio.TaskGroup()
@@ -63,11 +69,17 @@ class Coordinator:
         self._newest_write = EMPTY  # of a job's record, by anyone
         self._has_news = asyncio.Event()
         self._announced = EMPTY
+        self._own_bulletin = b""  # the latest, which need not be decoded when it comes back
         self._at_work: set[str] = set()  # coordinators and stores
 
     @property
     def is_current(self) -> bool:
         return self._read_s is not None and _now_s() - self._read_s < STALE_S
+
+    @property
+    def _tick_s(self) -> float:
+        jobs = len(self.dispatcher.scheduler.claims)
+        return min(max(TICK_S, jobs * TICK_S_FOR_EACH_JOB), LONGEST_TICK_S)
 
     def present(self) -> list[str]:
         """The coordinators that have been heard lately."""
@@ -83,14 +95,14 @@ class Coordinator:
             await bus.subscribe(messages.BULLETINS, self._on_bulletin)
             await bus.subscribe(messages.NEWS, self._on_news)
             self._tasks.create_task(self._keep_reading())
+            self._tasks.create_task(self._keep_answering())
             self._tasks.create_task(self._keep_ticking())
             while True:
                 await bus.publish(*await self._outgoing.get())
 
     async def _keep_reading(self) -> None:
-        least_s, most_s = READ_EVERY_S
         while True:
-            is_due = self._read_s is None or _now_s() - self._read_s > most_s
+            is_due = self._read_s is None or _now_s() - self._read_s > READ_EVERY_S
             try:
                 if is_due or self._newest_write > self.catalog.read_up_to:
                     await self.catalog.refresh()
@@ -101,7 +113,7 @@ class Coordinator:
                 await asyncio.sleep(RETRY_S)
             else:
                 self._take_jobs()
-                await self._await_news(least_s)
+                await self._await_news(self._tick_s)
 
     async def _await_news(self, least_s: float) -> None:
         """Returns when there is news and the last read is so long ago, or soon in any case."""
@@ -111,6 +123,20 @@ class Coordinator:
             with suppress(TimeoutError):
                 async with asyncio.timeout(least_s):
                     await self._has_news.wait()
+
+    async def _keep_answering(self) -> None:
+        while True:
+            await self._has_calls.wait()
+            self._has_calls.clear()
+            calls, self._calls = self._calls, []
+            for call in calls:
+                self.worker_time.count(call.spent_s)
+                try:
+                    self.dispatcher.hear(call, _now_s())
+                except Exception:
+                    logger.exception("a call from %s could not be handled", call.worker)
+            self._act()
+            await asyncio.sleep(ANSWER_EVERY_S)
 
     async def _keep_ticking(self) -> None:
         rolled_s = float("-inf")
@@ -125,10 +151,11 @@ class Coordinator:
                 rolled_s = now_s
                 self._outgoing.put_nowait((messages.ROLL, self.session.encode()))
             if self.is_current and (is_roll_due or self._keepers or self.dispatcher.workers):
-                self._outgoing.put_nowait((messages.BULLETINS, msgspec.msgpack.encode(bulletin)))
+                self._own_bulletin = msgspec.msgpack.encode(bulletin)
+                self._outgoing.put_nowait((messages.BULLETINS, self._own_bulletin))
             self._announce()
             self._act()
-            await asyncio.sleep(TICK_S)
+            await asyncio.sleep(self._tick_s)
 
     def _look_for_losses(self, now_s: float) -> None:
         stores = self.storage.health().stores
@@ -193,6 +220,9 @@ class Coordinator:
         self._has_news.set()
 
     def _on_bulletin(self, data: bytes) -> None:
+        if data == self._own_bulletin:
+            self.peers.heard(self.session, _now_s())
+            return
         bulletin = _bulletin_decoder.decode(data)
         self.peers.heard(bulletin.session, _now_s())
         if bulletin.session != self.session:
@@ -207,9 +237,8 @@ class Coordinator:
             logger.warning("a worker's message makes no sense (another version?): %s", error)
             return
         if isinstance(message, Call):
-            self.worker_time.count(message.spent_s)
-            self.dispatcher.hear(message, _now_s())
-            self._act()
+            self._calls.append(message)
+            self._has_calls.set()
         elif message.trace not in self._findings and len(self._findings) < MAX_FINDINGS_AT_ONCE:
             self._findings.add(message.trace)
             self._spawn(self._take_finding(message))

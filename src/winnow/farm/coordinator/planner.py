@@ -11,9 +11,20 @@ from collections.abc import Callable
 from winnow.farm.coordinator.minimize_run import MinimizeRun
 from winnow.farm.coordinator.runs import Run
 
-PLANNING_PART = 0.25
-MOST_CREDIT_S = 0.1
-MOST_DEBT_S = 0.2
+# Parts of a coordinator's time. Past the first, searches plan ahead; past the second, they wait.
+EASY_PART, MOST_PART = 0.15, 0.4
+# How far planning may get behind its part, or ahead of it.
+LEEWAY_S = 0.1
+
+
+class _Budget:
+    def __init__(self, part: float) -> None:
+        self.credit_s = LEEWAY_S
+        self._part = part
+
+    def earn(self, elapsed_s: float) -> None:
+        # Debts are forgiven too, or an hour's strain would be felt long after it was over.
+        self.credit_s = min(max(self.credit_s + self._part * elapsed_s, -2 * LEEWAY_S), LEEWAY_S)
 
 
 class Planner:
@@ -21,26 +32,32 @@ class Planner:
         """`stopwatch` tells the time that planning takes."""
         self.late: dict[Run, None] = {}  # in the order in which they began to wait
         self._stopwatch = stopwatch
-        self._credit_s = MOST_CREDIT_S
+        self._easy, self._most = _Budget(EASY_PART), _Budget(MOST_PART)
         self._earned_until_s = -math.inf
 
+    @property
+    def has_time(self) -> bool:
+        return self._most.credit_s > -LEEWAY_S
+
     def earn(self, now_s: float) -> None:
-        earned_s = PLANNING_PART * (now_s - self._earned_until_s)
-        self._credit_s = min(self._credit_s + earned_s, MOST_CREDIT_S)
+        for budget in (self._easy, self._most):
+            budget.earn(now_s - self._earned_until_s)
         self._earned_until_s = now_s
 
     def review(self, run: MinimizeRun, slots: int, now_s: float, is_urgent: bool) -> list[int]:
         """Has it plan, if it should and may. Gives the attempts that should stop."""
-        strain = min(max(-self._credit_s / MOST_DEBT_S, 0.0), 1.0)
+        strain = min(max(-self._easy.credit_s / LEEWAY_S, 0.0), 1.0)
         if not run.should_plan(slots, now_s, strain):
             self.late.pop(run, None)
             return []
         is_in_turn = is_urgent or next(iter(self.late), run) is run
-        if strain == 1.0 or not is_in_turn:
+        if not self.has_time or not is_in_turn:
             self.late[run] = None
             return []
         self.late.pop(run, None)
         began_s = self._stopwatch()
         unwanted = run.plan(slots, now_s, strain)
-        self._credit_s -= self._stopwatch() - began_s
+        spent_s = self._stopwatch() - began_s
+        self._easy.credit_s -= spent_s
+        self._most.credit_s -= spent_s
         return unwanted

@@ -24,6 +24,7 @@ from winnow.farm.jobs import CAMPAIGNS, Lane
 # Debts fade, so that time which nobody got (a worker between two jobs) does not pile up.
 DEBT_FADES_S = 300.0
 # A worker stays with the trace that it has parsed, unless another job is owed this much more.
+# It is as slow to leave its coordinator, to whom a referral costs as much as a task.
 STAY_FOR_S = 6.0
 # With many jobs to a worker it stays for less, so that staying holds none up for longer than this.
 LONGEST_TURN_S = 8.0
@@ -32,7 +33,7 @@ LEAST_COST_S = 2.0
 BULLETIN_LASTS_S = 3.0
 PRE_EMPT_AGAIN_S = 0.5
 # A free worker is offered to its own job, and to so many of those that were neediest a moment ago.
-SHORTLIST = 6
+SHORTLIST = 3
 # More hardly shorten a search, and would use up its budget of attempts in a few rounds.
 MOST_SLOTS = 64
 MOST_SLOTS_WHEN_DONE = 12
@@ -73,6 +74,12 @@ class Claim(Struct, array_like=True, gc=False):
 
     def need(self) -> tuple[int, float, float]:
         return self.precedence, self.overdue_s, self.hunger()
+
+    def must_yield_to(self, other: "Claim | None") -> bool:
+        """Whether a worker that is at hand for this claim should go to the other."""
+        stay_s = min(STAY_FOR_S, self.share * LONGEST_TURN_S) * (self.group != CAMPAIGNS)
+        need = self.precedence, self.overdue_s, self.hunger() + stay_s
+        return other is not None and other.need() > need
 
     def hunger(self) -> float:
         """What it would be owed half-way through one more task."""
@@ -119,7 +126,8 @@ class Scheduler:
         self._even_split: dict[tuple[str, Lane], float] = {}
         self._unclaimed = self._unclaimed_each = 0.0
         self._reckoned_s: float | None = None
-        self._ranked: list[Claim] | None = None  # the neediest first, when last we looked
+        # Our own claims and the others': the neediest first, when last we looked.
+        self._ranked: dict[bool, list[Claim]] = {}
         self._pre_empted_s: dict[str, float] = {}
 
     @property
@@ -168,27 +176,18 @@ class Scheduler:
         return max(1, min(math.floor(expected) + 1, self.workers, MOST_SLOTS))
 
     def pick(self, warm_job: str | None, only_own: bool = False) -> Pick | None:
-        if self._ranked is None:
-            self._ranked = sorted(self._claims, key=Claim.need, reverse=True)
-        claims = self.own.values() if only_own else self._ranked
-
-        def need(claim: Claim) -> tuple[int, float, float]:
-            stay_s = min(STAY_FOR_S, claim.share * LONGEST_TURN_S) if claim.key == warm_job else 0
-            return claim.precedence, claim.overdue_s, claim.hunger() + stay_s
-
-        entitled = (
-            claim
-            for claim in claims
-            if claim.waiting and (claim.group != CAMPAIGNS or claim.running < claim.share)
-        )
-        shortlist = list(entitled if only_own else islice(entitled, SHORTLIST))
         warm = self.own.get(warm_job or "")
         if warm is not None and warm.waiting and warm.lane == "probing":
             return Pick(warm)  # it is nearly over, and loading the trace was most of its cost
-        if warm is not None and warm.waiting:
-            shortlist.append(warm)
-        if shortlist:
-            return Pick(max(shortlist, key=need))
+        chosen = self._neediest(is_own=True)
+        if warm is not None and warm.waiting and not warm.must_yield_to(chosen):
+            chosen = warm
+        other = None if only_own else self._neediest(is_own=False)
+        if chosen is None or chosen.must_yield_to(other):
+            chosen = other
+        if chosen is not None:
+            return Pick(chosen)
+        claims = self.own.values() if only_own else self._claims
         if speculating := [claim for claim in claims if claim.spare_waiting]:
             least = min(
                 speculating,
@@ -196,6 +195,17 @@ class Scheduler:
             )
             return Pick(least, speculative=True)
         return next((Pick(claim) for claim in claims if claim.waiting), None)
+
+    def _neediest(self, is_own: bool) -> Claim | None:
+        if is_own not in self._ranked:
+            claims = (each for each in self._claims if (each.session == self.session) == is_own)
+            self._ranked[is_own] = sorted(claims, key=Claim.need, reverse=True)
+        entitled = (
+            claim
+            for claim in self._ranked[is_own]
+            if claim.waiting and (claim.group != CAMPAIGNS or claim.running < claim.share)
+        )
+        return max(islice(entitled, SHORTLIST), key=Claim.need, default=None)
 
     def count_on(self, pick: Pick) -> None:
         """Notes a worker sent to another coordinator's job, until its next bulletin says so."""
@@ -257,7 +267,7 @@ class Scheduler:
         return [Pick(claim) for _, _, claim in ranked[:count]]
 
     def _gather(self) -> None:
-        self._ranked = None
+        self._ranked.clear()
         self._claims = list(self.own.values())
         for bulletin, _ in self._bulletins.values():
             self._claims += bulletin.claims

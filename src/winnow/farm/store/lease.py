@@ -30,6 +30,7 @@ class Lease:
         self.log = log
         self.version = version
         self._ledger = ledger
+        self._name = uuid.uuid4().hex
         self._waiting: list[tuple[Sequence[bytes], asyncio.Future[int]]] = []
         self._writer: asyncio.Task[None] | None = None
 
@@ -87,7 +88,7 @@ class Lease:
         return len(self._waiting)
 
     async def _write(self, entries: list[bytes]) -> None:
-        write_id = uuid.uuid4().hex
+        write_id = f"{self._name}.{self.version}"
         while True:
             try:
                 self.version = await self._ledger.append(self.log, entries, self.version, write_id)

@@ -109,6 +109,22 @@ async def hang_up(client: Client) -> None:
             await client.close()
 
 
+class _Request:
+    def __init__(self, is_last: Callable[[Msg], bool]) -> None:
+        self.replies: list[Msg] = []
+        self.is_answered: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._is_last = is_last
+
+    def take(self, reply: Msg | None) -> None:
+        """None means that the connection is lost."""
+        if self.is_answered.done():
+            return
+        if reply is not None:
+            self.replies.append(reply)
+        if reply is None or status_of(reply) == "503" or self._is_last(reply):
+            self.is_answered.set_result(reply is not None)
+
+
 class Link:
     """Requests to one store. Dials when first used, and from then on whenever the line is lost."""
 
@@ -124,7 +140,7 @@ class Link:
         self._tried = asyncio.Event()
         self._inbox = f"_INBOX.{uuid.uuid4().hex}"
         self._numbers = itertools.count()
-        self._open: dict[str, asyncio.Queue[Msg | None]] = {}
+        self._open: dict[str, _Request] = {}
 
     @property
     def known_down(self) -> bool:
@@ -159,18 +175,15 @@ class Link:
     ) -> list[Msg]:
         """Every reply to one request, the last included."""
         inbox = f"{self._inbox}.{next(self._numbers)}"
-        replies: list[Msg] = []
-        queue = self._open[inbox] = asyncio.Queue()
+        request = self._open[inbox] = _Request(is_last)
         try:
             async with asyncio.timeout(timeout_s):
                 await self._send(subject, data, inbox, headers)
-                while (reply := await queue.get()) is not None:
-                    if status_of(reply) == "503":
-                        raise NotDeliveredError(f"nobody at {self.name} takes {subject}")
-                    replies.append(reply)
-                    if is_last(reply):
-                        return replies
-            raise NoAnswerError(f"the connection to {self.name} was lost")
+                if not await request.is_answered:
+                    raise NoAnswerError(f"the connection to {self.name} was lost")
+            if status_of(request.replies[-1]) == "503":
+                raise NotDeliveredError(f"nobody at {self.name} takes {subject}")
+            return request.replies
         except TimeoutError:
             raise NoAnswerError(f"{self.name} did not answer in time") from None
         finally:
@@ -202,13 +215,13 @@ class Link:
                 await asyncio.sleep(REDIAL_S)
         finally:
             self._client = None
-            for queue in self._open.values():
-                queue.put_nowait(None)
+            for request in self._open.values():
+                request.take(None)
             await hang_up(client)
 
     async def _receive(self, message: Msg) -> None:
-        if (queue := self._open.get(message.subject)) is not None:
-            queue.put_nowait(message)
+        if (request := self._open.get(message.subject)) is not None:
+            request.take(message)
 
 
 def status_of(reply: Msg) -> str | None:
