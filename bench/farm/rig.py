@@ -70,10 +70,10 @@ class Rig:
 
 
 @contextmanager
-def local_farm(workers: int, tls: bool = False) -> Iterator[Rig]:
+def local_farm(workers: int, tls: bool = False, coordinators: int = 3) -> Iterator[Rig]:
     with tempfile.TemporaryDirectory(prefix="winnow-farm-") as folder:
         farm = LocalFarm(Path(folder))
-        farm.create_if_new(tls)
+        farm.create_if_new(tls, coordinators)
         try:
             asyncio.run(readiness.bring_up(farm, farm.plan(workers)))
             rig = Rig(farm)

@@ -72,12 +72,14 @@ def _describe_results(jobs: list[Job], bugs: dict[str, Bug]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=1000)
+    parser.add_argument("--coordinators", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=5800)
     parser.add_argument("--inputs", type=int, default=2000, help="in each trace")
     parser.add_argument("--replay-s", type=float, default=0.45)
     parser.add_argument("--seconds", type=float, default=60)
     arguments = parser.parse_args()
-    with local_farm(0) as rig, ThreadPoolExecutor(50) as pool:
+    farm = local_farm(0, coordinators=arguments.coordinators)
+    with farm as rig, ThreadPoolExecutor(50) as pool:
         bugs = [_bug(arguments.inputs) for _ in range(arguments.jobs)]
         traces = [_trace(number, bug, arguments.replay_s) for number, bug in enumerate(bugs)]
         jobs = [str(receipt.job) for receipt in pool.map(rig.client.submit, traces)]

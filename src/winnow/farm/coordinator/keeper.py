@@ -142,6 +142,10 @@ class Keeper:
     async def _take_lease(self, log: str) -> list[history.Entry]:
         claim = history.encode(history.Claimed(self._session, self._tenure), time.time())
         entries: list[history.Entry] = []
+        if self._tenure == 1:  # there is hardly ever a log to read
+            with suppress(ConflictError):
+                self._lease = await Lease.take(self._ledger, log, EMPTY, claim)
+                return entries
         version = EMPTY
         while True:
             page = await _insist(partial(self._ledger.read, log, version, PAGE), f"reading {log}")

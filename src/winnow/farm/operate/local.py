@@ -83,7 +83,7 @@ class LocalFarm:
             raise BadInputError(f"{self.folder} holds no farm (`winnow up --dir` makes one)")
         return configure.load_farm(self.config_folder)
 
-    def create_if_new(self, tls: bool = False) -> None:
+    def create_if_new(self, tls: bool = False, coordinators: int = 3) -> None:
         try:
             self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         except OSError as error:
@@ -92,7 +92,11 @@ class LocalFarm:
             if self.exists:
                 return
             self.config_folder.mkdir(mode=0o700, exist_ok=True)
-            farm = configure.new_farm(first_port=ports.claim_block(self.config_folder), tls=tls)
+            farm = configure.new_farm(
+                coordinator_hosts=(configure.LOOPBACK,) * coordinators,
+                first_port=ports.claim_block(self.config_folder),
+                tls=tls,
+            )
             worker = structs.replace(farm.worker, hide=(str(self.folder),), may_install=True)
             configure.save_farm(structs.replace(farm, worker=worker), self.config_folder)
 
