@@ -71,5 +71,17 @@ left alone, and a server gets 2 s to stop for a dead end or after an inspection.
 watches their reports, or first kills two of the other three for good, or kills all five and starts three. Before the change the
 first two fail. The third passed, to our surprise: the good store restarts too, and so has a fresh snapshot to send. The round `split-then-lose-two` does the same with a real partition under load.
 
+All on one machine of 32 cores, whose load was 25 to 100. Nothing acknowledged was lost in any, and only the deadline ever broke:
+
+| Run | Code | Losses of two | Writes stood still | The slowest job |
+|---|---|---|---|---|
+| seed 101: the new round four times, `split`, `lose-two` | first version | 5 | 4.1 to 13.6 s | **33.1 and 36 s** |
+| seed 102: the new round five times, `isolate:store`, `lose-two` | second version | 6 | 5.5 to 22.7 s | **36 s** |
+| seed 13, 11 minutes, 77 faults | second version | 2 | 4.3 and 5.5 s | 20.8 s |
+| seed 102 again | last version | 6 | 5.8 to 14.5 s | 20.6 s |
+
+A job that had already waited long for its turn did not go first after the stall. That was mended too before the last run: see
+[breaking-the-farm.md](breaking-the-farm.md). Dead ends under this load were 3 to 36 entries long.
+
 Not covered: the Raft group that holds the streams' settings. It gets one write for each try at admitting a store, so its
 dead ends are a few entries long, and no write to a stream waits for it.

@@ -54,5 +54,14 @@ The last row is better while the crowding lasts, but would leave a machine idle 
 `winnow minimize` has one process to decide, so it simply runs fewer replays at a time. It must end by itself, so if lone replays
 keep starving it goes back to the old rules. A farm waits.
 
+A real farm of 8 workers on two cores, with two small jobs, once each way, on a machine whose load was 65 to 100 besides:
+
+| | Inconclusive | Missed | Reproduced | Both done, and right, after |
+|---|---|---|---|---|
+| before | 358 | 0 | 68 | 716 s |
+| after | 60 | 81 | 69 | 623 s |
+
+So the old rules got through this time, without a single miss that counted.
+
 **Not done.** `record` and `fuzz` do not doubt a violation that starvation provoked. It is a real violation, but its trace
 may not reproduce, and its job then ends `not-certified`.
