@@ -51,3 +51,12 @@ Over 150 seeds it is 19 before and 20 after, so that was chance, and the test is
 A job that is done goes on looking for a smaller topology, on spare workers. Those searches counted as jobs
 when the idle workers were divided, so the slowest of 40 jobs was offered a fortieth of them. They now come
 last. And a job gets 64 slots at most: alone on 600 workers it could have spent its 5,000 attempts in nine rounds.
+
+## The flaky bug is the tail
+
+In a rehearsal on 100 VMs the four slowest of 40 jobs were all of the bug that hits two times in three. The
+slowest had its three inputs after 99 s, and ended after 172 s with eight. Its lead had missed 9 of 16 and a
+larger control only 2 of 16, so the search took it that something helpful had been cut. Meanwhile the same three inputs
+with fewer orderings were hitting four times in five. Such a record now clears a lead. That mends the case that
+we saw, and not the class: of 300 simulated searches at a rate of 56%, before and after alike, six end with one input too
+many, one with three, and one with thirty. A control that is lucky enough cannot be told from a real one.

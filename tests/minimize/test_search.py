@@ -11,6 +11,7 @@ import pytest
 from tests.minimize.planted import ANOTHER, Bug, Run
 from winnow.minimize.entries import Certificate, Ended, Lost, Reported, Sealed, Started
 from winnow.minimize.search import Limits
+from winnow.replay.attempt import Subsequence
 
 INPUTS = 200
 
@@ -162,6 +163,26 @@ def test_a_flaky_bug_keeps_the_input_without_which_it_would_seldom_come() -> Non
     results = [result_of(Run(bug, seed)) for seed, bug in enumerate(bugs)]
     rates = [bug.true_rate(best.subsequence) for bug, best in zip(bugs, results, strict=True)]
     assert rates.count(0.85) >= 9
+
+
+@pytest.mark.parametrize(("hits_with_fewer_orderings", "lead_inputs"), [(0, 8), (8, 3)])
+def test_an_unlucky_lead_is_cleared_by_its_own_inputs_with_fewer_orderings(
+    hits_with_fewer_orderings: int, lead_inputs: int
+) -> None:
+    bug = Bug(40, (frozenset([1, 2, 3]),))
+    search = Run(bug, seed=1).search
+    for subsequence, hits, misses in [
+        (Subsequence(tuple(range(8))), 14, 2),
+        (Subsequence((1, 2, 3)), 7, 9),
+        (Subsequence((1, 2, 3), orderings=(3,)), hits_with_fewer_orderings, 2),
+    ]:
+        for rate in [1.0] * hits + [0.0] * misses:
+            number = search.ledger.next_number
+            attempt = replace(bug, rate=rate).attempt(subsequence, random.Random(number))
+            search.record(Started(number, subsequence, in_batch=False))
+            search.record(Ended(number, attempt))
+    search.plan(15)
+    assert search.progress().lead_inputs == lead_inputs
 
 
 def test_noise_that_only_passes_time_is_traded_for_a_gap() -> None:

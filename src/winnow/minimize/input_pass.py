@@ -47,12 +47,14 @@ class _Contrast:
     def fits_lead(self, lead: Trial) -> bool:
         return lead.misses >= self.lead_misses * max(1.0, lead.tries / self.lead_tries)
 
-    def fits_control(self, control: Trial) -> bool:
+    def fits_control(self, control: Trial, part_of_the_hits: float = 1.0) -> bool:
         allowed_misses = self.control_misses * control.hits / self.control_hits
-        return control.hits >= self.control_hits and control.misses <= allowed_misses
+        has_enough = control.hits >= part_of_the_hits * self.control_hits
+        return has_enough and control.misses <= allowed_misses
 
 
 _SLIGHT, _DEEP = _Contrast(3, 11, 22, 1), _Contrast(9, 16, 12, 4)
+_HITS_TO_CLEAR = 2 / 3  # of those that a control needs
 
 
 class Stage(Enum):
@@ -225,11 +227,18 @@ class InputPass:
         """Once a lead has proved weaker than a larger one, a single hit is no longer enough."""
         tried = [lead for lead in self.leads if lead.tries > 1]
         for contrast in (_SLIGHT, _DEEP):
-            weak = next(filter(contrast.fits_lead, tried), None)
+            weak = next((each for each in tried if self._is_weak(each, contrast)), None)
             steady = list(filter(contrast.fits_control, tried))
             if weak is not None and steady and steady[-1].size > weak.size:
                 return Standard(measured_rate(steady, least=0.75, most=0.95), strict=True)
         return None
+
+    def _is_weak(self, lead: Trial, contrast: _Contrast) -> bool:
+        """It was only unlucky if its inputs do as well as a control with fewer orderings."""
+        return contrast.fits_lead(lead) and not any(
+            contrast.fits_control(each, _HITS_TO_CLEAR) and each.inputs == lead.inputs
+            for each in self._evidence.narrowed_trials
+        )
 
     def _rate_so_far(self) -> float:
         lead = self.lead.inputs.mask

@@ -45,6 +45,8 @@ _WORK_FOR_THE_FIRST_INTERIM, _WORK_FOR_EACH_INTERIM = 3, 8
 _FAR_FROM_MINIMAL = 32
 # With a lead this small, one more result along the way would come hardly sooner than the last.
 _NEAR_THE_END = 6
+# The search for a smaller topology has few replays, and must not spend them all in one round.
+_MOST_SLOTS_FOR_THE_EXTRA = 15
 _INCONCLUSIVE_TO_GIVE_UP = 40
 _MISSES_FOR_A_VERDICT = 2
 
@@ -124,9 +126,10 @@ class Search:
             return Plan(entries=[*verdicts])
         most_replays = self._limits.replays if self.is_wrapping_up else self._replays_to_explore
         free_slots = min(slots - len(ledger.running), most_replays - ledger.replays)
-        agenda = Agenda(self._evidence, self._timeline, free_slots)
         if ledger.finished is not None:
-            return self._plan_extra(agenda)
+            free_slots = min(free_slots, _MOST_SLOTS_FOR_THE_EXTRA - len(ledger.running))
+            return self._plan_extra(Agenda(self._evidence, self._timeline, free_slots))
+        agenda = Agenda(self._evidence, self._timeline, free_slots)
         inputs = InputPass(self._clues, self._evidence)
         entries = self._plan_result(inputs, agenda)
         if entries:

@@ -36,7 +36,6 @@ PRE_EMPT_AGAIN_S = 0.5
 SHORTLIST = 3
 # More hardly shorten a search, and would use up its budget of attempts in a few rounds.
 MOST_SLOTS = 64
-MOST_SLOTS_WHEN_DONE = 12
 
 
 class Claim(Struct, array_like=True, gc=False):
@@ -172,7 +171,7 @@ class Scheduler:
         even_split = self._even_split.get((claim.group, claim.lane), 0.0)
         expected = max(claim.share, even_split) + self._unclaimed_each
         if claim.is_done:
-            expected = min(self._unclaimed / max(len(self._claims), 1), MOST_SLOTS_WHEN_DONE)
+            expected = self._unclaimed / max(len(self._claims), 1)
         return max(1, min(math.floor(expected) + 1, self.workers, MOST_SLOTS))
 
     def pick(self, warm_job: str | None, only_own: bool = False) -> Pick | None:
