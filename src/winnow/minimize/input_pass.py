@@ -238,6 +238,7 @@ class InputPass:
         return contrast.fits_lead(lead) and not any(
             contrast.fits_control(each, _HITS_TO_CLEAR) and each.inputs == lead.inputs
             for each in self._evidence.narrowed_trials
+            if each.gaps_s <= lead.gaps_s
         )
 
     def _rate_so_far(self) -> float:
