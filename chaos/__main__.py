@@ -5,10 +5,12 @@ Exits with 1 if one was broken. The history and the nodes' logs stay in the fold
 
 import argparse
 import itertools
+import os
 import sys
 import time
 from pathlib import Path
 
+from chaos.edits import SHORT_TURNS, edited_copy
 from chaos.history import FILE_NAME, History, read_events
 from chaos.lab import Lab, isolate
 from chaos.load import FLOOD, FULL, LIGHT
@@ -26,6 +28,9 @@ def _arguments() -> argparse.Namespace:
     load.add_argument("--light", action="store_true", help="for two cores; judges no deadline")
     load.add_argument(
         "--flood", action="store_true", help="more look-alikes than there is room for"
+    )
+    parser.add_argument(
+        "--short-turns", action="store_true", help="set jobs aside after 10 replays"
     )
     parser.add_argument("--groups", type=int, default=1, help="of five stores each")
     parser.add_argument("--folder", type=Path, help="by default, out/chaos/SEED-TIME")
@@ -46,6 +51,9 @@ def main() -> int:
     drawn = itertools.takewhile(lambda _: time.monotonic() < ends_s, endless)
     mix = LIGHT if arguments.light else FLOOD if arguments.flood else FULL
     lab = Lab(folder, mix.workers, is_isolated, arguments.groups)
+    if arguments.short_turns:
+        edited_copy(SHORT_TURNS, folder / "src")
+        os.environ["PYTHONPATH"] = str(folder / "src")
     run(lab, mix, arguments.seed, arguments.rounds or drawn)
     if not _judge(folder, arguments.light):
         print(f"\nThe machines' disks are kept, in {folder / 'disks'}")

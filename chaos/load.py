@@ -17,9 +17,9 @@ from chaos.material import Specimen
 
 _RETRY_S = 0.3
 _RECENT = 60
-# Such a search takes some 500 replays, and one is set aside after 400.
-_LONG_WIRES = 64
-_LONG_JOBS = 3
+# Such a search takes some 550 replays, and one is set aside after 400.
+_LONG_WIRES = 46
+_LONG_JOBS = 2
 
 
 class Mix(NamedTuple):

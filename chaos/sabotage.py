@@ -6,7 +6,6 @@ must be caught by the matching check. Exits with 1 if one gets away.
 
 import argparse
 import os
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -14,15 +13,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-import winnow
 from chaos import checks
+from chaos.edits import Edit, edited_copy
 from chaos.history import FILE_NAME, History, read_events
-
-
-class Edit(NamedTuple):
-    file: str  # under src/winnow
-    old: str
-    new: str
 
 
 class Sabotage(NamedTuple):
@@ -176,21 +169,11 @@ SABOTAGES = {
 }
 
 
-def sabotaged_copy(edits: tuple[Edit, ...], folder: Path) -> None:
-    package = folder / "winnow"
-    shutil.copytree(Path(winnow.__file__).parent, package)
-    for file, old, new in edits:
-        source = (package / file).read_text()
-        if old not in source:
-            raise LookupError(f"{file} no longer has {old!r} (bring this sabotage up to date)")
-        (package / file).write_text(source.replace(old, new))
-
-
 def is_caught(name: str) -> bool:
     caught_by, rounds, edits = SABOTAGES[name]
     with tempfile.TemporaryDirectory(dir="/var/tmp") as scratch:
         source, run = Path(scratch, "src"), Path(scratch, "run")
-        sabotaged_copy(edits, source)
+        edited_copy(edits, source)
         command = [sys.executable, "-m", "chaos", "--light", "--folder", str(run)]
         command += ["--rounds", *rounds]
         env = os.environ | {"PYTHONPATH": str(source)}

@@ -1,0 +1,30 @@
+"""Copies of Winnow with a few lines changed, for a farm to run from."""
+
+import shutil
+from pathlib import Path
+from typing import NamedTuple
+
+import winnow
+
+
+class Edit(NamedTuple):
+    file: str  # under src/winnow
+    old: str
+    new: str
+
+
+# A takeover starts a job's turn afresh, so among faults hardly any lasts until it is set aside.
+SHORT_TURNS = (
+    Edit("farm/coordinator/keeper.py", "REPLAYS_IN_A_TURN = ", "REPLAYS_IN_A_TURN = 10  # was "),
+    Edit("farm/coordinator/keeper.py", "LEAST_TURN_S = ", "LEAST_TURN_S = 3.0  # was "),
+)
+
+
+def edited_copy(edits: tuple[Edit, ...], folder: Path) -> None:
+    package = folder / "winnow"
+    shutil.copytree(Path(winnow.__file__).parent, package)
+    for file, old, new in edits:
+        source = (package / file).read_text()
+        if old not in source:
+            raise LookupError(f"{file} no longer has {old!r} (bring this edit up to date)")
+        (package / file).write_text(source.replace(old, new))
