@@ -1,7 +1,7 @@
 """What one task costs a one-core worker: the real sandbox and replays, with storage in memory.
 
-For each trace: its survey; the bare cause, which should hit, on a worker that comes straight from
-another job, and on one that was idle; and the cause less its last input, which should miss.
+For each trace: its survey; then the bare cause (a hit), the cause less its last input (a miss) and
+the cause again, each straight after a change of job; and last the miss again, with no change.
 """
 
 import argparse
@@ -28,8 +28,6 @@ from winnow.replay.attempt import Subsequence
 
 Row = dict[str, float]
 
-IDLE_S = 1.0
-
 
 class Bench:
     def __init__(self, folder: Path) -> None:
@@ -48,14 +46,17 @@ class Bench:
     async def visit(self, case: Case) -> None:
         trace = await self._blobs.put(case.path.read_bytes())
         cause, less_one = Subsequence(tuple(case.cause)), Subsequence(tuple(case.cause[:-1]))
-        await asyncio.sleep(IDLE_S)
         surveyed = await self._do("survey", case, f"{trace}-surveyed", Survey(trace))
         assert isinstance(surveyed, Surveyed), surveyed
         study = surveyed.study
-        await self._do("first, when busy", case, f"{trace}-1", Replay(trace, 0, cause, True, study))
-        await asyncio.sleep(IDLE_S)
-        await self._do("first, when idle", case, trace, Replay(trace, 1, cause, False, study))
-        await self._do("less one", case, trace, Replay(trace, 2, less_one, False, study))
+        replays = {
+            "after a survey": Replay(trace, 0, cause, True, study),
+            "after a hit": Replay(trace, 1, less_one, False, study),
+            "after a miss": Replay(trace, 2, cause, False, study),
+        }
+        for kind, replay in replays.items():
+            await self._do(kind, case, f"{trace} {kind}", replay)
+        await self._do("warm", case, f"{trace} {kind}", Replay(trace, 3, less_one, False, study))
 
     async def _do(self, kind: str, case: Case, job: str, work: Work) -> Outcome:
         async def permit() -> float:

@@ -1,44 +1,51 @@
 import asyncio
 import os
 import signal
+from contextlib import suppress
 from pathlib import Path
 
+import pytest
+
+from winnow.farm.worker import chores, spare
 from winnow.farm.worker.sandbox import Sandbox
-from winnow.farm.worker.spare import IDLE_AFTER_S, Spare
 from winnow.testbed.keeper import descendants
 
 
-async def _new_children(before: set[int]) -> set[int]:
+async def _prepared(folder: Path) -> tuple[spare.Spare, int]:
+    before = set(descendants(os.getpid()))
+    prepared = spare.Spare(Sandbox("none", (), folder))
+    prepared.prepare()
     while not (children := set(descendants(os.getpid())) - before):
         await asyncio.sleep(0.01)
-    return children
+    return prepared, children.pop()
 
 
-def test_an_idle_worker_opens_one_spare_and_its_next_job_gets_that(tmp_path: Path) -> None:
+def test_a_job_gets_the_spare_at_the_ordinary_priority(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(spare, "READY_WITHIN_S", 600)
+
     async def take() -> None:
-        before = set(descendants(os.getpid()))
-        spare = Spare(Sandbox("none", (), tmp_path))
-        children = await _new_children(before)
-        spare.open_if_idle()
-        await asyncio.sleep(2 * IDLE_AFTER_S)
-        booth = await spare.take()
-        assert set(descendants(os.getpid())) - before == children
+        prepared, pid = await _prepared(tmp_path)
+        booth = await prepared.take()
+        threads = [int(each.name) for each in Path(f"/proc/{pid}/task").iterdir()]
+        assert booth.pid == pid
+        assert set(map(os.sched_getscheduler, threads)) == {os.sched_getscheduler(0)}
+        with suppress(FileNotFoundError):
+            assert Path(f"/proc/{pid}/autogroup").read_text().split()[-1:] in (["0"], [])
         await booth.close()
 
     asyncio.run(take())
 
 
-def test_a_spare_that_has_died_is_not_given_to_a_job(tmp_path: Path) -> None:
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_spare_that_is_dead_or_not_ready_is_replaced(tmp_path: Path, fate: int) -> None:
     async def take() -> None:
-        before = set(descendants(os.getpid()))
-        spare = Spare(Sandbox("none", (), tmp_path))
-        (child,) = await _new_children(before)
-        os.kill(child, signal.SIGKILL)
-        while child in descendants(os.getpid()):
-            await asyncio.sleep(0.01)
-        await asyncio.sleep(0.5)
-        booth = await spare.take()
-        assert not booth.has_ended
+        prepared, pid = await _prepared(tmp_path)
+        os.kill(pid, fate)
+        booth = await prepared.take()
+        assert booth.pid != pid
+        await booth.ask(chores.Greet(), 120)
         await booth.close()
 
     asyncio.run(take())

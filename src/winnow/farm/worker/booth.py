@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import sys
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -33,11 +34,11 @@ class Booth:
         self._listener = asyncio.create_task(self._keep_tail())
 
     @classmethod
-    async def open(cls, sandbox: Sandbox) -> "Booth":
+    async def open(cls, sandbox: Sandbox, child: Sequence[str] = CHILD) -> "Booth":
         scratch = sandbox.make_scratch()
         pipe = asyncio.subprocess.PIPE
         process = await asyncio.create_subprocess_exec(
-            *sandbox.command(scratch, CHILD),
+            *sandbox.command(scratch, child),
             env=sandbox.environment(scratch),
             cwd="/",
             stdin=pipe,
@@ -52,8 +53,9 @@ class Booth:
         return cls(process, scratch)
 
     @property
-    def has_ended(self) -> bool:
-        return self._process.returncode is not None
+    def pid(self) -> int | None:
+        """None once it has ended, since the number may then be another's."""
+        return self._process.pid if self._process.returncode is None else None
 
     async def ask(self, chore: Chore, limit_s: float) -> Answer:
         """If cancelled, it returns only when the child is at rest or dead."""

@@ -23,6 +23,10 @@ class _Tagged(Struct, frozen=True, tag=True):
     pass
 
 
+class Greet(_Tagged, frozen=True):
+    """Only answer, to show that the imports are done."""
+
+
 class Load(_Tagged, frozen=True):
     """Do all that comes before a replay, so that it can start the moment it is permitted."""
 
@@ -56,7 +60,7 @@ class Abort(_Tagged, frozen=True):
     """Cuts short the chore at hand, if there is one. It has no answer of its own."""
 
 
-Chore = Load | Survey | RunAttempt | BuildResult | RunFuzzer | Abort
+Chore = Greet | Load | Survey | RunAttempt | BuildResult | RunFuzzer | Abort
 
 
 class Answer(Struct, frozen=True, omit_defaults=True):

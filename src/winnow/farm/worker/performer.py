@@ -68,6 +68,7 @@ class SandboxedPerformer:
         self._log = ReplayLog(folder / "replays.jsonl", worker)
         self._booth: Booth | None = None
         self._spare = Spare(sandbox)
+        self._spare.prepare()
         self._job: str | None = None  # that the booth serves
         self._is_loaded = False
 
@@ -77,7 +78,6 @@ class SandboxedPerformer:
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
         self._sandbox.require_room()
-        self._spare.put_off()
         try:
             match task.work:
                 case Survey(trace):
@@ -91,8 +91,6 @@ class SandboxedPerformer:
         except (BadInputError, ChildFailedError) as error:
             self._sandbox.require_room()
             return Failed(str(error)[-MAX_REASON_LENGTH:], "task")
-        finally:
-            self._spare.open_if_idle()
 
     async def close(self) -> None:
         booth, self._booth = self._booth, None
@@ -189,6 +187,7 @@ class SandboxedPerformer:
                 await booth.close()
             self._job, self._is_loaded = task.job, False
             self._booth = await self._spare.take()
+            self._spare.prepare()
 
     async def _load(self, task: Task, trace: str, study: str | None) -> None:
         await self._enter(task)

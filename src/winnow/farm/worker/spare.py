@@ -1,51 +1,61 @@
 """A sandboxed child that has done its imports and served nobody, for the worker's next job.
 
-It is opened only while the worker is idle: on one core, it would otherwise slow a replay down by as
-much as it saves.
+It gets only the CPU that a replay leaves unused while it waits for timers. At the ordinary
+priority it would slow that replay down by as much as it saves.
 """
 
 import asyncio
+import sys
 from contextlib import suppress
+from pathlib import Path
 
-from winnow.farm.worker.booth import Booth
+from winnow.farm.worker import chores
+from winnow.farm.worker.booth import Booth, ChildFailedError
 from winnow.farm.worker.sandbox import Sandbox
 
-# A busy worker's next task comes sooner than this.
-IDLE_AFTER_S = 0.15
+SPARE_CHILD = (sys.executable, "-P", "-m", "winnow.farm.worker.spare_child")
+# On a machine with no CPU to spare it may never be ready, and a new child is then quicker.
+READY_WITHIN_S = 0.5
+
+_HUMBLE, _ORDINARY = 19, 0
+# Without privileges, the whole machine may change a session's priority ten times a second.
+_RENICE_TRIES, _RENICE_AGAIN_S = 4, 0.05
 
 
 class Spare:
     def __init__(self, sandbox: Sandbox) -> None:
         self._sandbox = sandbox
         self._opening: asyncio.Task[Booth] | None = None
-        self._timer: asyncio.TimerHandle | None = None
-        self.open_if_idle()
+        self._is_humble = False
 
-    def open_if_idle(self) -> None:
-        """Unless `put_off` is called soon."""
+    def prepare(self) -> None:
         # Children that only run as another user could reach each other.
         if self._opening is None and not self._sandbox.kind.startswith("user:"):
-            self._timer = asyncio.get_running_loop().call_later(IDLE_AFTER_S, self._open)
-
-    def put_off(self) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
+            self._opening = asyncio.create_task(self._open())
 
     async def take(self) -> Booth:
-        """The spare, or a new child if there is none."""
-        booth = await self._hand_over()
-        if booth is not None and booth.has_ended:  # which must not be blamed on the job
+        """The spare, or a new child if it has died or is not ready. The job is never to blame."""
+        if booth := await self._hand_over():
+            try:
+                if not self._is_humble or await _renice_session(booth, _ORDINARY):
+                    await booth.ask(chores.Greet(), READY_WITHIN_S)
+                    return booth
+            except ChildFailedError:
+                pass
+            except asyncio.CancelledError:
+                await booth.close()
+                raise
             await booth.close()
-            booth = None
-        return booth or await Booth.open(self._sandbox)
+        return await Booth.open(self._sandbox)
 
     async def close(self) -> None:
-        self.put_off()
         if booth := await self._hand_over():
             await booth.close()
 
-    def _open(self) -> None:
-        self._opening = asyncio.create_task(Booth.open(self._sandbox))
+    async def _open(self) -> Booth:
+        booth = await Booth.open(self._sandbox, SPARE_CHILD)
+        self._is_humble = await _renice_session(booth, _HUMBLE)
+        return booth
 
     async def _hand_over(self) -> Booth | None:
         if self._opening is None:
@@ -55,3 +65,19 @@ class Spare:
         with suppress(OSError):
             return opening.result()
         return None
+
+
+async def _renice_session(booth: Booth, nice: int) -> bool:
+    """Many kernels share a core out among sessions first, whatever their threads' priorities."""
+    for _ in range(_RENICE_TRIES):
+        if booth.pid is None:
+            return False
+        try:
+            Path(f"/proc/{booth.pid}/autogroup").write_text(str(nice))
+        except BlockingIOError:
+            await asyncio.sleep(_RENICE_AGAIN_S)
+        except OSError:
+            return False
+        else:
+            return True
+    return False
