@@ -3,8 +3,11 @@
 import json
 import subprocess
 import sys
+import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -14,6 +17,7 @@ from bench.corpus import Case, make_case
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
+from winnow.testbed.testbed import Testbed
 from winnow.trace.file import read_trace, skim_trace
 
 KESTREL = Path(__file__).parents[2] / "targets" / "kestrel"
@@ -57,6 +61,25 @@ def test_the_bare_cause_reproduces_but_not_less_one_input(case: Case) -> None:
     for gone in case.cause:
         rest = tuple(number for number in case.cause if number != gone)
         assert replayer.attempt(Subsequence(rest)).outcome != "reproduced"
+
+
+def frozen_once(case: Case, is_due: Callable[[Testbed], bool]) -> Attempt:
+    turn, is_spent = Testbed.turn, False
+
+    def freezing(testbed: Testbed, *arguments: float) -> None:
+        nonlocal is_spent
+        if not is_spent and is_due(testbed):
+            is_spent = True
+            time.sleep(0.3)
+        turn(testbed, *arguments)
+
+    with patch.object(Testbed, "turn", freezing):
+        return Replayer(read_trace(case.path)).attempt(Subsequence(case.cause))
+
+
+def test_a_freeze_spoils_a_replay_only_once_the_controller_has_touched_a_switch(case: Case) -> None:
+    assert frozen_once(case, lambda testbed: testbed.network.changes > 0).outcome == "inconclusive"
+    assert any(frozen_once(case, lambda _: True).outcome == "reproduced" for _ in range(3))
 
 
 def test_a_study_that_was_sent_gives_the_same_plans(case: Case) -> None:

@@ -259,7 +259,7 @@ class Replay:
             return "the controller was starved of CPU"
         if waited_s > _STARVED_RATIO * (time.process_time() - self._cpu_before_s):
             return f"the machine is overloaded: Winnow waited {waited_s:.1f} s for a core"
-        stalled_s = self._run.testbed.stalled_s
+        stalled_s = self._run.testbed.upsetting_stall_s
         return f"Winnow was frozen for {stalled_s:.1f} s" if stalled_s else ""
 
     def _was_upset(self) -> bool:
@@ -267,4 +267,4 @@ class Replay:
 
         Winnow carries the replicas' heartbeats, so to freeze it is to partition them.
         """
-        return bool(self._run.was_starved or self._run.testbed.stalled_s or self._drift)
+        return bool(self._run.was_starved or self._run.testbed.upsetting_stall_s or self._drift)

@@ -72,6 +72,7 @@ class Run:
     def start(self) -> None:
         self._end_settle(SETTLE, 0, start_up(self.testbed, self._patient_s()))
         self.startup_s = self.testbed.now_s
+        self.testbed.has_started = True
 
     def apply(self, number: int, line: Line) -> None:
         """Puts in one input, whose replicas are given by number."""

@@ -64,6 +64,10 @@ class Testbed:
         # Everything was idle, with nothing to read, at the end of the last turn.
         self.is_still = False
         self.stalled_s = 0.0  # for how long Winnow itself was frozen
+        # Of that, the time in which it could upset the controller. Dialling 1,200 times on one
+        # core takes that long, but before any switch has a master or an entry it only delays.
+        self.upsetting_stall_s = 0.0
+        self.has_started = False
         self._wait_s = _FIRST_LOOK_S
         self._changes = 0
 
@@ -121,6 +125,8 @@ class Testbed:
         waited_s = poller.now_s - began_s
         if waited_s > _STALL_S:
             self.stalled_s += waited_s
+            if self.has_started or self.network.changes:
+                self.upsetting_stall_s += waited_s
         if self.is_still:
             self.quiet.idle_clock_s += min(waited_s, _LOOK_EVERY_S)
         if ready:
