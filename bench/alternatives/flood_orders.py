@@ -1,7 +1,7 @@
 """Other ways to get a rare bug out from behind its look-alikes, in simulated time.
 
-The rare one comes after 800 duplicates, and 200 more follow it. A replay takes 3 s, and loading a
-trace 1.5 s. It has the same kinds of input as they do, and two more that it needs as well.
+The rare one comes in the midst of 1,000 duplicates. A replay takes 3 s, and loading a trace 1.5 s.
+It has the same kinds of input as they do, and two more that it needs as well.
 A bug with other looks comes with it. That one gives its search no hints, so it can use many slots.
 """
 
@@ -24,6 +24,7 @@ from winnow.farm.coordinator.backlog import Backlog
 
 RARE = Kind(("link-down", "link-up", *COMMON))
 INPUTS = 200
+DUPLICATES = 1000
 ARRIVALS_EACH_S = 20
 
 
@@ -63,7 +64,7 @@ async def _wait_s(world: World, planted: Planted, look: str) -> float:
     return world.now_s - began_s
 
 
-async def _measure(world: World, workers: int, duplicates: int, rate: float) -> str:
+async def _measure(world: World, workers: int, place: int, rate: float) -> str:
     async def submit(kind: Kind) -> str:
         await asyncio.sleep(1 / ARRIVALS_EACH_S)
         return await submit_planted(world, planted_as(kind, world.chance, INPUTS))
@@ -72,10 +73,10 @@ async def _measure(world: World, workers: int, duplicates: int, rate: float) -> 
     rare = planted_as(RARE, world.chance, INPUTS)
     hard = Planted(Bug(1000, (frozenset(world.chance.sample(range(2, 1000, 4), 6)),)), 3.0, 1.5)
     idle_s = [await _wait_s(world, planted, "idle") for planted in (rare, hard)]
-    flood = [await submit(Kind(rate=rate)) for _ in range(duplicates * 4 // 5)]
+    flood = [await submit(Kind(rate=rate)) for _ in range(place)]
     alike = asyncio.create_task(_wait_s(world, rare, "flood"))
     other = asyncio.create_task(_wait_s(world, hard, "other"))
-    flood += [await submit(Kind(rate=rate)) for _ in range(duplicates // 5)]
+    flood += [await submit(Kind(rate=rate)) for _ in range(DUPLICATES - place)]
     waits = f"same looks {await alike:.0f} s (idle {idle_s[0]:.0f}), "
     waits += f"other looks {await other:.0f} s (idle {idle_s[1]:.0f})"
     jobs = [world.job(job) for job in flood]
@@ -92,7 +93,7 @@ def _run(way: str, arguments: argparse.Namespace) -> str:
         for each in WAYS[way]():
             patches.enter_context(each)
         world = World(arguments.seed)
-        story = _measure(world, arguments.workers, arguments.duplicates, arguments.rate)
+        story = _measure(world, arguments.workers, arguments.place, arguments.rate)
         return f"{way:13} {world.run(story)}"
 
 
@@ -100,7 +101,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--ways", nargs="+", choices=WAYS, default=list(WAYS))
     parser.add_argument("--workers", type=int, default=100)
-    parser.add_argument("--duplicates", type=int, default=1000)
+    parser.add_argument("--place", type=int, default=800, help="duplicates before the rare one")
     parser.add_argument("--rate", type=float, default=1.0, help="at which a duplicate reproduces")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
