@@ -213,16 +213,17 @@ def report(night: Night) -> bool:
     print(f"\n{night.workers} workers for {night.seconds:.0f} s (this machine: {machine()})")
     print(f"findings: {night.samples[-1].findings}, {dict(lines)}")
     print(f"{night.mixed_groups} groups mix bugs")
-    print(f"the largest coordinator's peak in each fifth of the time: {_peaks_mib(night)} MiB")
+    for number in range(len(night.samples[0].memory_mib)):
+        print(f"coordinator {number}: peaks of {_peaks_mib(night, number)} MiB, fifth by fifth")
     print(f"{len(certified)} of the {len(found)} bugs that were found are certified")
     return len(certified) == len(found)
 
 
-def _peaks_mib(night: Night) -> list[int]:
+def _peaks_mib(night: Night, coordinator: int) -> list[int]:
     peaks_mib = [0] * 5
     for sample in night.samples:
         fifth = min(int(5 * sample.at_s / max(night.seconds, 1)), 4)
-        peaks_mib[fifth] = max(peaks_mib[fifth], *(each or 0 for each in sample.memory_mib))
+        peaks_mib[fifth] = max(peaks_mib[fifth], sample.memory_mib[coordinator] or 0)
     return peaks_mib
 
 

@@ -42,6 +42,12 @@ hold now counts at the moment when it catches its message.
 extra groups. But it also files two other bugs under the link that flaps once, since their shapes contain that one. We did not take it.
 Crashes with the same error are listed side by side instead, and `winnow merge` takes several bugs at once. The real cure is smaller results.
 
+**Hosts that make room.** In `python -m bench.night` with 100 campaigns on 100 one-core VMs, 19 results of 6 bugs made 17 groups, and none mixed two. The bug
+that needs ten moves of one host had five results and five groups. The fuzzer moves a host to ports that others have left, so those
+others' moves cannot be cut, and they differ in every run. A shape now leaves out a host that comes to no harm and whose own port another
+takes, and only says that there were such. Eight more traces of that bug, cut down to those moves by a script and replayed, had eight shapes before and one after.
+The other bugs' extra groups remain: one crash had six, most of them other true ways to reach it.
+
 ## Where the answer is kept
 
 The list of bugs is not stored. It is a function of the jobs' records and of one log of what users decided, and does not depend on the order in which the
@@ -49,4 +55,4 @@ two are read. So there is nothing to repair after a crash, and no coordinator th
 same compare-and-set that publishes that result.
 
 Workers are still shared out by violation, since a shape is known only when a job is over. The cost: a rare bug that looks like a common one
-waits in that one's queue.
+waits in that one's queue, until [a probe](floods.md) picks it out.

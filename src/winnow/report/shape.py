@@ -38,7 +38,15 @@ _PHRASES: dict[Action, str] = {
 def shape_of(trace: Trace) -> str:
     """As in "master killed, link A down". Inputs that changed nothing are left out."""
     namer = _Namer()
-    phrases = [namer.phrase(each) for each in _effects(trace) if each.line.do in _PHRASES]
+    effects = [each for each in _effects(trace) if each.line.do in _PHRASES]
+    bystanders = _making_room(trace, effects)
+    phrases = [
+        namer.phrase(each)
+        for each in effects
+        if each.line.do != "host-move" or each.line.host not in bystanders
+    ]
+    if bystanders:
+        phrases.append("with others making room")
     runs = ((phrase, len(list(run))) for phrase, run in groupby(phrases))
     shape = ", ".join(f"{phrase} x{times}" if times > 1 else phrase for phrase, times in runs)
     return shape[:MAX_SHAPE_LENGTH] or "start-up alone"
@@ -54,6 +62,23 @@ def _effects(trace: Trace) -> Iterator[Input]:
             yield record
         elif isinstance(record, Caught) and record.input_number in traps:
             yield traps.pop(record.input_number)
+
+
+def _making_room(trace: Trace, effects: list[Input]) -> set[str]:
+    """Hosts that come to no harm, and whose own ports another takes.
+
+    A move needs an empty port, so a result has to keep theirs, and they differ in every run.
+    """
+    violation = trace.summary.violation
+    harmed = set(violation.witnesses[0].hosts[1:]) if violation else set()
+    moves = [each.line for each in effects if each.line.do == "host-move"]
+    return {
+        host.name
+        for host in trace.header.topology.hosts
+        if harmed and host.name not in harmed
+        for move in moves
+        if (move.switch, move.port) == (host.switch, host.port) and move.host != host.name
+    }
 
 
 class _Namer:
