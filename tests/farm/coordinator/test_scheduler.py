@@ -103,3 +103,20 @@ def test_coordinators_agree_on_whose_replay_gives_way() -> None:
             scheduler.reckon(HeadCount(4), now_s)
         victims = [pick.claim.key for each in schedulers for pick in each.victims(now_s)]
         assert victims == ["job0"]
+
+
+def test_a_worker_loads_no_other_trace_for_a_guess_unless_its_job_has_far_more() -> None:
+    scheduler = _scheduler(50, ("warm", "a", 0, 0), ("other", "b", 0, 0))
+    warm, other = scheduler.own.values()
+    warm.spare_waiting = other.spare_waiting = 9
+    warm.spare_running, other.spare_running = 6, 2
+    assert scheduler.pick("warm") == Pick(warm, speculative=True)
+    warm.spare_running = 12
+    assert scheduler.pick("warm") == Pick(other, speculative=True)
+
+
+def test_a_job_that_is_done_takes_no_worker_from_between_two_replays_of_another() -> None:
+    scheduler = _scheduler(50, ("open", "a", 3, 0), ("done", "b", 0, 0))
+    scheduler.own["done"].is_done, scheduler.own["done"].spare_waiting = True, 9
+    assert scheduler.pick("open") is None
+    assert scheduler.pick("long gone") == Pick(scheduler.own["done"], speculative=True)

@@ -14,7 +14,7 @@ debts then make up.
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import islice
 
 from msgspec import Struct
@@ -187,12 +187,8 @@ class Scheduler:
         if chosen is not None:
             return Pick(chosen)
         claims = self.own.values() if only_own else self._claims
-        if speculating := [claim for claim in claims if claim.spare_waiting]:
-            least = min(
-                speculating,
-                key=lambda each: (each.is_done, each.spare_running - (each.key == warm_job)),
-            )
-            return Pick(least, speculative=True)
+        if speculating := _best_speculation(claims, warm_job):
+            return Pick(speculating, speculative=True)
         return next((Pick(claim) for claim in claims if claim.waiting), None)
 
     def _neediest(self, is_own: bool) -> Claim | None:
@@ -294,6 +290,21 @@ class Scheduler:
                 self._even_split[group, lane] = capacity / len(groups) / len(lanes) / len(in_lane)
         self._unclaimed = capacity - sum(shares)
         self._unclaimed_each = self._unclaimed / max(sum(map(len, groups.values())), 1)
+
+
+def _best_speculation(claims: Collection[Claim], warm_job: str | None) -> Claim | None:
+    """A guess is seldom worth the loading of another trace, so these are shared only roughly."""
+    speculating = (claim for claim in claims if claim.spare_waiting)
+    least = min(speculating, key=lambda each: (each.is_done, each.spare_running), default=None)
+    warm = next((claim for claim in claims if claim.key == warm_job), None) if least else None
+    if least is None or warm is None:
+        return least
+    if least.is_done != warm.is_done:
+        # Nobody waits for a job that is done, and the worker's own job will soon ask again.
+        return None if least.is_done else least
+    return (
+        warm if warm.spare_waiting and warm.spare_running <= 2 * least.spare_running + 3 else least
+    )
 
 
 def _share_among_lanes(capacity: float, claims: list[Claim]) -> dict[Lane, list[Claim]]:
