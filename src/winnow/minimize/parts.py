@@ -11,10 +11,13 @@ from winnow.minimize.bits import Bits, Indices
 from winnow.minimize.outline import Outline
 from winnow.minimize.pacing import Timeline
 from winnow.replay.attempt import Subsequence
+from winnow.trace.errors import BadInputError
 
 _OPENING_SIZES = (3, 6, 10, 16, 26)
 # So many inputs of any lead are expected to be needed for no reason that a guess can see.
 _UNFORESEEN_INPUTS = 0.7
+# A replay's log skips the numbers of pruned inputs. Each costs memory here all the same.
+_MOST_NUMBERS_SKIPPED = 100_000
 
 
 class Parts:
@@ -73,8 +76,13 @@ class Clues:
     def __init__(self, outline: Outline, timeline: Timeline) -> None:
         numbers = list(timeline.inputs)
         size = max(numbers, default=0) + 1
+        if min(numbers, default=0) < 0 or size > len(numbers) + _MOST_NUMBERS_SKIPPED:
+            raise BadInputError(
+                f"the trace's {len(numbers)} inputs have numbers from {min(numbers)} to {size - 1};"
+                " record it again, which numbers them from 0"
+            )
         self.timeline = timeline
-        self.whole = Subsequence(tuple(numbers))
+        self.whole = Subsequence(tuple(sorted(numbers)))
         self.suspicion = np.zeros(size)
         self.suspicion[numbers] = [each.suspicion for each in outline.inputs]
         self.had_effect = np.zeros(size, np.bool_)
