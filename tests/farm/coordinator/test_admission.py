@@ -56,6 +56,12 @@ def test_jobs_with_no_room_are_probed_once_a_cause_is_known() -> None:
     assert after == dict.fromkeys(["f1", "f2", "f3", "f4"], "probing")
 
 
+def test_probes_take_no_room_from_searches() -> None:
+    held = [job_in("flood", f"{number}", owner="me", lane="probing") for number in range(300)]
+    admitted = admit(held, backlog_of(*results("flood"), *_waiting("flood", 500)), 600)
+    assert len(_in_lane(admitted, "ordinary")) == len(admitted) == 200
+
+
 def test_a_novel_job_begins_at_once_behind_any_flood() -> None:
     backlog = backlog_of(*results("flood"), *_waiting("flood", 100), novel("flood", "rare"))
     assert _in_lane(admit(_held("flood", LEAST_ACTIVE), backlog, 8), "front") == ["rare"]

@@ -80,7 +80,9 @@ def admit(held: Iterable[Job], backlog: Backlog, workers: int) -> dict[str, Lane
     campaigns = islice(backlog.in_turn(CAMPAIGNS), campaign_room)
     groups = [group for group in backlog.groups if group != CAMPAIGNS]
     most = min(workers // WORKERS_FOR_EACH_JOB, MANY_ACTIVE)
-    room = max(LEAST_ACTIVE, most, workers // WORKERS_FOR_EACH_OF_MANY) - going.total()
+    # Probes take no room, or on a large farm they would leave none, and half the workers idle.
+    searches = sum(count for (_, lane), count in going.items() if lane != "probing")
+    room = max(LEAST_ACTIVE, most, workers // WORKERS_FOR_EACH_OF_MANY) - searches
     crowded = backlog.crowded(set(_by_turns(going, backlog, groups, room, but_for=())))
 
     admitted: dict[str, Lane] = {}
