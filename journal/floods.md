@@ -17,8 +17,8 @@ The rare bug takes 21 s on an idle farm. One run each.
 | **the one that a probe could not explain** | **121 s** | **202 s** |
 
 Either order of arrival has a bad place in the flood. Short turns are worst: the rare search is no shorter than the others, so all end
-together. Probes still go through the flood in order, but at about a quarter of the time for each job. On an earlier build the wait after 800 was
-58 s with 600 workers, and 319 s with 100 when duplicates reproduced only 70% of the time (14 of them were not known again).
+together. Probes still go through the flood in order, but at about a quarter of the time for each job. With 600 workers the wait after 800
+is 52 s. On an earlier build it was 319 s with 100 when duplicates reproduced only 70% of the time (14 of them were not known again).
 
 Until a group has two results there is nothing to probe for, and 64 jobs that share the workers equally all finish late. So the oldest
 jobs with no room go to the front meanwhile. With 10 real workers, that first stage was still 95 s of a wait of 252 s.
@@ -29,6 +29,12 @@ With real replays (`python -m bench.flood --size small`, on one machine with a l
 |---|---|---|---|
 | 10, 200 (the first version) | 22, 31 s and 27, 43 s | 48, 308 s and 16, 252 s | 134, 134 |
 | 8, 120 | 28, 47 s | 46, 241 s and 15, 225 s | 55, 55 |
+
+With room for only three jobs and `--to-the-end`, all 16 duplicates finished, ten of them after a probe, and all were exact. The other invariant took 1.74 times
+its idle wait there: on eight workers, half the farm is less than one search can use.
+
+At full size, on 100 one-core VMs, with 1,000 duplicates made of 20 recordings (one run): another invariant took 23 and 32 s, against 19 and 26 s
+idle. The same looks took 204 and 237 s, against 30 and 22 s. All 933 duplicates that were probed were known as such.
 
 ## Which probe
 
@@ -86,4 +92,4 @@ those which had been set aside then never came back, as the rest did not give wa
 - Jobs that were admitted before the queue formed are not probed. A rare bug among the first 64 of a flood shares half the group's workers with
   the other 63. By arithmetic that is within 15 minutes from about 50 workers up.
 - The lanes get equal parts. Giving probes more was not tried.
-- `python -m bench.farm.simulate --flooded` crashes nodes while jobs are probed and set aside: 500 schedules, 200 of them on the final probes, with no promise broken.
+- `python -m bench.farm.simulate --flooded` crashes nodes while jobs are probed and set aside: 650 schedules, 150 of them on the final build, with no promise broken.
