@@ -60,3 +60,5 @@ Runs of 20 s had hidden a leak. In one of five minutes a coordinator grew steadi
 every job that was done stayed on for up to five minutes to look for a smaller topology, and on a full farm
 it never got a worker. Now at most 20 stay on in each coordinator, and the same run holds at 202 MiB. With
 2,000 inputs, the 110 open searches of a coordinator take 1.1 GB, which is flat but not small.
+
+Planning has since been reworked: see [what an attempt costs](what-an-attempt-costs.md).
