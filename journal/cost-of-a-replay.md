@@ -33,12 +33,12 @@ That second was 0.3 s of imports, 0.25 to decode 200,000 records and 0.35 to lea
 
 The spare must not disturb a race. The bare causes of six bugs, on one core each, alternately just after a change of job and not
 (load 40): 47 and 48 of 48 reproduced, and a replay took 4.84 and 4.80 s. The two rounds before that gave 41 and 46, then 39 and 45, of 48.
-Those had one miss on each side, and the rest were inconclusive; in the second, all were "Winnow was frozen", and all twelve stalls lay in the start-up,
+The first had one miss on each side, and the rest were inconclusive; in the second, all were "Winnow was frozen", and all twelve stalls lay in the start-up,
 most of them where 1,200 connections are dialled on a core that three replicas are booting on. The VMs had lost 0.5% of their replays to stalls. One no longer counts
 if the controller has not yet touched any switch.
 
 Assembling a result parsed a log 17 times, once in each function that wanted it. It now does so 6 times: 0.6 s, where the
-same five logs took 3.1 s at a higher load and about 2 s on a farm. The import of a graph library adds 0.2 s.
+same five logs took 3.1 s before, at another load; on a farm it had taken 2.5 s. The import of a graph library adds 0.2 s.
 
 ## The start-up: little to gain
 
