@@ -70,6 +70,38 @@ The pinned runs add `--one-core`, with seeds 201 to 210.
 The corpus keeps its noise off the cause's own switch and hosts, which is why noise never hid a bug. See the last
 section for traces that nobody arranged.
 
+### Measured again at `e779f05`
+
+On a 32-core machine that ran nothing else, alternately with the earlier `c1e91fb`, whose figures are in brackets. Each
+commit recorded its own traces. The earlier one replayed only the whole and 1% in the first three runs.
+
+```text
+python -m bench.replaying run --seeds 8501-8503 --jobs 32 --size full --variant whole 10% 1% 0% bug-off less-one -o a.jsonl
+```
+
+The same on seeds 8507 to 8509, and with `--one-core` on 8504 to 8506. That last run went badly, so both commits ran it
+three more times, with `--variant whole 1% bug-off less-one`. All runs are counted.
+
+| | Aim | As many as cores | And each on one core |
+|---|---|---|---|
+| The whole trace comes back | 95% | 54/54 (54/54) | **83/108** (108/108) |
+| The cause and 10, 1 or 0% of the rest is wrongly missed | 5% | 1 of 162 | 0 of 162 |
+| The same is inconclusive | 5% | 0 | 0 |
+| The flaky bug comes back: whole; pruned | 65% | **0/6** (3/6); 8/18 (3/6) | **1/12** (6/12); 10/18 (8/12) |
+| Reproduced with the bug off, or less one input | never | 0 of 120 | 0 of 240 |
+| Inconclusive with the bug off | | 0 of 54 | 40 of 108 (24 of 81) |
+| A full replay's time over its recording's, in each run's median | 1.25 | 1.15 (1.13 to 1.17) | 1.18 to 1.22 (1.06 to 1.17) |
+| With 1% kept: time beyond start-up, the bug's timer and `grace` | 5% | **5.7%** (5.9 to 6.0) | 4.9 to **5.2%** (5.0 to 5.5) |
+| Winnow's own CPU an event, in each run's median | 80 µs | **86 to 89** (92 to 95) | 76 to **82** (71 to 77) |
+| Its memory | 500 MB | 157 MB | 161 MB |
+
+**On one core, the whole trace now misses its aim.** None of the 25 was called a miss: all were inconclusive, because
+Winnow had been frozen for 0.3 to 0.6 s. Our first guess was a stall of the whole machine, but a process that watched for
+one saw none. Both commits freeze, as the replays with the bug off show. The difference is that since `ad5e6b7` a
+freeze also voids a hit, since it partitions the replicas. Why the loop stands still on one core was not found.
+Nor do we know why the flaky bug came back so seldom from whole traces; there are few of them, and on one core some
+were inconclusive.
+
 ## What went wrong on the way
 
 1. **Pruned replays were no quicker.** With a tenth of the inputs, a full trace took 1.3 times its
