@@ -36,6 +36,10 @@ at the orderings gets its whole run of tries at once, on spare slots. No batch i
 orderings while a guess with fewer has yet to miss, nor on a second result along the way when the lead is
 down to six inputs. When a timer's gap is shortened, the misses that had the longer gap still count.
 
+Sparing that batch went too far at first: a short search then had no result until its very last one. A test that interrupts a search after
+its first result found that, and a second fault behind it: resumed after its end, `winnow minimize` told nothing of its result. A search with no
+result yet now spends the batch, as it used to. The table and the runs on VMs are from before that, so they lack five replays in such searches.
+
 ## What did not work
 
 We expected the most from **looking ahead**: while the last cuts run, start the checks and the orderings of

@@ -56,6 +56,15 @@ def test_a_search_that_is_stopped_twice_still_ends_at_the_cause(case: Case, tmp_
     assert as_json("replay", out, "--times", "3", status=1)["reproduced"] >= 1
 
 
+def test_a_search_that_had_already_ended_still_tells_its_result(case: Case, tmp_path: Path) -> None:
+    places = ["-o", str(tmp_path / "minimal.trace"), "--work", str(tmp_path / "work")]
+    arguments = ["minimize", str(case.path), *places, "--jobs", JOBS, "--no-topology", "--json"]
+    first, again = winnow(*arguments), winnow(*arguments)
+    assert json.loads(again.stdout)["replays"] == json.loads(first.stdout)["replays"]
+    assert "seconds" in json.loads(again.stdout)
+    assert "[cause-1]" in again.stderr
+
+
 def test_a_trace_that_will_not_come_back_exits_with_4(case: Case, tmp_path: Path) -> None:
     trace = read_trace(case.path)
     header = replace(trace.header, target=without_bug(trace.header.target, case.bug))

@@ -97,6 +97,7 @@ def minimize(
 
         try:
             driver.run(jobs or _default_jobs(), max_seconds, watch)
+            watch()  # a search that was stopped at its very end takes no further step
         except KeyboardInterrupt:
             raise CommandError(_when_interrupted(ledger, out), Status.INTERRUPTED) from None
         if driver.ran_to_its_end and work is None:

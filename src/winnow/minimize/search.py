@@ -156,7 +156,9 @@ class Search:
         if stage is Stage.CHECKING:
             orderings.ask(agenda)
             return []
-        is_due = not (orderings.has_a_hope or inputs.lead.is_feeble)
+        # A first result is worth its batch, even if a smaller one is about to follow.
+        is_first = self.ledger.best is None and orderings.lead is inputs.lead
+        is_due = (is_first or not orderings.has_a_hope) and not inputs.lead.is_feeble
         if is_due or self._has_batch(inputs.lead):
             if report := self._report(inputs.lead):
                 return [report]
