@@ -22,7 +22,7 @@ import msgspec
 
 from bench.corpus import BUGS, SIZES, kestrel, make_case
 from bench.replaying.tables import costs, outcomes_table
-from bench.replaying.trials import DESIGNS, VARIANTS, Result, Trial, run_trial
+from bench.replaying.trials import DESIGNS, VARIANTS, Result, Trial, run_trial, take_seat
 
 Answer = TypeVar("Answer")
 
@@ -41,6 +41,7 @@ def main() -> None:
     run.add_argument("--repeats", type=int, default=1, help="replays of each case")
     run.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     run.add_argument("--one-core", action="store_true", help="pin each run to a core of its own")
+    run.add_argument("--own-session", action="store_true", help="for each run, as on a worker")
     run.add_argument("--shard", default="0/1", help="INDEX/COUNT")
     run.add_argument("--corpus", type=Path, default=Path("out/corpus"))
     run.add_argument("--keep-logs", type=Path, help="a folder for the logs of wrong answers")
@@ -67,7 +68,12 @@ def _run(arguments: argparse.Namespace) -> None:
     ][shard::shards]
     if arguments.keep_logs:
         arguments.keep_logs.mkdir(parents=True, exist_ok=True)
-    in_processes = partial(_in_processes, jobs=arguments.jobs, pins=arguments.one_core)
+    in_processes = partial(
+        _in_processes,
+        jobs=arguments.jobs,
+        pins=arguments.one_core,
+        own_session=arguments.own_session,
+    )
     cases = list(in_processes([partial(make_case, *each, arguments.corpus) for each in wanted]))
     tasks = [
         partial(run_trial, trial, case, arguments.keep_logs)
@@ -83,7 +89,9 @@ def _run(arguments: argparse.Namespace) -> None:
             output.write(msgspec.json.encode(result) + b"\n")
 
 
-def _in_processes(tasks: Sequence[Callable[[], Answer]], jobs: int, pins: bool) -> Iterator[Answer]:
+def _in_processes(
+    tasks: Sequence[Callable[[], Answer]], jobs: int, pins: bool, own_session: bool
+) -> Iterator[Answer]:
     """Each in a fresh process."""
     cores = sorted(os.sched_getaffinity(0))
     seats: SimpleQueue[set[int]] = SimpleQueue()
@@ -93,7 +101,7 @@ def _in_processes(tasks: Sequence[Callable[[], Answer]], jobs: int, pins: bool) 
     def run(task: Callable[[], Answer]) -> Answer:
         seat = seats.get()
         try:
-            with get_context("spawn").Pool(1, os.sched_setaffinity, (0, seat)) as pool:
+            with get_context("spawn").Pool(1, take_seat, (seat, own_session)) as pool:
                 return pool.apply(task)
         finally:
             seats.put(seat)
