@@ -98,9 +98,16 @@ three more times, with `--variant whole 1% bug-off less-one`. All runs are count
 **On one core, the whole trace now misses its aim.** None of the 25 was called a miss: all were inconclusive, because
 Winnow had been frozen for 0.3 to 0.6 s. Our first guess was a stall of the whole machine, but a process that watched for
 one saw none. Both commits freeze, as the replays with the bug off show. The difference is that since `ad5e6b7` a
-freeze also voids a hit, since it partitions the replicas. Why the loop stands still on one core was not found.
-Nor do we know why the flaky bug came back so seldom from whole traces; there are few of them, and on one core some
-were inconclusive.
+freeze also voids a hit, since it partitions the replicas.
+
+In those freezes Winnow uses little CPU: it is waiting for the core that its own controller has, mostly just after it has
+started a replica or written to hundreds of sockets. This kernel shares a core by session first. Each replica has a session of its own, and the benchmark's
+32 replays have one between them. On a worker each replay has its own, and `--own-session` does the same: **73 of 81** then came back, which still misses 95%
+(seeds 8504 to 8506, three repeats, partly beside the test suite). So sessions are only part of it. Voiding a hit only when a freeze
+has had a visible effect, such as an election, should mend the figure. That weakens a guard against false hits, and has not been tried.
+
+We do not know why the flaky bug came back so seldom from whole traces. With `--own-session` it was 2 of 9; in a trial by hand on fourteen other
+recordings, each pinned and in its own session, 11 of 14.
 
 ## What went wrong on the way
 
