@@ -1,6 +1,7 @@
 """Copies of Winnow with a few lines changed, for a farm to run from."""
 
 import shutil
+from importlib.util import cache_from_source
 from pathlib import Path
 from typing import NamedTuple
 
@@ -28,3 +29,5 @@ def edited_copy(edits: tuple[Edit, ...], folder: Path) -> None:
         if old not in source:
             raise LookupError(f"{file} no longer has {old!r} (bring this edit up to date)")
         (package / file).write_text(source.replace(old, new))
+        # Bytecode can be compiled so that Python never compares it with its source.
+        Path(cache_from_source(str(package / file))).unlink(missing_ok=True)

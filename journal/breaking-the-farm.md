@@ -35,6 +35,7 @@ which the nemesis sets wrong. With whole hours, the true time can be worked out 
 | 10 | Seen only under sabotage: a job whose blob was missing from every store was tried 315 times in 7 minutes, and the campaigns behind it crawled | The worker took the blame, so the job was never charged and stayed the hungriest, and each try made a worker rest. 64 such jobs would also have kept all others in the queue | Nobody is blamed. The job says what it waits for, gives up its place, and tries again ever more seldom, with a survey, since a replay would use up one of its 5,000 attempts. In a simulated 1,000 s, 501 tries became fewer than 20. `test_a_job_without_its_trace_says_so_holds_up_nobody_and_ends_once_it_is_back`, `test_jobs_without_their_traces_keep_no_other_in_the_queue` |
 | 11 | With bug 8 mended, two stores were lost, and a job that nobody took over started nothing for 33 s; another for 36 s (`split-then-lose-two`, seed 101) | A stall of 11 to 13 s, and then its ordinary turn, which in a large group was up to 60 s by itself | For a minute after a store or a coordinator is lost, whoever has waited 10 s goes first. Doing so at all times would give a flood a turn for each of its jobs. `test_after_a_loss_a_job_with_a_small_share_waits_for_no_whole_turn` |
 | 12 | In the simulation, a new group's first job pre-empted nobody | Each coordinator adds up the shares in another order, so they differed in the last bit, and each chose another's job as the victim | They are rounded. `test_coordinators_agree_on_whose_replay_gives_way` |
+| 13 | A group of stores never recovered (`--groups 2`, seed 45). Nothing was lost | Two stores had old disks, and waited for the other three. One of those lost power 1 to 3 s after installing its leaders' snapshots, and on starting said that it had dropped damaged messages of two streams. That made three bad disks. Our guess, from its files' times: what it had fetched in catching up was not yet synced, so a cut fell before the snapshot, which the launcher takes for a loss | **Not mended, and it has no test yet.** The guard that tripped is the one that keeps a damaged store from emptying the others, so it must not simply be loosened |
 
 The first cure of bug 9 failed its own new test. A worker died with a task, the task was pre-empted for another job before
 anyone had noticed, and so it was no longer counted as lost: that job waited 38 s. The stores' own fault runs found
@@ -51,6 +52,11 @@ ahead", and coordinators that merely boot later than the stores would have done 
 
 ## Mistakes in the check
 
+- The full load never filled the farm, and each job had a target of its own, so nothing was ever probed. `--flood` mends that. Even then
+  no more than one job in a run was set aside, since each takeover starts a turn afresh; hence `--short-turns`.
+- All 16 sabotages got away at once, on a VM. The tree had been compiled with unchecked hashes, so Python never read the edited files.
+  For the same reason seed 43, which was meant to have short turns, had none. An edit now removes its file's bytecode.
+- The suite's short run had been cut from seven rounds to five, which left out old and slow disks, skew and deafness. It has its seven again.
 - A power cut hung on machines whose workers use the `unshare` sandbox. The sandbox keeps a private copy of every
   mount, so an idle worker held a store's dead file system. Each node now sees only its own disk.
 - That hang ended a run before its audit, every trace was "not read back", and one sabotage seemed to be caught. A
