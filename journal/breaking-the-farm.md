@@ -56,6 +56,8 @@ ahead", and coordinators that merely boot later than the stores would have done 
   no more than one job in a run was set aside, since each takeover starts a turn afresh; hence `--short-turns`.
 - All 16 sabotages got away at once, on a VM. The tree had been compiled with unchecked hashes, so Python never read the edited files.
   For the same reason seed 43, which was meant to have short turns, had none. An edit now removes its file's bytecode.
+  Those 16 were thus runs of the sound farm, six at a time on eight cores, and two of them broke `farm-recovers`. A sabotage keeps no logs, so
+  we do not know why. On one core the check fails with "sees only 0 workers", while the workers rest after starved replays.
 - The suite's short run had been cut from seven rounds to five, which left out old and slow disks, skew and deafness. It has its seven again.
 - A power cut hung on machines whose workers use the `unshare` sandbox. The sandbox keeps a private copy of every
   mount, so an idle worker held a store's dead file system. Each node now sees only its own disk.
