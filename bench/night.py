@@ -14,7 +14,7 @@ import secrets
 import statistics
 import sys
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -124,7 +124,7 @@ def watch(client: Client, name: str, began_unix_s: float, limit_s: float) -> lis
         time.sleep(SAMPLE_EVERY_S)
 
 
-def _row(bug: str, campaigns: list[Job], findings: list[Job], fires: str) -> Row:
+def _row(bug: str, campaigns: list[Job], findings: list[Job], groups: int, fires: str) -> Row:
     began_unix_s = min(job.submitted_unix_s for job in campaigns)
     done = [job for job in findings if job.state == "done"]
     found_s = (round(job.submitted_unix_s - began_unix_s) for job in findings)
@@ -139,7 +139,7 @@ def _row(bug: str, campaigns: list[Job], findings: list[Job], fires: str) -> Row
         first_found_s=min(found_s, default=None),
         first_certified_s=min(certified_s, default=None),
         sizes=sorted(job.inputs or 0 for job in done),
-        groups=len({(job.group, job.shape) for job in done}),
+        groups=groups,
         fires=fires,
     )
 
@@ -154,6 +154,17 @@ def _replay_smallest(client: Client, findings: list[tuple[str, Job]]) -> dict[st
         return dict(zip(smallest, pool.map(culprit, results), strict=True))
 
 
+def _groups(client: Client, findings: list[tuple[str, Job]]) -> list[set[str]]:
+    """The true bugs in each of those that the farm lists."""
+    truth = {job.job: bug for bug, job in findings if job.state == "done"}
+    targets = {job.target for _, job in findings}
+    return [
+        {truth[each.job] for each in client.bug(listed.bug).failures if each.job in truth}
+        for listed in client.bugs().bugs
+        if listed.target in targets
+    ]
+
+
 def measure(client: Client, arguments: argparse.Namespace) -> Night:
     name, began_unix_s = f"kestrel-{secrets.token_hex(3)}", time.time()
     workers = client.farm().workers
@@ -165,21 +176,19 @@ def measure(client: Client, arguments: argparse.Namespace) -> Night:
         _cancel_all(client, name)
     findings = [(bug_of[job.submitted_by.removeprefix("campaign ")], job) for job in found]
     fires = _replay_smallest(client, findings)
+    groups = _groups(client, findings)
     rows = [
         _row(
             bug,
             [job for job in campaigns if bug_of[job.job] == bug],
             [job for its_bug, job in findings if its_bug == bug],
+            sum(bug in bugs for bugs in groups),
             fires.get(bug, ""),
         )
         for bug in MIX
         if bug in bug_of.values()
     ]
-    bugs_in_group = defaultdict(set)
-    for bug, job in findings:
-        if job.state == "done":
-            bugs_in_group[job.group, job.shape].add(bug)
-    mixed = sum(len(bugs) > 1 for bugs in bugs_in_group.values())
+    mixed = sum(len(bugs) > 1 for bugs in groups)
     return Night(workers, samples[-1].at_s, rows, mixed, samples, findings)
 
 

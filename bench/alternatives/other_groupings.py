@@ -1,9 +1,10 @@
-"""Ways to tell bugs apart that lost to the shape of the trace. Each adds to the violation."""
+"""Ways to tell bugs apart that lost to shapes and their variants. Each adds to the violation."""
 
 import re
 
+from winnow.report.gist import Gist
 from winnow.report.orderings import orderings_in_words
-from winnow.report.shape import shape_of
+from winnow.report.shape import effects_of, shape_of, shape_of_effects
 from winnow.trace.events import Input, Trace
 
 
@@ -19,3 +20,12 @@ def by_kinds_of_input(result: Trace) -> str:
 def by_shape_and_orderings(result: Trace) -> str:
     orderings = (re.sub(r"[\d.]+", "#", words) for words in orderings_in_words(result))
     return "; ".join([shape_of(result), *orderings])
+
+
+def by_shape_without_holds(result: Trace) -> str:
+    return shape_of_effects(result, [each for each in effects_of(result) if each.line.do != "hold"])
+
+
+def gist_with_no_harm(result: Trace) -> Gist:
+    """Makes a result a variant of any whose inputs it contains, whatever they were done to."""
+    return Gist("", tuple((each.line.do,) for each in effects_of(result) if each.line.do != "hold"))

@@ -32,18 +32,24 @@ def result_path(trace: Path) -> Path:
     return trace.with_suffix(".result")
 
 
+def minimize_once(trace: Path, *options: str) -> str:
+    """What the command said is kept beside the trace, and shows that it need not run again."""
+    result, told = result_path(trace), trace.with_suffix(".told")
+    if not told.exists():
+        command = [sys.executable, "-c", "from winnow.cli.main import main; main()", "minimize"]
+        command += [str(trace), "-o", str(result), "--jobs", "2", "--no-topology", "--json"]
+        done = subprocess.run([*command, *options], capture_output=True, check=False)
+        told.write_bytes(done.stdout)
+    return f"{trace.name}: {told.read_text().strip()[:120]}"
+
+
 def _make(case: tuple[int, str], size: str, folder: Path) -> str:
     seed, bug = case
     try:
         trace = make_case(bug, seed, size, folder, all_bugs=True).path
     except CorpusError as error:
         return str(error)
-    result, told = result_path(trace), trace.with_suffix(".told")
-    if not told.exists():
-        command = [sys.executable, "-c", "from winnow.cli.main import main; main()", "minimize"]
-        command += [str(trace), "-o", str(result), "--jobs", "2", "--no-topology", "--json"]
-        told.write_bytes(subprocess.run(command, capture_output=True, check=False).stdout)
-    return f"{trace.name}: {told.read_text().strip()[:120]}"
+    return minimize_once(trace)
 
 
 def main() -> None:

@@ -64,3 +64,37 @@ def test_a_result_that_is_mostly_noise_has_no_cause() -> None:
     count = MOST_DEEDS + 1
     outline = outline_with(*["host-move host h1"] * count)
     assert cause_of(outline, Subsequence(tuple(range(count)))) is None
+
+
+def _in_bursts(*bursts: list[str]) -> Outline:
+    outline = outline_with(*(each for burst in bursts for each in burst))
+    numbers = (number for number, burst in enumerate(bursts) for _ in burst)
+    inputs = (replace(each, burst=next(numbers)) for each in outline.inputs)
+    return replace(outline, inputs=tuple(inputs))
+
+
+def _ends_like(cause: Outline, *bursts: list[str]) -> bool:
+    known = cause_of(cause, Subsequence(tuple(range(len(cause.inputs)))))
+    assert known is not None
+    return Matcher(_in_bursts(*bursts)).ends_like(known)
+
+
+DOWN, UP, KILL = "link-down link 1-2", "link-up link 1-2", "controller-crash replicas"
+
+
+def test_a_trace_ends_like_a_cause_if_it_does_the_same_to_the_witness_in_the_same_rush() -> None:
+    race = _in_bursts([DOWN], [UP, "hold message", DOWN])
+    assert _ends_like(race, [DOWN, UP, DOWN], [KILL], [UP, "link-up link 3-4", DOWN], [KILL])
+    assert not _ends_like(race, [DOWN], [UP], [KILL, DOWN])
+    assert not _ends_like(race, [DOWN], [UP, DOWN, UP])
+    assert not _ends_like(race, ["link-down link 3-4"], ["link-up link 3-4", DOWN])
+
+
+def test_a_trace_that_ends_like_a_cause_has_the_rest_of_its_last_burst_too() -> None:
+    failover = _in_bursts([KILL, DOWN])
+    assert _ends_like(failover, [DOWN], [UP], [KILL, DOWN])
+    assert not _ends_like(failover, [KILL], [DOWN])
+
+
+def test_nothing_ends_like_a_cause_that_leaves_the_witness_alone() -> None:
+    assert not _ends_like(_in_bursts([KILL]), [KILL])

@@ -64,5 +64,10 @@ def test_a_flaky_duplicate_is_known_after_two_misses() -> None:
     )
 
 
+def test_a_trace_that_never_fails_in_a_probe_but_ends_as_a_known_cause_does_is_alike() -> None:
+    at_the_witness = cause_made_of("link-down link 1-2", "link-up link 1-2")
+    assert _probe([FLAP, at_the_witness], lambda _: "missed")[0] == Conclusion("alike", 1)
+
+
 def test_a_probe_ends_though_every_replay_is_inconclusive() -> None:
     assert _probe([FLAP], lambda _: "inconclusive") == (Conclusion("unexplained"), 5)

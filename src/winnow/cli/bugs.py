@@ -28,7 +28,7 @@ def bugs(
     """List the farm's distinct bugs, or one bug's failures.
 
     Two failures are one bug if they break the same invariant in the same way, and their minimal
-    traces have the same shape.
+    traces have the same shape, or one is the other with some inputs more.
     """
     with at_the_farm(as_json) as client:
         if bug is not None:
@@ -78,6 +78,8 @@ def describe_bug(bug: Bug) -> str:
     what = bug.shape or bug.symptom
     if bug.state == "unsorted":
         what = f"no minimal trace, {counted(bug.open_jobs, 'job')} at work"
+    elif bug.shapes > 1:
+        what += f" (and {counted(bug.shapes - 1, 'other shape')})"
     failures = counted(bug.failures, "failure")
     return f"{bug.bug}  {bug.state:<9}  {failures:>14}  {bug.invariant} in {bug.target}: {what}"
 

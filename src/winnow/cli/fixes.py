@@ -27,6 +27,8 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
+MOST_OTHER_SHAPES = 8
+
 _STATUSES = {"fixed": Status.DONE, "still-there": Status.VIOLATION}
 
 BugArgument = Annotated[
@@ -76,7 +78,7 @@ def fixed(
     """Check whether a new build fixes a bug, with the build that the trace carries as a control.
 
     It exits with 0 for fixed, 1 for still there, and 4 for inconclusive. The replays run here. For
-    a bug on the farm, the verdict is recorded there.
+    a bug on the farm, results of its other shapes are replayed too, and the verdict is recorded.
     """
     from winnow.replay.driver import Replayer
     from winnow.trace.file import read_trace
@@ -86,6 +88,8 @@ def fixed(
     traces, bug_id = _traces_of(bug, as_json)
     if original is not None:
         traces["original"] = _failing(read_trace(original), str(original))
+    if bug_id is not None:
+        traces |= _other_shapes_of(bug_id, as_json)
     names, recorded = list(traces), list(traces.values())
     for build in (recorded[0].header.target, target):
         install_aloud(build)
@@ -167,6 +171,27 @@ def _traces_of(bug: str, as_json: bool) -> tuple[dict[str, Trace], str | None]:
                 raise
             note(f"Going on without the original: {error}")
     return traces, found.bug
+
+
+def _other_shapes_of(bug: str, as_json: bool) -> dict[str, Trace]:
+    """Any of them may be another bug. The latest are taken, so one that came back is among them."""
+    from winnow.trace.file import parse_trace
+
+    traces = {}
+    with at_the_farm(as_json) as client:
+        detail = client.bug(bug)
+        latest: dict[str, str] = {}
+        for failure in detail.failures:
+            if failure.shape and failure.shape != detail.bug.shape:
+                latest.setdefault(failure.shape, failure.job)
+        for job in list(latest.values())[:MOST_OTHER_SHAPES]:
+            try:
+                traces[f"result of job {job}"] = parse_trace(client.fetch(job))
+            except BadInputError as error:
+                note(f"Going on without the result of job {job}: {error}")
+    if len(traces) < len(latest):
+        note(f"Of its {len(latest)} other shapes, {len(traces)} are replayed.")
+    return traces
 
 
 def _failing(trace: Trace, name: str) -> Trace:

@@ -10,6 +10,7 @@ from winnow.farm.messages import Timing
 from winnow.minimize import entries as search
 from winnow.minimize.entries import Verdict
 from winnow.replay.attempt import Phases
+from winnow.report.gist import Gist
 
 
 class _Entry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
@@ -60,6 +61,7 @@ class Published(_Entry, frozen=True):
     shape: str = ""
     explanation: str = ""
     timing: Timing | None = None
+    gist: Gist | None = None
 
 
 Entry = search.Entry | Claimed | Outlined | Permitted | Probed | Logged | Timed | Published

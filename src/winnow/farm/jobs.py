@@ -6,6 +6,7 @@ from typing import Literal
 from msgspec import Struct
 
 from winnow.minimize.causes import Cause
+from winnow.report.gist import Gist
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
@@ -15,7 +16,7 @@ Kind = Literal["minimize", "campaign"]
 State = Literal["queued", "running", "done", "not-certified", "failed", "cancelled"]
 # A group's share is divided among its lanes. All its jobs are ordinary unless some have to wait.
 Lane = Literal["ordinary", "probing", "front"]
-Line = Literal["unprobed", "novel", "unexplained", "duplicate", "set-aside"]
+Line = Literal["unprobed", "novel", "unexplained", "alike", "duplicate", "set-aside"]
 
 OPEN_STATES = ("queued", "running")
 
@@ -26,6 +27,7 @@ _WAITS: dict[Line, str] = {
     "unprobed": "it waits for a place among the active jobs",
     "novel": "it waits ahead of its look-alikes",
     "unexplained": "it waits ahead of the duplicates",
+    "alike": "it waits between the unexplained and the duplicates",
     "duplicate": "it waits behind those that may be new",
     "set-aside": "it has been set aside",
 }
@@ -75,6 +77,7 @@ class Job(Struct, frozen=True, kw_only=True):
     orderings: int | None = None
     result: str | None = None
     shape: str | None = None  # of that result: what was done, whichever switches it was done to
+    gist: Gist | None = None  # of that result, for knowing its variants
     cause: Cause | None = None  # of the final result, for probing the group's other jobs
     explanation: str | None = None  # the blob that its page is drawn from
     small_result: str | None = None  # on a smaller topology; it may arrive after the job is done

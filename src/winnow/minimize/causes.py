@@ -48,9 +48,13 @@ class Cause(Struct, frozen=True, omit_defaults=True):
         return hashlib.sha256(ascii(essence).encode()).hexdigest()[:12]
 
     def needed_kinds(self) -> list[str]:
-        """A hold only arranges the timing, which another run of the bug may get in another way."""
         kinds = dict.fromkeys(deed.kind for deed in self.deeds)
-        return [kind for kind in kinds if kind.split()[0] not in ("hold", "release")][-_MOST_KINDS:]
+        return [kind for kind in kinds if not _only_times(kind)][-_MOST_KINDS:]
+
+
+def _only_times(kind: str) -> bool:
+    """A hold only arranges the timing, which another run of the bug may get in another way."""
+    return kind.split()[0] in ("hold", "release")
 
 
 def cause_of(outline: Outline, result: Subsequence) -> Cause | None:
@@ -91,8 +95,8 @@ class Matcher:
 
     def __init__(self, outline: Outline) -> None:
         self._named = _named_by_witnesses(outline)
-        effective = (each for each in outline.inputs if each.had_effect)
-        self._ranked = sorted(effective, key=lambda each: (-each.suspicion, -each.number))
+        self._effective = [each for each in outline.inputs if each.had_effect]
+        self._ranked = sorted(self._effective, key=lambda each: (-each.suspicion, -each.number))
         self._by_kind: dict[str, list[OutlinedInput]] = defaultdict(list)
         for each in self._ranked:
             self._by_kind[each.kind].append(each)
@@ -108,6 +112,28 @@ class Matcher:
             )
             beam = heapq.nlargest(_BEAM, longer, key=lambda match: match[0])
         return [_at_its_pace(cause, match) for _, match in beam]
+
+    def ends_like(self, cause: Cause) -> bool:
+        """Whether the trace did last to the witness what the cause does, and in the same rush.
+
+        It needs no replay, so it also knows a race that seldom comes back without its noise.
+        """
+        deeds = cause.deeds
+        positions = [
+            at for at, deed in enumerate(deeds) if deed.is_at_witness and not _only_times(deed.kind)
+        ]
+        kinds = [deeds[at].kind for at in positions]
+        at_witness = (each for each in self._effective if not self._named.isdisjoint(each.touched))
+        last = [each for each in at_witness if each.kind in kinds][-len(kinds) :]
+        if not kinds or [each.kind for each in last] != kinds:
+            return False
+        # The burst in which the cause last touches the witness.
+        end = positions[-1]
+        start = max((at + 1 for at in range(end) if deeds[at].ends_burst), default=0)
+        if len(last) > 1 and (last[-2].burst == last[-1].burst) != (positions[-2] >= start):
+            return False
+        beside = {each.kind for each in self._effective if each.burst == last[-1].burst}
+        return all(deed.kind in beside or _only_times(deed.kind) for deed in deeds[start:end])
 
     def suspects_without(self, kinds: Collection[str]) -> Subsequence:
         """The most suspect inputs of all other kinds, each failure with its recovery."""

@@ -2,8 +2,8 @@
 
 It is a duplicate if the inputs that would be that cause fail by themselves, and no longer fail
 when one of them is left out. It is novel if it fails without a kind of input that each known cause
-needs. A trace that shows neither is unexplained, as many are whose races were won by luck. These
-are guesses, good for choosing which trace to minimize first.
+needs. Many a race that was won by luck shows neither. Such a trace is alike if it ends as a known
+cause does, and otherwise unexplained. These are guesses, good for choosing which to minimize first.
 
 A probe's attempts are entries of the trace's own search, which takes a hit as its first lead. As
 with the search, what comes next depends only on the entries so far.
@@ -32,8 +32,10 @@ _MOST_LEFT_OUT = 3
 
 
 class Conclusion(Struct, frozen=True):
-    finding: Literal["duplicate", "fails-with-less", "fails-without", "unexplained", "unread"]
-    cause: int | None = None  # the position of the one that hit
+    finding: Literal[
+        "duplicate", "fails-with-less", "fails-without", "alike", "unexplained", "unread"
+    ]
+    cause: int | None = None  # the position of the one that hit, or that it is like
 
 
 class Probe:
@@ -69,6 +71,9 @@ class Probe:
             for found in matches:
                 if rank < len(found) and self._is_due(found[rank], times):
                     return found[rank]
+        for position, cause in enumerate(causes):
+            if self._matcher.ends_like(cause):
+                return Conclusion("alike", position)
         return Conclusion("unexplained")
 
     def _without_any_of(self, causes: Sequence[Cause]) -> Iterator[Subsequence]:

@@ -37,8 +37,11 @@ _PHRASES: dict[Action, str] = {
 
 def shape_of(trace: Trace) -> str:
     """As in "master killed, link A down". Inputs that changed nothing are left out."""
+    return shape_of_effects(trace, effects_of(trace))
+
+
+def shape_of_effects(trace: Trace, effects: list[Input]) -> str:
     namer = _Namer()
-    effects = [each for each in _effects(trace) if each.line.do in _PHRASES]
     bystanders = _making_room(trace, effects)
     phrases = [
         namer.phrase(each)
@@ -50,6 +53,11 @@ def shape_of(trace: Trace) -> str:
     runs = ((phrase, len(list(run))) for phrase, run in groupby(phrases))
     shape = ", ".join(f"{phrase} x{times}" if times > 1 else phrase for phrase, times in runs)
     return shape[:MAX_SHAPE_LENGTH] or "start-up alone"
+
+
+def effects_of(trace: Trace) -> list[Input]:
+    """The inputs that make up its shape, in the order in which they took effect."""
+    return [each for each in _effects(trace) if each.line.do in _PHRASES]
 
 
 def _effects(trace: Trace) -> Iterator[Input]:
@@ -98,7 +106,7 @@ class _Namer:
         }
         if line.replica is not None:
             names["replica"] = self._replica(line.replica, record.master)
-        message = _message(line.selector or Selector())
+        message = message_of(line.selector or Selector())
         return template.format(**names, message=message, command=" ".join(line.command))
 
     def _name(self, kind: str, thing: object) -> str:
@@ -115,6 +123,6 @@ class _Namer:
         return self._replicas[replica]
 
 
-def _message(selector: Selector) -> str:
+def message_of(selector: Selector) -> str:
     is_between_peers = (selector.sender, selector.receiver, selector.contains) != (None,) * 3
     return selector.type or ("peer message" if is_between_peers else "message")

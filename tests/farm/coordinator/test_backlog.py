@@ -1,6 +1,6 @@
 from tests.farm.coordinator.waiting import backlog_of, cause, job_in, novel, results
 from winnow.farm.coordinator.backlog import LATEST_RESULTS
-from winnow.farm.jobs import Ranking
+from winnow.farm.jobs import Line, Ranking
 
 
 def test_one_result_makes_no_cause_known() -> None:
@@ -20,6 +20,14 @@ def test_a_novel_job_is_probed_again_when_a_second_flood_becomes_known() -> None
     for result in results("flood", "host-move"):
         backlog.take_job(result)
     assert (list(backlog.promising("flood")), list(backlog.worth_a_probe("flood"))) == ([], ["job"])
+
+
+def test_a_job_that_only_ends_like_a_known_cause_waits_behind_one_that_does_not() -> None:
+    lines: tuple[Line, ...] = ("duplicate", "alike", "unexplained")
+    known = (cause().identity(),)
+    jobs = [job_in("flood", line, ranking=Ranking(line, "", None, known)) for line in lines]
+    backlog = backlog_of(*results("flood"), *jobs)
+    assert list(backlog.in_turn("flood")) == ["unexplained", "alike", "duplicate"]
 
 
 def test_every_waiting_job_has_one_place_in_its_groups_turn() -> None:

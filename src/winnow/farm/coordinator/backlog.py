@@ -1,9 +1,9 @@
 """The jobs that wait, and the causes that their groups are known to have. No I/O.
 
-Each group has five lines, oldest first. A job starts among the `unprobed`. A probe moves it to the
-`novel`, the `unexplained` or the `duplicate`, and a search that has had a long turn joins the
-`set-aside`. All but a duplicate is probed again when its group has learned another cause, or a
-second flood would bury a rare bug.
+Each group has six lines, oldest first. A job starts among the `unprobed`. A probe moves it to the
+`novel`, the `unexplained`, the `alike` or the `duplicate`, and a search that has had a long turn
+joins the `set-aside`. All but a duplicate is probed again when its group has learned another cause,
+or a second flood would bury a rare bug.
 """
 
 from collections import Counter, defaultdict
@@ -89,7 +89,8 @@ class Backlog:
 
     def _not_duplicates(self, group: str, is_tried: bool) -> Iterator[str]:
         lines, known = self._lines[group], {each.identity for each in self.known(group)}
-        for job, probed_for in chain(lines["novel"].items(), lines["unexplained"].items()):
+        probed = (lines["novel"], lines["unexplained"], lines["alike"])
+        for job, probed_for in chain.from_iterable(line.items() for line in probed):
             if (known.issubset(probed_for) or len(probed_for) >= MOST_PROBED_FOR) == is_tried:
                 yield job
         if is_tried != bool(known):

@@ -175,11 +175,10 @@ class MinimizeRun(LoggedRun):
                 self._chore = None
                 if self._search is None:
                     self._record(Outlined(outline, timing, study))
-            case Assemble(certificate), Assembled(blob, shape, explanation, timing):
+            case Assemble(certificate), Assembled(blob, shape, explanation, timing, gist):
                 self._chore = None
-                self._record(
-                    Published(certificate.subsequence.identity(), blob, shape, explanation, timing)
-                )
+                identity = certificate.subsequence.identity()
+                self._record(Published(identity, blob, shape, explanation, timing, gist))
             case Replay(), Replayed():
                 return self._take_attempt(work, outcome)
             case _:
@@ -244,6 +243,7 @@ class MinimizeRun(LoggedRun):
             orderings=best.orderings if best else None,
             result=result.blob if result else None,
             shape=result.shape if result else None,
+            gist=result.gist if result else None,
             cause=cause,
             explanation=result.explanation if result else None,
             small_result=small_result.blob if small_result else None,

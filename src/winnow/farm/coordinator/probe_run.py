@@ -16,6 +16,7 @@ _RANKINGS: dict[str, tuple[Line, str]] = {
     ),
     "fails-with-less": ("novel", "found that it fails without a part of the cause of job {like}"),
     "fails-without": ("novel", "found that it fails without any known cause"),
+    "alike": ("alike", "could not make it fail by a known cause, but it ends as job {like} does"),
     "unexplained": ("unexplained", "could not make it fail by a known cause"),
     "unread": ("unexplained", "could not read its trace"),
 }

@@ -32,6 +32,7 @@ from winnow.minimize.causes import Cause
 from winnow.minimize.entries import Ended, Lost
 from winnow.minimize.ledger import LedgerError
 from winnow.replay.attempt import Attempt
+from winnow.report.gist import Gist
 
 logger = logging.getLogger(__name__)
 
@@ -72,6 +73,7 @@ class Progress(Struct, frozen=True):
     orderings: int | None = None
     result: str | None = None
     shape: str | None = None
+    gist: Gist | None = None
     cause: Cause | None = None
     explanation: str | None = None
     small_result: str | None = None

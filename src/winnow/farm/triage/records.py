@@ -43,6 +43,7 @@ class Bug(Struct, frozen=True, kw_only=True):
     shape: str | None
     group: str  # bugs with the same one break the same invariant in the same way
     failures: int
+    shapes: int = 1  # how many different ones its results have
     recent_failures: int
     open_jobs: int
     first_unix_s: float

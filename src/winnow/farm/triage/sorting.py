@@ -3,7 +3,9 @@
 1. A failure starts in the pile of its violation: the job's `group`.
 2. Once its job is done, it moves to the pile of its violation and its result's shape.
 3. A failure that a user has split off stays in the pile that the user made.
-4. A bug is a pile, with all the piles that users have merged into it. Later failures follow.
+4. A new pile may be filed under an earlier one, as a variant of it.
+5. A bug is a pile, with all the piles that users have merged into it, and the variants of them all.
+   Later failures follow.
 
 The answer depends on the latest record of each job and on the triage log, and not on the order in
 which the two are read. So every coordinator gives the same one, also after a crash.
@@ -32,6 +34,7 @@ from winnow.farm.triage.records import (
     Split,
     Unmerged,
 )
+from winnow.farm.triage.variants import Variants
 
 _STATE_ORDER = get_args(BugState)
 
@@ -68,6 +71,8 @@ class Sorter:
         self._piles: dict[str, set[str]] = defaultdict(set)
         self._split_to: dict[str, str] = {}  # by job
         self._merged_into: dict[str, str] = {}
+        self._variants = Variants()
+        self._filed: dict[str, set[str]] = defaultdict(set)  # the variants under each pile
         self._checks: dict[str, tuple[FixCheck, float]] = {}
         self._announced: set[str] = set()
         self._summaries: dict[str, _Summary] = {}
@@ -86,14 +91,20 @@ class Sorter:
             self._lift(job.job)
             self._members[job.job] = member
             self._put_down(job.job)
+        if shape:
+            self._variants.take_result(member.pile, job)
 
     def take_entry(self, entry: Entry) -> None:
         self._summaries.clear()
         match entry.decision:
-            case Merged(bug, into) if self.resolve(bug) != self.resolve(into):
-                self._merged_into[self.resolve(bug)] = self.resolve(into)
-                # The check was of one of the two, and says nothing of the other.
-                self._checks.pop(self.resolve(into), None)
+            case Merged(bug, into):
+                self._variants.keep(bug)
+                self._variants.keep(into)
+                source, dest = self._after_merges(bug), self._after_merges(into)
+                if source != dest:
+                    self._merged_into[source] = dest
+                    # The check was of one of the two, and says nothing of the other.
+                    self._checks.pop(dest, None)
             case Unmerged(bug):
                 for pile in [each for each, into in self._merged_into.items() if into == bug]:
                     del self._merged_into[pile]
@@ -106,14 +117,22 @@ class Sorter:
                     self._put_down(job)
             case Checked(bug, check):
                 self._checks[bug] = (check, entry.unix_s)
+                self._variants.keep(bug)
+                if check.verdict == "fixed":
+                    # What turns up in a new shape after that has not been checked.
+                    for pile in (bug, *self._merged(bug)):
+                        self._variants.close(pile, entry.unix_s)
             case Announced(bug):
                 self._announced.add(bug)
 
     def resolve(self, bug: str) -> str:
         """An id stays good after a merge, and leads to the bug that it was merged into."""
-        while bug in self._merged_into:
-            bug = self._merged_into[bug]
-        return bug
+        for pile, was_under, under in self._variants.refile():
+            self._filed[was_under].discard(pile)
+            self._filed[under].add(pile)
+            for changed in (was_under, under):
+                self._summaries.pop(self._after_merges(changed), None)
+        return self._home_of(bug)
 
     def bug_of(self, job: str) -> str | None:
         return self.resolve(self._pile_of(job)) if job in self._members else None
@@ -144,7 +163,9 @@ class Sorter:
 
     def own_jobs(self, bug: str) -> set[str]:
         """Those that did not come to it by a merge."""
-        return self._piles.get(bug, set())
+        return {
+            job for pile in {bug, *self._filed.get(bug, ())} for job in self._piles.get(pile, ())
+        }
 
     def unannounced(self) -> list[str]:
         """The bugs that have a result, and that the webhook has not heard of under any id."""
@@ -152,13 +173,25 @@ class Sorter:
         bugs = sorted(set(map(self.resolve, self._piles)) - told)
         return [each for each in bugs if self._summary(each).bug.shape]
 
+    def _home_of(self, pile: str) -> str:
+        """Without refiling, which is put off so that a start does not do it for every job."""
+        return self._after_merges(self._variants.under(pile))
+
+    def _after_merges(self, pile: str) -> str:
+        while pile in self._merged_into:
+            pile = self._merged_into[pile]
+        return pile
+
+    def _merged(self, bug: str) -> list[str]:
+        return sorted(pile for pile in self._merged_into if self._after_merges(pile) == bug)
+
     def _pile_of(self, job: str) -> str:
         return self._split_to.get(job) or self._members[job].pile
 
     def _lift(self, job: str) -> None:
         if job in self._members:
             pile = self._pile_of(job)
-            self._summaries.pop(self.resolve(pile), None)
+            self._summaries.pop(self._home_of(pile), None)
             self._piles[pile].discard(job)
             if not self._piles[pile]:
                 del self._piles[pile]
@@ -166,14 +199,14 @@ class Sorter:
     def _put_down(self, job: str) -> None:
         if job in self._members:
             pile = self._pile_of(job)
-            self._summaries.pop(self.resolve(pile), None)
+            self._summaries.pop(self._home_of(pile), None)
             self._piles[pile].add(job)
 
     def _summary(self, asked: str) -> _Summary:
         bug = self.resolve(asked)
         if bug not in self._summaries:
-            merged = sorted(pile for pile in self._merged_into if self.resolve(pile) == bug)
-            jobs = [job for pile in (bug, *merged) for job in self._piles.get(pile, ())]
+            merged = self._merged(bug)
+            jobs = [job for pile in (bug, *merged) for job in self.own_jobs(pile)]
             if not jobs:
                 raise NotFoundError(f"there is no bug {asked} (`winnow bugs` lists them)")
             self._summaries[bug] = self._summarize(
@@ -198,6 +231,7 @@ class Sorter:
             shape=best.failure.shape,
             group=best.group,
             failures=len(failures),
+            shapes=len({each.shape for each in failures if each.shape}),
             recent_failures=0,
             open_jobs=sum(each.state in OPEN_STATES for each in failures),
             first_unix_s=failures[0].submitted_unix_s,

@@ -21,6 +21,7 @@ from winnow.minimize.certificate import Verified, assemble
 from winnow.minimize.outline import outline_of
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
+from winnow.report.gist import gist_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import encode_trace, parse_trace, skim_trace
@@ -128,13 +129,12 @@ def _with_explanation(checked: Verified) -> Answer:
 
     result = encode_trace(checked.result)
     try:
-        explanation = explain_result(checked)
+        explanation, gist = explain_result(checked), gist_of(checked.result)
     except Exception:
         traceback.print_exc()  # a result matters more than its page
         return Answer(file=result)
-    return Answer(
-        file=result, shape=explanation.shape, explanation=msgspec.msgpack.encode(explanation)
-    )
+    page = msgspec.msgpack.encode(explanation)
+    return Answer(file=result, shape=explanation.shape, gist=gist, explanation=page)
 
 
 def main() -> None:

@@ -13,6 +13,7 @@ from winnow.farm.jobs import CampaignPlan
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.report.gist import Gist
 from winnow.trace.blocks import MAX_FILE_BYTES
 
 LENGTH = struct.Struct(">I")
@@ -68,6 +69,7 @@ class Answer(Struct, frozen=True, omit_defaults=True):
     attempt: Attempt | None = None
     file: bytes | None = None  # a study, a log, a result or a failing trace
     shape: str = ""  # of a result
+    gist: Gist | None = None
     explanation: bytes = b""
     events: int = 0
     complaint: str | None = None  # of the trace, the target or the controller

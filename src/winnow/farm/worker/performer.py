@@ -152,9 +152,8 @@ class SandboxedPerformer:
             raise ChildFailedError("it gave no result")
         has_explanation = 0 < len(answer.explanation) <= MAX_EXPLANATION_BYTES
         explanation = await self._save(answer.explanation) if has_explanation else ""
-        return Assembled(
-            await self._save(answer.file), answer.shape[:MAX_SHAPE_LENGTH], explanation
-        )
+        shape = answer.shape[:MAX_SHAPE_LENGTH]
+        return Assembled(await self._save(answer.file), shape, explanation, gist=answer.gist)
 
     async def _fuzz(self, task: Task, work: Fuzz) -> Outcome:
         campaign = work.campaign

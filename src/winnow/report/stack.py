@@ -1,0 +1,30 @@
+"""Where in its source a replica crashed, as far as its log tells."""
+
+import re
+from itertools import takewhile
+
+from winnow.trace.events import Trace
+
+# Python prints the line's text too, which stays the same in a build where its number does not.
+_PYTHON_FRAME = re.compile(r'File ".*?([^/"]+)", line \d+, in (\S+)(?:\n {4,}(?!File ")(.*))?')
+_FRAME = re.compile(r"[\w$-]+\.(?:c|cc|cpp|h|hpp|go|rs|java|kt|scala|js|ts|rb|erl|ex|ml):\d+")
+
+
+def stack_of(trace: Trace) -> list[str]:
+    """Empty unless the trace ends in a crash whose error came with places in the source."""
+    violation = trace.summary.violation
+    if violation is None or violation.invariant != "crash":
+        return []
+    witness = violation.witnesses[0]
+    error = witness.text.partition(f"{witness.kind}: ")[2].strip()
+    for tail in trace.summary.log_tails:
+        if error and error in tail:
+            before, _, after = tail.rpartition(error)
+            return _python_frames(before) or _FRAME.findall(error + after)
+    return []
+
+
+def _python_frames(before_error: str) -> list[str]:
+    """Only the indented lines just above the error, and not those of one that it lived through."""
+    lines = takewhile(lambda line: line.startswith(" "), reversed(before_error.splitlines()))
+    return [" ".join(frame) for frame in _PYTHON_FRAME.findall("\n".join([*lines][::-1]))]

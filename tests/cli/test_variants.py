@@ -1,0 +1,53 @@
+"""Variants on a real farm, from the traces to the list of bugs and the check of a fix."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from bench.corpus import kestrel
+from bench.farm.rig import local_farm
+from tests.cli.test_commands import as_json
+from tests.fixes.test_commands import build
+from winnow.testbed.recorder import record
+from winnow.trace.lines import SETTLE, Line, Selector
+from winnow.trace.topology_file import load_topology
+
+BUGS = ["assumed-master"]
+TOPOLOGY = load_topology("leaf-spine:6")
+
+
+@pytest.fixture
+def farm(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    with local_farm(workers=2) as rig:
+        monkeypatch.setenv("WINNOW_URL", ",".join(rig.farm.config().urls))
+        monkeypatch.setenv("WINNOW_TOKEN", rig.farm.config().token("submit"))
+        yield
+
+
+def _minimize(trace: Path, failure: Line, recovery: Line) -> str:
+    drop = Line("drop", selector=Selector(switch=3, type="ROLE_REQUEST", replica="master"))
+    lines = [failure, SETTLE, drop, recovery, SETTLE]
+    assert any(record(kestrel(BUGS), TOPOLOGY, lines, trace).violation for _ in range(5))
+    job: str = as_json("submit", trace)["job"]
+    assert as_json("status", job, "--wait")["state"] == "done"
+    return job
+
+
+@pytest.mark.usefixtures("farm")
+def test_two_roads_to_one_harm_are_one_bug_and_a_fix_is_checked_on_both(tmp_path: Path) -> None:
+    reboot = (Line("switch-down", switch=3), Line("switch-up", switch=3))
+    redial = (
+        Line("channel-down", switch=3, replica="master", alias="old"),
+        Line("channel-up", switch=3, replica="old"),
+    )
+    jobs = {_minimize(tmp_path / "reboot", *reboot), _minimize(tmp_path / "redial", *redial)}
+
+    (bug,) = as_json("bugs")["bugs"]
+    assert (bug["failures"], bug["shapes"]) == (2, 2)
+
+    mended = build(tmp_path / "mended", "")
+    check = as_json("fixed", bug["bug"], "--target", mended, "--times", "5", "-j", "2")
+    (other,) = jobs - {bug["job"]}
+    assert check["comparisons"][-1]["trace"] == f"result of job {other}"
+    assert check["comparisons"][-1]["new"]["clean"] > 0
