@@ -35,7 +35,10 @@ which the nemesis sets wrong. With whole hours, the true time can be worked out 
 | 10 | Seen only under sabotage: a job whose blob was missing from every store was tried 315 times in 7 minutes, and the campaigns behind it crawled | The worker took the blame, so the job was never charged and stayed the hungriest, and each try made a worker rest. 64 such jobs would also have kept all others in the queue | Nobody is blamed. The job says what it waits for, gives up its place, and tries again ever more seldom, with a survey, since a replay would use up one of its 5,000 attempts. In a simulated 1,000 s, 501 tries became fewer than 20. `test_a_job_without_its_trace_says_so_holds_up_nobody_and_ends_once_it_is_back`, `test_jobs_without_their_traces_keep_no_other_in_the_queue` |
 | 11 | With bug 8 mended, two stores were lost, and a job that nobody took over started nothing for 33 s; another for 36 s (`split-then-lose-two`, seed 101) | A stall of 11 to 13 s, and then its ordinary turn, which in a large group was up to 60 s by itself | For a minute after a store or a coordinator is lost, whoever has waited 10 s goes first. Doing so at all times would give a flood a turn for each of its jobs. `test_after_a_loss_a_job_with_a_small_share_waits_for_no_whole_turn` |
 | 12 | In the simulation, a new group's first job pre-empted nobody | Each coordinator adds up the shares in another order, so they differed in the last bit, and each chose another's job as the victim | They are rounded. `test_coordinators_agree_on_whose_replay_gives_way` |
-| 13 | A group of stores never recovered (`--groups 2`, seed 45). Nothing was lost | Two stores had old disks, and waited for the other three. One of those lost power 1 to 3 s after installing its leaders' snapshots, and on starting said that it had dropped damaged messages of two streams. That made three bad disks. Our guess, from its files' times: what it had fetched in catching up was not yet synced, so a cut fell before the snapshot, which the launcher takes for a loss | **Not mended, and it has no test yet.** The guard that tripped is the one that keeps a damaged store from emptying the others, so it must not simply be loosened |
+| 13 | A group of stores never recovered (`--groups 2`, seed 45). Nothing was lost | Two stores had old disks, and waited for the other three. One of those lost power 1 to 3 s after installing its leaders' snapshots, and on starting said that it had dropped damaged messages of two streams. That made three bad disks. A replica saves its leader's snapshot first and syncs the messages last, so the cut fell before the snapshot, which the launcher took for a loss | Such a replica is cut back to its last sound block, and fetches the rest: [unfinished-catch-ups.md](unfinished-catch-ups.md). `test_it_neither_counts_as_a_third_bad_disk_nor_keeps_a_hole` |
+| 14 | Found in writing that test: after such a power cut, **a store could serve with messages missing**, and would have passed the holes on if it had come to lead | A block that never reached the disk, or that only NATS's summary knew of, leaves no cut to notice | The same cure and test |
+| 15 | Found by that test: a store had every message, and stayed `catching-up` for good | It had started in the middle of a catch-up, and found no leader for 5 s. NATS then never begins to answer reads | Its launcher restarts it after 30 s of that. `test_it_comes_to_serve_though_it_finds_no_leader_at_first` |
+| 16 | On one core, `farm-recovers` failed with "sees only 0 workers" | Workers that rested after starved replays were left out of `GET /v1/farm`, as if they were gone | They are counted, and shown as resting. `test_workers_that_rest_are_shown_as_resting_and_not_as_gone` |
 
 The first cure of bug 9 failed its own new test. A worker died with a task, the task was pre-empted for another job before
 anyone had noticed, and so it was no longer counted as lost: that job waited 38 s. The stores' own fault runs found

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from bench.farm.standin import Planted, StandinPerformer, standin_trace
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
+from winnow.farm.api.reading import view_of
 from winnow.farm.messages import Outcome, Replay, Replayed
 from winnow.farm.worker.node import Permit
 from winnow.replay.attempt import Attempt
@@ -79,5 +80,24 @@ def test_a_job_outlasts_an_hour_of_overload_and_is_certified_only_after_it(
         assert (world.job(job).state, world.job(job).result) == ("running", None)
         await world.until(lambda: not world.job(job).is_open, within_s=600)
         assert (world.job(job).state, world.job(job).inputs) == ("done", len(CAUSE))
+
+    world.run(story())
+
+
+def test_workers_that_rest_are_shown_as_resting_and_not_as_gone(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world = World(seed=1)
+    starve(monkeypatch, lambda _: True)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=4)
+        await submit(world, "look")
+        await asyncio.sleep(300)
+        coordinator = world.coordinators[0].coordinator
+        assert coordinator is not None
+        await world.until(lambda: view_of(coordinator).resting_workers == 4, within_s=600)
+        view = view_of(coordinator)
+        assert (view.workers, view.idle_workers) == (4, 4)
 
     world.run(story())

@@ -48,7 +48,11 @@ class _FarmCollector(Collector):
         bugs = self._coordinator.triage.sorter.bugs(time.time() - RECENT_S)
         jobs = dict.fromkeys(get_args(State), 0) | view.jobs
         by_state = dict.fromkeys(get_args(BugState), 0) | Counter(bug.state for bug in bugs)
-        workers = {"busy": view.workers - view.idle_workers, "idle": view.idle_workers}
+        workers = {
+            "busy": view.workers - view.idle_workers,
+            "idle": view.idle_workers - view.resting_workers,
+            "resting": view.resting_workers,
+        }
         serving = {store.name: store.state == "serving" for store in view.stores}
         free_bytes = {store.name: store.free_bytes for store in view.stores}
         yield _gauges("jobs", "Jobs.", "state", jobs)

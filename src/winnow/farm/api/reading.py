@@ -110,8 +110,9 @@ def view_of(coordinator: Coordinator) -> FarmView:
         coordinators=coordinator.present(),
         refusal=health.refusal,
         stores=health.stores,
-        workers=scheduler.workers,
-        idle_workers=scheduler.idle,
+        workers=scheduler.workers + scheduler.resting,
+        idle_workers=scheduler.idle + scheduler.resting,
+        resting_workers=scheduler.resting,
         jobs=coordinator.catalog.count_by_state(),
         shares=shares,
     )

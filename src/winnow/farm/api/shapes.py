@@ -75,6 +75,9 @@ class FarmView(Struct, frozen=True):
     stores: tuple[StoreHealth, ...]
     workers: int
     idle_workers: int
+    resting_workers: (
+        int  # idle ones that take no task for now, having been starved or having failed
+    )
     jobs: dict[str, int]  # by state
     shares: list[Share]
 

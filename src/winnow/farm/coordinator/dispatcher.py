@@ -147,7 +147,8 @@ class Dispatcher:
     def _head_count(self) -> HeadCount:
         calls = [worker.call for worker in self.workers.values() if not worker.call.resting]
         sound = sum(not call.failures for call in calls)
-        return HeadCount(len(calls), len(self._idle) + len(self._stopping), sound)
+        idle, resting = len(self._idle) + len(self._stopping), len(self.workers) - len(calls)
+        return HeadCount(len(calls), idle, sound, resting)
 
     def _reckon(self, now_s: float) -> None:
         self.scheduler.reckon(self._head_count(), now_s)

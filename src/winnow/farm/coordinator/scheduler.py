@@ -89,6 +89,7 @@ class HeadCount(Struct, frozen=True):
     workers: int
     idle: int = 0
     sound: int = 0  # their last task did not fail
+    resting: int = 0  # these take no task for now, and are not among the others
 
 
 class Bulletin(Struct, frozen=True):
@@ -119,6 +120,7 @@ class Scheduler:
         self.workers = 0
         self.idle = 0
         self.sound = 0
+        self.resting = 0
         self._campaign_share = campaign_share
         self._bulletins: dict[str, tuple[Bulletin, float]] = {}
         self._claims: list[Claim] = []
@@ -163,6 +165,7 @@ class Scheduler:
         self.workers = sum(heads.workers for heads in counts)
         self.idle = sum(heads.idle for heads in counts)
         self.sound = sum(heads.sound for heads in counts)
+        self.resting = sum(heads.resting for heads in counts)
         self._gather()
         self._divide()
 

@@ -2,14 +2,14 @@
 
 stamp        see `store.roll_call`
 jetstream/   NATS's own
-set-aside/   damaged replicas, kept until their replacements are whole
+set-aside/   damaged replicas and blocks, kept until their replacements are whole
 recovery/    links to blocks, while the server starts
 """
 
 import asyncio
 import shutil
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from msgspec import Struct, structs
@@ -34,6 +34,7 @@ class _Stamp(Struct, frozen=True):
     stamps_when_running: dict[str, int] = {}  # the same, as of this disk's own last stamp
     leaps: tuple[Leap, ...] = ()
     raft_groups: dict[str, str] = {}  # of each stream that this disk is known to hold
+    synced: dict[str, int] = {}  # by stream: a sequence number up to which all is on disk
     damaged: frozenset[str] = frozenset()  # to be fetched afresh
     has_forgotten: bool = False  # NATS has dropped messages from one of those
 
@@ -52,6 +53,7 @@ class Disk:
         self.has_forgotten = False
         self.leaps: tuple[Leap, ...] = ()
         self.raft_groups: dict[str, str] = {}
+        self.synced: dict[str, int] = {}
         self._file = MemoFile(folder / "stamp", _Stamp)
         self._blank = self._saved = _Stamp(farm_id, name)
 
@@ -76,6 +78,7 @@ class Disk:
             )
         self._saved = saved
         self.raft_groups = dict(saved.raft_groups)
+        self.synced = dict(saved.synced)
         self.leaps = saved.leaps
         self.damaged = set(saved.damaged)
         for name, stamp in [*saved.stamps.items(), (saved.store, saved.stamp)]:
@@ -130,19 +133,32 @@ class Disk:
             doomed = [self.folder / "jetstream"]
             self.raft_groups.clear()
         for folder in filter(Path.exists, doomed):
-            moved = self.folder / "set-aside" / folder.relative_to(self.folder)
-            shutil.rmtree(moved, ignore_errors=True)
-            moved.parent.mkdir(parents=True, exist_ok=True)
-            folder.replace(moved)
-            sync_folder(folder.parent)
+            self._set_aside(folder)
         for stream in self.damaged:
             self.raft_groups.pop(stream, None)
+        self.synced = {name: last for name, last in self.synced.items() if name in self.raft_groups}
         self.damaged.clear()
         self.has_forgotten = False
+
+    def cut_back(self, stream: str, spoilt: Sequence[Path]) -> None:
+        """Sets a replica's last blocks aside. From the end, so that a power cut leaves no hole."""
+        folder = self.stream_folder(stream) / "msgs"
+        # NATS's summary. It would take what is named there, and is in no block, for deleted.
+        (folder / "index.db").unlink(missing_ok=True)
+        sync_folder(folder)
+        for block in reversed(spoilt):
+            self._set_aside(block)
 
     async def drop_set_aside(self) -> None:
         if (self.folder / "set-aside").exists():
             await asyncio.to_thread(shutil.rmtree, self.folder / "set-aside", ignore_errors=True)
+
+    def _set_aside(self, path: Path) -> None:
+        moved = self.folder / "set-aside" / path.relative_to(self.folder)
+        shutil.rmtree(moved, ignore_errors=True)
+        moved.parent.mkdir(parents=True, exist_ok=True)
+        path.replace(moved)
+        sync_folder(path.parent)
 
     def _owners(self) -> Mapping[Path, str]:
         """The folders that this disk should have, and the stream that each belongs to."""
@@ -162,6 +178,7 @@ class Disk:
             ),
             leaps=self.leaps,
             raft_groups=dict(self.raft_groups),
+            synced=dict(self.synced),
             damaged=frozenset(self.damaged),
             has_forgotten=self.has_forgotten,
         )

@@ -13,7 +13,7 @@ from typing import TypeVar
 from msgspec import structs
 
 from winnow.farm.config import REPLICAS, StoreAddress, StoreConfig, load_config
-from winnow.farm.launcher import admission, raft_log, standing
+from winnow.farm.launcher import admission, blocks, raft_log, standing, unfinished
 from winnow.farm.launcher.admission import Decision, Way
 from winnow.farm.launcher.balance import keep_balancing
 from winnow.farm.launcher.disk import EVERYTHING, Disk
@@ -222,6 +222,7 @@ class Store:
         if not disk.raft_groups:
             return
         self._wait_for("its server is reading its disk")
+        await self._trim_unfinished()
         recovery = await asyncio.to_thread(Recovery, disk)
         alone = server_on_its_own(self._config, self._address, disk.folder)
         try:
@@ -242,6 +243,20 @@ class Store:
                 self._last_suspect = name
         if disk.has_forgotten:
             raise StopServerError(f"it dropped damaged messages of {', '.join(disk.damaged)}")
+
+    async def _trim_unfinished(self) -> None:
+        disk = self._disk
+        for stream, group in disk.raft_groups.items():
+            snapshot = blocks.snapshot_sequence(disk.raft_folder(group))
+            folder, synced = disk.stream_folder(stream), disk.synced.get(stream, 0)
+            trim = await asyncio.to_thread(unfinished.plan_trim, folder, stream, snapshot, synced)
+            if trim is not None:
+                logger.info(
+                    "it was still fetching %s, and resumes after %d", stream, trim.last_kept
+                )
+                disk.synced[stream] = min(synced, trim.last_kept)
+                await disk.remember()
+                await asyncio.to_thread(disk.cut_back, stream, trim.spoilt)
 
     async def _replicas_once_listening(self, server: Process) -> dict[str, Replica]:
         while server.returncode is None:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from winnow.farm.config import QUORUM
 from winnow.farm.launcher import raft_log, standing
-from winnow.farm.launcher.blocks import seconds_since_written
+from winnow.farm.launcher.blocks import seconds_since_written, snapshot_sequence
 from winnow.farm.launcher.disk import EVERYTHING, Disk
 from winnow.farm.launcher.scrub import ReplicaFiles, Scrub
 from winnow.farm.launcher.server import Monitor, RaftState, Replica, stream_settings
@@ -119,7 +119,9 @@ class Watch:
             tasks.create_task(self._keep_beaconing())
             tasks.create_task(self._keep_checking_routes())
             tasks.create_task(self._keep_checking_replicas())
-            await asyncio.gather(*map(self._catch_up, self._group.streams))
+            async with asyncio.TaskGroup() as catching_up:
+                for stream in self._group.streams:
+                    catching_up.create_task(self._catch_up(stream))
             self.caught_up = True
             logger.info("caught up, and serving")
             tasks.create_task(self._keep_guarding_newest_blocks())
@@ -137,12 +139,20 @@ class Watch:
     async def _catch_up(self, stream: Stream) -> None:
         """Returns once the replica holds a barrier that was committed after the server started."""
         barrier = None
+        lacked_at_s = time.monotonic()
         while True:
             with contextlib.suppress(StoreError, NoAnswerError):
                 if barrier is None:
                     await self._create_if_new(stream)
                     barrier = await stream.barrier()
                 return await stream.wait_for(self._own(stream), barrier)
+            replica = self.replicas.get(stream.name)
+            if barrier is None or replica is None or replica.last_sequence < barrier:
+                lacked_at_s = time.monotonic()
+            elif time.monotonic() - max(lacked_at_s, self._silent_at_s) > STUCK_S:
+                # If NATS starts in the middle of catching up, and finds no leader for 5 s, it takes
+                # itself for still starting ever after. It then votes, but answers no read.
+                raise StopServerError(f"it has caught up with {stream.name}, yet answers no read")
             await asyncio.sleep(0.1)
 
     async def _create_if_new(self, stream: Stream) -> None:
@@ -178,6 +188,7 @@ class Watch:
             for name, replica in self.replicas.items():
                 if replica.raft_group and replica.last_sequence:
                     self._disk.raft_groups[name] = replica.raft_group
+                    await self._note_synced(name, replica.raft_group, replica.last_sequence)
             holed = ledger_with_holes(self.replicas)
             # Twice running, since a hole that the Raft log covers is mended on starting.
             if holed & holed_before:
@@ -191,6 +202,13 @@ class Watch:
             await self._hand_over_damaged()
             self._restart_in_turn()
             await asyncio.sleep(CHECK_EVERY_S)
+
+    async def _note_synced(self, stream: str, group: str, last_sequence: int) -> None:
+        """A replica that has got past a snapshot has synced all of it (see `unfinished`)."""
+        with contextlib.suppress(FileNotFoundError):
+            snapshot = await asyncio.to_thread(snapshot_sequence, self._disk.raft_folder(group))
+            if last_sequence > snapshot:
+                self._disk.synced[stream] = snapshot
 
     async def _take_standing(self) -> None:
         positions = {name: replica.last_sequence for name, replica in self.replicas.items()}
