@@ -7,15 +7,18 @@ after a partition, and on starting said that it had dropped damaged messages, th
 log away. Only then does it fetch the messages, and it syncs them at the very end. Our rule for damage was "a cut below the snapshot"
 ([damage-in-the-stores.md](damage-in-the-stores.md)), which holds for a replica's own snapshots and not for these.
 
-**Our first guess was half wrong.** We thought that the fetched messages were what was torn. The store's log shows that it had fetched
-nothing yet. It had lost older messages, which its log would have mended had the snapshot not replaced that log.
+**Our first guess was probably half wrong.** We thought that the fetched messages were what was torn. The store's log shows no sign that it had
+fetched any yet. It seems to have lost older messages, which its log would have mended had the snapshot not replaced that log.
 
 ## Reproducing it
 
 `python -m bench.storage.power_cuts --seed 100` puts one store on an ext4 image, lets it miss 160 MiB, and cuts its power while it fetches
 them and the kernel writes them back.
 
-RESULTS
+| | Taken for damaged | Sound |
+|---|---|---|
+| before (seeds 100 to 108; the tenth was cut short by a mount that would not let go) | 6 | 3 |
+| after (seeds 100 to 119) | 0 | 20 |
 
 The first version of that run showed stores serving with messages missing, which alarmed us. The fault was the run's: it had moved the
 store to the image without a sync, so the cut also took what NATS had synced before.
