@@ -113,7 +113,9 @@ def _serve(replay: Replay, connection: Connection, parent: int) -> None:
     if os.getppid() != parent:
         return
     # Ctrl-C is for the parent alone. A replay that it cut short must not be taken for a miss.
-    os.setpgid(0, 0)
+    # And many kernels share a core out by session: in one, the replays would have a single share
+    # between them, against one for each of their replicas.
+    os.setsid()
     # Leaving by an exception lets the replay remove its folders.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     # The collector would write to every shared object, and so copy it.

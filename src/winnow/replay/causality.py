@@ -127,7 +127,8 @@ class Causality:
         return max(waited_s - (step.line.wait_s if step.line.after else 0.0), 0.0)
 
     def fence(self, burst: Burst, step: Step, causes: Causes) -> Fence:
-        passing = {event.sort for event in burst.between(causes.first_kept_at, step.position)}
+        passed = burst.between(causes.first_kept_at, step.position)
+        passing = {event.sort for event in passed}
         fence_id = ordering_id(step.position, Kind.FENCE)
         for event in burst.following(step.position):
             record = event.record
@@ -135,10 +136,20 @@ class Causality:
             if is_from_replica and event.is_work and event.sort not in passing:
                 if event.time_us - step.due_us > 1e6 * self._quiet_s:
                     break
+                if self._would_name_any(event, passed, step.record.master):
+                    continue
                 channels = min(len({_ends(each) for each in event.wave}), _MAX_FENCED_CHANNELS)
                 next_up = self._selector_for(event, "master")
                 return Fence(fence_id, frozenset(passing), next_up, channels)
         return Fence(fence_id, frozenset(passing))
+
+    def _would_name_any(self, event: Event, others: list[Event], master: int | None) -> bool:
+        """A selector is coarser than a sort: it cannot say "a backup's", or "one that deletes".
+
+        A hold that was meant for this event could then catch work that the input has to follow.
+        """
+        selector = self._selector_for(event, master)
+        return any(selects(selector, each.record) for each in others if not each.sort.is_chatter)
 
     def races(self, burst: Burst, step: Step, end: int) -> Iterator[Race]:
         """At each receiver, the order of the first message of each type from each sender."""

@@ -1,6 +1,5 @@
 """Replays a trace, or a subsequence of it, on a fresh controller."""
 
-import resource
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -19,18 +18,15 @@ from winnow.replay.sameness import same_violation
 from winnow.replay.slowing import slowed
 from winnow.replay.study import UNSETTLING, Study, study_of
 from winnow.testbed.errors import ControllerError
-from winnow.testbed.idleness import own_cpu_wait_s
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.settling import is_violated
+from winnow.testbed.strain import Strain, Usage
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.lines import SETTLE, Line
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
-
-# A run in which Winnow waited for a core this much longer than it used one proves no miss.
-_STARVED_RATIO = 4.0
 
 
 def stored_plan(trace: Trace) -> Plan | None:
@@ -76,7 +72,7 @@ class Replayer:
 
         `ample_s` comes from an earlier hit, and shortens the wait for timers at the end.
         """
-        began_s, cpu_before_s = time.monotonic(), _cpu_s()
+        began_s, usage_before = time.monotonic(), Usage.so_far()
         plan = stored_plan(self._trace) if subsequence is None else None
         keeps_plan = plan is not None or bool(subsequence and subsequence.orderings is not None)
         subsequence = subsequence or Subsequence(self.planner.numbers)
@@ -98,22 +94,22 @@ class Replayer:
         try:
             with open_run(header, replay.gate, log, self._options, plan.quiet_s) as run:
                 replay.play(run, ample_s or {})
-                attempt = replay.judge(attempt)
-                judged_s, played_s = time.monotonic(), run.testbed.poller.tick()
-                run.testbed.stop()  # only then is the controller's CPU time known
+                stopped_s, played_s = time.monotonic(), run.testbed.poller.tick()
+                strain = run.stop()
+                attempt = replay.judge(attempt, strain)
                 ended_s = time.monotonic()
                 inputs_s = replay.last_input_s - run.startup_s
                 ending_s = played_s - replay.last_input_s
                 phases = Phases(
                     plan_s=planned_s - began_s,
-                    startup_s=judged_s - planned_s - inputs_s - ending_s,
+                    startup_s=stopped_s - planned_s - inputs_s - ending_s,
                     inputs_s=inputs_s,
                     ending_s=ending_s,
-                    teardown_s=ended_s - judged_s,
+                    teardown_s=ended_s - stopped_s,
                 )
-                cpu_s = _cpu_s() - cpu_before_s
+                cpu_s = Usage.so_far().since(usage_before).cpu_s
                 attempt = replace(attempt, seconds=ended_s - began_s, cpu_s=cpu_s, phases=phases)
-                attempt = replace(attempt, was_starved=replay.was_starved(cpu_s))
+                attempt = replace(attempt, was_starved=strain.is_by_others)
                 attachments = {ATTEMPT: msgspec.msgpack.encode(attempt)}
                 if keeps_plan:
                     attachments[PLAN] = msgspec.msgpack.encode(plan)
@@ -133,11 +129,6 @@ class Replayer:
         return topology.restricted_to(frozenset(subsequence.switches))
 
 
-def _cpu_s() -> float:
-    children = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return time.process_time() + children.ru_utime + children.ru_stime
-
-
 class Replay:
     """One attempt: puts in what the gate lets go, and judges the outcome."""
 
@@ -152,10 +143,6 @@ class Replay:
         self._disturbed_s: float | None = None
         self._last_master: int | None = None
         self._drift = ""
-        self._shortage = ""
-        self._cpu_wait_s = 0.0
-        self._cpu_wait_before_s = own_cpu_wait_s()
-        self._cpu_before_s = time.process_time()
 
     @property
     def last_input_s(self) -> float:
@@ -224,17 +211,16 @@ class Replay:
                 waited_s = round(testbed.now_s - began_s, 3)
                 run.settle(replace(SETTLE, wait_s=waited_s), is_last=is_last)
 
-    def judge(self, attempt: Attempt) -> Attempt:
+    def judge(self, attempt: Attempt, strain: Strain) -> Attempt:
         recorded, seen = self._plan.violation, self._run.violation
         binding_ids = None if attempt.ordering_ids is None else self.gate.binding_ids
         attempt = replace(attempt, violation=seen, tally=self.gate.tally, binding_ids=binding_ids)
-        self._shortage = self._lack_of_cpu()
         is_unprovoked = seen is not None and seen.after_input is None
-        if self._shortage and (self._was_upset() or is_unprovoked):
-            return replace(attempt, violation=None, reason=self._shortage)
+        if doubt := strain.doubt(was_odd=bool(self._drift) or is_unprovoked):
+            return replace(attempt, violation=None, reason=doubt)
         if recorded and seen and same_violation(recorded, seen):
             return replace(attempt, outcome="reproduced", ample_waits_s=self._ample_waits_s())
-        doubt = self._shortage or self._drift
+        doubt = strain.shortage or self._drift
         if is_unprovoked:
             doubt = "an invariant was violated before any input"
         if doubt:
@@ -247,24 +233,3 @@ class Replay:
             return {}
         took_s = {number: seen_s - at_s for number, at_s in self._input_times_s.items()}
         return ample_waits_s(self._plan.ending, took_s, self._run.testbed.target.check.grace_s)
-
-    def was_starved(self, cpu_s: float) -> bool:
-        """Whether it lacked CPU, and not just because its own controller used it all."""
-        return bool(self._shortage) and self._cpu_wait_s > cpu_s
-
-    def _lack_of_cpu(self) -> str:
-        """Why this run cannot count as a miss, if the machine is the reason."""
-        self._cpu_wait_s = waited_s = own_cpu_wait_s() - self._cpu_wait_before_s
-        if self._run.was_starved:
-            return "the controller was starved of CPU"
-        if waited_s > _STARVED_RATIO * (time.process_time() - self._cpu_before_s):
-            return f"the machine is overloaded: Winnow waited {waited_s:.1f} s for a core"
-        stalled_s = self._run.testbed.upsetting_stall_s
-        return f"Winnow was frozen for {stalled_s:.1f} s" if stalled_s else ""
-
-    def _was_upset(self) -> bool:
-        """Then a violation may be the machine's doing, and not the inputs'.
-
-        Winnow carries the replicas' heartbeats, so to freeze it is to partition them.
-        """
-        return bool(self._run.was_starved or self._run.testbed.upsetting_stall_s or self._drift)

@@ -68,7 +68,7 @@ class Await(Struct, frozen=True):
 class Fence(Struct, frozen=True):
     id: int
     passing: frozenset[Sort]  # the sorts of event that had been seen when the input went in
-    # What came next in the recording, if anything did, and on how many channels.
+    # What came next in the recording, of all that a scenario can name, and on how many channels.
     next_up: Selector | None = None
     channels: int = 1
 

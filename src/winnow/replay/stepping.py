@@ -21,6 +21,7 @@ from winnow.replay.plan import Plan, Stage
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Moment
 from winnow.testbed.run import Run
+from winnow.testbed.strain import Strain
 from winnow.trace.events import Trace
 from winnow.trace.target import Target
 
@@ -95,8 +96,8 @@ class _SteppedReplay(Replay):
         super().play(run, ample_s)
         self._wait(Stop(run, []))
 
-    def judge(self, attempt: Attempt) -> Attempt:
-        attempt = super().judge(attempt)
+    def judge(self, attempt: Attempt, strain: Strain) -> Attempt:
+        attempt = super().judge(attempt, strain)
         if attempt.outcome != "missed":
             return attempt
         reason = f"it was stopped on the way, which may have changed its timing; {attempt.reason}"

@@ -66,6 +66,7 @@ class ControlPort:
     def cut_all(self) -> None:
         for switch in list(self._wanted):
             self.cut(switch, reset=True)
+            self.poller.keep_up()
         self._dial.cancel()
         self._has_answered = False
 
@@ -86,6 +87,7 @@ class ControlPort:
                 self._dial_at_s = now_s + _RETRY_S
                 return
             self._open(next(iter(self._waiting)), connection)
+            self.poller.keep_up()
 
     def _open(self, switch: int, connection: socket) -> None:
         del self._waiting[switch]

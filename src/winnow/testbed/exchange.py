@@ -96,6 +96,7 @@ class Exchange:
         # A delivery can bring an answer, and that more orders, which join the end of the list.
         for position, fate in orders.outcomes:
             self._conclude(position, fate)
+            self._poller.keep_up()
         for number, position in orders.catches:
             self._recording.add(Caught(self.now_us, number, position))
         orders.outcomes.clear()

@@ -160,7 +160,7 @@ class _Relay:
         dialed = self._dial.attempt(poller.now_s)
         if dialed:
             self._wires = [
-                Wire(poller, connection, flow.read, flow.end)
+                Wire(poller, connection, flow.read, flow.end, is_urgent=True)
                 for connection, flow in zip((self._accepted, dialed), self._flows, strict=True)
             ]
 

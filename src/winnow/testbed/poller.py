@@ -1,4 +1,9 @@
-"""Non-blocking sockets under one epoll."""
+"""Non-blocking sockets under one epoll.
+
+One turn may read, write or dial a thousand sockets, and each wakes a controller that may share
+Winnow's core. The replicas' heartbeats cannot wait for the end of that, so their wires are
+*urgent*: they are served in the middle of a long turn too.
+"""
 
 import select
 import socket
@@ -6,11 +11,24 @@ import struct
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 
 _READ_BYTES = 1 << 16
 _SELECT_LIMIT = 1024
 _MAX_UNSENT_BYTES = 16 << 20
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_URGENT_EVERY_S = 0.03
+_STALL_S = 0.25
+
+
+class Stalls(NamedTuple):
+    """Each is the sum of the spells that lasted a quarter of a second or more."""
+
+    lagged_s: float = 0.0  # from one wait to the next
+    frozen_s: float = 0.0  # in which not even the urgent wires were served
+
+    def since(self, earlier: "Stalls") -> "Stalls":
+        return Stalls(self.lagged_s - earlier.lagged_s, self.frozen_s - earlier.frozen_s)
 
 
 class Poller:
@@ -21,6 +39,9 @@ class Poller:
         self.now_s = 0.0  # since the run began, as of the latest look at the clock
         self.unflushed: dict[Wire, None] = {}
         self.unacknowledged: set[Wire] = set()
+        self.urgent: dict[Wire, None] = {}
+        self.stalls = Stalls()
+        self._waited_at_s = self._kept_up_at_s = 0.0
 
     def tick(self) -> float:
         self.now_s = time.monotonic() - self._started_s
@@ -45,20 +66,43 @@ class Poller:
             ready = self._epoll.poll(0) if is_ready else []
         else:
             ready = self._epoll.poll(max(timeout_s, 0))
-        self.tick()
+        self._note_keeping_up()
+        turn_s, self._waited_at_s = self.now_s - self._waited_at_s, self.now_s
+        if turn_s > _STALL_S:
+            self.stalls = self.stalls._replace(lagged_s=self.stalls.lagged_s + turn_s)
         return ready
+
+    def keep_up(self) -> None:
+        """Call it between the pieces of a long job, where a message may safely come in."""
+        if time.monotonic() - self._started_s < self._kept_up_at_s + _URGENT_EVERY_S:
+            return
+        self._note_keeping_up()
+        wires = list(self.urgent)
+        for wire in wires:
+            wire.read()
+        for wire in wires:
+            if wire.has_unsent:
+                wire.flush()
+
+    def _note_keeping_up(self) -> None:
+        gap_s = self.tick() - self._kept_up_at_s
+        self._kept_up_at_s = self.now_s
+        if gap_s > _STALL_S:
+            self.stalls = self.stalls._replace(frozen_s=self.stalls.frozen_s + gap_s)
 
     def serve(self, ready: list[tuple[int, int]]) -> None:
         for descriptor, _ in ready:
             handler = self._handlers.get(descriptor)
             if handler:
                 handler()
+                self.keep_up()
 
     def flush(self) -> None:
         while self.unflushed:
             wires, self.unflushed = self.unflushed, {}
             for wire in wires:
                 wire.flush()
+                self.keep_up()
 
     def acknowledge(self) -> None:
         """Sends the TCP acknowledgements that the kernel would delay.
@@ -82,6 +126,8 @@ class Wire:
         connection: socket.socket,
         on_data: Callable[[bytes], None],
         on_end: Callable[[], None],
+        *,
+        is_urgent: bool = False,
     ) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._poller = poller
@@ -93,6 +139,8 @@ class Wire:
         self._is_reading = True
         self.is_open = True
         poller.watch(connection.fileno(), self._serve)
+        if is_urgent:
+            poller.urgent[self] = None
 
     def write(self, data: bytes) -> None:
         self._unsent += data
@@ -121,6 +169,11 @@ class Wire:
     def _serve(self) -> None:
         if self._waits_for_room:
             self._poller.unflushed[self] = None
+        self.read()
+
+    def read(self) -> None:
+        if not (self.is_open and self._is_reading):
+            return
         try:
             data = self._socket.recv(_READ_BYTES)
         except BlockingIOError:
@@ -151,6 +204,7 @@ class Wire:
         if not self.is_open:
             return
         self.is_open = False
+        self._poller.urgent.pop(self, None)
         with suppress(OSError):
             if reset:
                 self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)

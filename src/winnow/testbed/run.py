@@ -18,6 +18,7 @@ from winnow.testbed.policy import Policy
 from winnow.testbed.quiet import PATIENT_S
 from winnow.testbed.recording import Recording
 from winnow.testbed.settling import Settled, settle, start_up
+from winnow.testbed.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Input, Settle, Summary
@@ -30,6 +31,7 @@ from winnow.trace.violation import Violation
 _CUTS_OFF: frozenset[Action] = frozenset(("controller-crash", "controller-pause", "partition"))
 # After one of these, a pause in the controller's work may be a timeout or an election.
 _UPSETTING = _CUTS_OFF | {"controller-start", "controller-resume", "heal", "drop", "run"}
+_NEVER = 2**31 - 1
 
 
 class Run:
@@ -47,7 +49,8 @@ class Run:
         self.startup_s = 0.0
         self._violation: Violation | None = None
         self.violation_seen_s: float | None = None
-        self.was_starved = False
+        self._was_starved = False
+        self._usage_before = Usage.so_far()
 
     @property
     def violation(self) -> Violation | None:
@@ -121,9 +124,15 @@ class Run:
         testbed.recording.add(Settle(testbed.exchange.now_us, line, began_us, master))
         testbed.recording.begin_step()
         self._violation, self.violation_seen_s = settled.violation, settled.seen_s
-        self.was_starved |= settled.was_starved
+        self._was_starved |= settled.was_starved
         self._burst = []
         self._master_was_cut_off = False
+
+    def stop(self) -> Strain:
+        """Ends the controller, since only then is its CPU time known."""
+        stalls = self.testbed.upsetting_stalls
+        self.testbed.stop()
+        return Strain(Usage.so_far().since(self._usage_before), stalls, self._was_starved)
 
     def summary(self) -> Summary:
         testbed = self.testbed
@@ -141,6 +150,9 @@ class Run:
     def finish(self, attachments: dict[str, bytes] | None = None) -> Summary:
         summary = self.summary()
         self.testbed.recording.write_all()
+        if violation := summary.violation:
+            doubt = self.stop().doubt(was_odd=violation.after_input is None)
+            summary = replace(summary, doubt=doubt)
         if self._writer:
             self._writer.finish(summary, attachments or {})
         return summary
@@ -166,13 +178,23 @@ def open_run(
     """The trace appears at `out` only once it is whole. A known `quiet_s` is not learned again."""
     install(header.target)
     with ExitStack() as resources:
-        # A full collection over a parsed trace would keep heartbeats waiting for too long.
-        gc.freeze()
-        resources.callback(gc.unfreeze)
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording = Recording(writer)
         testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
+        # Only now, so that building the testbed can still set off a collection of earlier runs.
+        resources.enter_context(_without_full_collections())
         yield Run(header, testbed, writer, quiet_s)
+
+
+@contextmanager
+def _without_full_collections() -> Iterator[None]:
+    """Over the tables of 400 switches one takes a tenth of a second, while heartbeats wait."""
+    young, middle, old = gc.get_threshold()
+    gc.set_threshold(young, middle, _NEVER)
+    try:
+        yield
+    finally:
+        gc.set_threshold(young, middle, old)
 
 
 @contextmanager

@@ -88,6 +88,7 @@ def settle(
         if looked_at != (testbed.network.changes, testbed.recording.next_position):
             looked_at = (testbed.network.changes, testbed.recording.next_position)
             found = testbed.checker.check() if _is_judged(testbed) else None
+            testbed.poller.keep_up()
             if found != violation:
                 violation, seen_s = found, testbed.now_s
         if violation is None:
@@ -127,7 +128,7 @@ class _GraceClock:
         self._testbed = testbed
         self._grace_s = grace_s
         self._began_s = testbed.poller.tick()
-        self._stalled_before_s = testbed.stalled_s
+        self._stalls_before = testbed.poller.stalls
         self._waits: dict[str, float] = {}
         self._look_every_s = testbed.target.check.grace_s / 8
         self._next_look_s = self._began_s + self._look_every_s
@@ -144,7 +145,7 @@ class _GraceClock:
         return self._unfrozen_s() > _LONGEST_IN_GRACES * self._grace_s
 
     def _unfrozen_s(self) -> float:
-        stalled_s = self._testbed.stalled_s - self._stalled_before_s
+        stalled_s = self._testbed.poller.stalls.since(self._stalls_before).lagged_s
         return self._testbed.now_s - self._began_s - stalled_s
 
     def _add_starvation(self) -> None:

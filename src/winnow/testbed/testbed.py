@@ -14,7 +14,7 @@ from winnow.testbed.framing import SPLITTERS
 from winnow.testbed.options import Options
 from winnow.testbed.peers import PeerProxy
 from winnow.testbed.policy import Moment, Policy
-from winnow.testbed.poller import Poller
+from winnow.testbed.poller import Poller, Stalls
 from winnow.testbed.ports import Ports
 from winnow.testbed.process import Process
 from winnow.testbed.quiet import Quiet
@@ -29,7 +29,6 @@ from winnow.trace.violation import Violation
 # How long to wait before looking whether the controller is idle: at first, and at most.
 _FIRST_LOOK_S = 0.0002
 _LOOK_EVERY_S = 0.002
-_STALL_S = 0.25
 
 
 class Testbed:
@@ -63,10 +62,8 @@ class Testbed:
         self.crash: Violation | None = None
         # Everything was idle, with nothing to read, at the end of the last turn.
         self.is_still = False
-        self.stalled_s = 0.0  # for how long Winnow itself was frozen
-        # Of that, the time in which it could upset the controller. Dialling 1,200 times on one
-        # core takes that long, but before any switch has a master or an entry it only delays.
-        self.upsetting_stall_s = 0.0
+        # Before any switch has a master or an entry, a stall only delays.
+        self._harmless_stalls = Stalls()
         self.has_started = False
         self._wait_s = _FIRST_LOOK_S
         self._changes = 0
@@ -113,6 +110,10 @@ class Testbed:
     def events(self) -> int:
         return self.recording.events
 
+    @property
+    def upsetting_stalls(self) -> Stalls:
+        return self.poller.stalls.since(self._harmless_stalls)
+
     def turn(self, longest_s: float = _LOOK_EVERY_S) -> None:
         """Moves the messages that are ready, waiting a moment for some if there are none."""
         poller = self.poller
@@ -123,10 +124,8 @@ class Testbed:
         wait_s = min(_LOOK_EVERY_S if self.is_still else self._wait_s, longest_s)
         ready = poller.wait(wait_s)
         waited_s = poller.now_s - began_s
-        if waited_s > _STALL_S:
-            self.stalled_s += waited_s
-            if self.has_started or self.network.changes:
-                self.upsetting_stall_s += waited_s
+        if not (self.has_started or self.network.changes):
+            self._harmless_stalls = poller.stalls
         if self.is_still:
             self.quiet.idle_clock_s += min(waited_s, _LOOK_EVERY_S)
         if ready:
@@ -246,6 +245,7 @@ class Testbed:
                 )
 
     def stop(self) -> None:
+        self.poller.urgent.clear()  # what the replicas say from now on is no part of the run
         for replica in self.replicas:
             replica.kill()
         for replica in self.replicas:

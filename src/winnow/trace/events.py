@@ -107,6 +107,7 @@ class Summary(Struct, frozen=True):
     violation: Violation | None = None
     warnings: tuple[str, ...] = ()
     log_tails: tuple[str, ...] = ()  # the end of each replica's output
+    doubt: str = ""  # why the violation may be the work of a starved machine, if it may
 
 
 class Trace(Struct, frozen=True):
