@@ -10,21 +10,15 @@ its own --shard, and report on all their files.
 import argparse
 import os
 import random
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from multiprocessing import get_context
 from pathlib import Path
-from queue import SimpleQueue
-from typing import TypeVar
 
 import msgspec
 
 from bench.corpus import BUGS, SIZES, kestrel, make_case
+from bench.replaying.seats import in_processes
 from bench.replaying.tables import costs, outcomes_table
-from bench.replaying.trials import DESIGNS, VARIANTS, Result, Trial, run_trial, take_seat
-
-Answer = TypeVar("Answer")
+from bench.replaying.trials import DESIGNS, VARIANTS, Result, Trial, run_trial
 
 
 def main() -> None:
@@ -68,13 +62,13 @@ def _run(arguments: argparse.Namespace) -> None:
     ][shard::shards]
     if arguments.keep_logs:
         arguments.keep_logs.mkdir(parents=True, exist_ok=True)
-    in_processes = partial(
-        _in_processes,
+    run_all = partial(
+        in_processes,
         jobs=arguments.jobs,
         pins=arguments.one_core,
         own_session=arguments.own_session,
     )
-    cases = list(in_processes([partial(make_case, *each, arguments.corpus) for each in wanted]))
+    cases = list(run_all([partial(make_case, *each, arguments.corpus) for each in wanted]))
     tasks = [
         partial(run_trial, trial, case, arguments.keep_logs)
         for case in cases
@@ -85,29 +79,8 @@ def _run(arguments: argparse.Namespace) -> None:
     ]
     random.shuffle(tasks)
     with arguments.output.open("ab", buffering=0) as output:
-        for result in in_processes(tasks):
+        for result in run_all(tasks):
             output.write(msgspec.json.encode(result) + b"\n")
-
-
-def _in_processes(
-    tasks: Sequence[Callable[[], Answer]], jobs: int, pins: bool, own_session: bool
-) -> Iterator[Answer]:
-    """Each in a fresh process."""
-    cores = sorted(os.sched_getaffinity(0))
-    seats: SimpleQueue[set[int]] = SimpleQueue()
-    for job in range(jobs):
-        seats.put({cores[job % len(cores)]} if pins else set(cores))
-
-    def run(task: Callable[[], Answer]) -> Answer:
-        seat = seats.get()
-        try:
-            with get_context("spawn").Pool(1, take_seat, (seat, own_session)) as pool:
-                return pool.apply(task)
-        finally:
-            seats.put(seat)
-
-    with ThreadPoolExecutor(jobs) as threads:
-        yield from threads.map(run, tasks)
 
 
 def _report(files: list[Path], picture: Path | None) -> None:

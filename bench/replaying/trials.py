@@ -1,6 +1,5 @@
 """One replay of one case of the corpus, checked against the controller's own notes."""
 
-import os
 import random
 import resource
 import tempfile
@@ -136,10 +135,3 @@ def _truth(case: Case, notes: list[Note]) -> Truth:
     if own:
         return own[-1]
     return "elsewhere" if any(note.what == "fired" for note in notes) else "silent"
-
-
-def take_seat(cores: set[int], own_session: bool) -> None:
-    """Some kernels share a core by session, so runs in one session lose it to their controllers."""
-    os.sched_setaffinity(0, cores)
-    if own_session:
-        os.setsid()

@@ -1,0 +1,43 @@
+"""Voids a starved hit only if the starvation had an effect that can be seen from outside.
+
+That is a master that changed unprovoked, or a violation before any input. It lost: see
+journal/long-turns.md.
+"""
+
+from typing import NamedTuple
+
+from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.driver import Replay, Replayer
+from winnow.replay.plan import Plan
+from winnow.replay.sameness import same_violation
+from winnow.testbed.strain import Strain
+
+
+class Judgements(NamedTuple):
+    outcome: str  # by Winnow's own rule
+    has_come: bool  # the recorded violation, whatever brought it
+    is_hit_unless_visible: bool
+
+
+class _Replay(Replay):
+    has_come = is_hit_unless_visible = False
+
+    def judge(self, attempt: Attempt, strain: Strain) -> Attempt:
+        recorded, seen = self._plan.violation, self._run.violation
+        if recorded and seen and same_violation(recorded, seen):
+            is_visible = bool(self._drift) or seen.after_input is None
+            self.has_come = True
+            self.is_hit_unless_visible = not (is_visible and strain.doubt(was_odd=True))
+        return super().judge(attempt, strain)
+
+
+class BothWays(Replayer):
+    """Judges one and the same run by both rules."""
+
+    def judgements(self, subsequence: Subsequence) -> Judgements:
+        outcome = self.attempt(subsequence).outcome
+        return Judgements(outcome, self._replay.has_come, self._replay.is_hit_unless_visible)
+
+    def _replay_of(self, plan: Plan) -> Replay:
+        self._replay = _Replay(plan, self._target.replicas)
+        return self._replay
