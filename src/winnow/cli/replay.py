@@ -13,7 +13,7 @@ from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
 from winnow.cli.runs import install_aloud
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
-from winnow.trace.words import describe_violation
+from winnow.trace.words import describe_doubt, describe_violation
 
 app = typer.Typer()
 
@@ -74,6 +74,8 @@ def replay(
         note(f"Recorded: {describe_violation(trace.summary.violation)}")
     else:
         note("The recording has no violation, so there is none to reproduce.")
+    if trace.summary.doubt:
+        note(f"In doubt: {describe_doubt(trace.summary.doubt)}.")
 
     attempts: list[Attempt] = []
     findings: list[dict[str, object]] = []

@@ -12,7 +12,7 @@ import typer
 from msgspec.structs import replace
 
 from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
-from winnow.cli.summary import summary_fields, violation_lines, warning_lines
+from winnow.cli.summary import doubt_lines, summary_fields, violation_lines, warning_lines
 from winnow.cli.topology import TOPOLOGY_HELP
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
@@ -204,6 +204,7 @@ def _finish_run(summary: Summary, out: Path | None, as_json: bool, **more: objec
     saved = f"The trace is in {out}." if out else "No trace was kept (-o names a file for it)."
     lines = [
         *violation_lines(summary.violation),
+        *doubt_lines(summary),
         f"{counted(summary.events, 'event')} and {counted(summary.inputs, 'input')} "
         f"in {summary.seconds:.1f} s. {saved}",
     ]

@@ -2,7 +2,7 @@
 
 from winnow.trace.events import Summary
 from winnow.trace.violation import Violation
-from winnow.trace.words import describe_evidence, describe_violation
+from winnow.trace.words import describe_doubt, describe_evidence, describe_violation
 
 _WITNESSES_SHOWN = 3
 _WARNINGS_SHOWN = 10
@@ -21,6 +21,7 @@ def summary_fields(summary: Summary) -> dict[str, object]:
             "text": describe_violation(violation),
             "after_input": violation.after_input,
             "witnesses": violation.witnesses,
+            "doubt": summary.doubt or None,
         },
         "warnings": summary.warnings,
     }
@@ -36,6 +37,15 @@ def violation_lines(violation: Violation | None) -> list[str]:
     if len(others) > _WITNESSES_SHOWN:
         lines.append(f"  and {len(others) - _WITNESSES_SHOWN} more (--json has them all)")
     return lines
+
+
+def doubt_lines(summary: Summary) -> list[str]:
+    if not summary.doubt:
+        return []
+    return [
+        f"In doubt: {describe_doubt(summary.doubt)}.",
+        "  It did happen, but the inputs alone may not bring it back. `winnow replay` tells.",
+    ]
 
 
 def warning_lines(summary: Summary) -> list[str]:

@@ -32,6 +32,7 @@ class Outline(Struct, frozen=True):
     grace_s: float  # that went by before then
     topology: Topology
     witness_switches: tuple[int, ...] = ()
+    doubt: str = ""  # as in the trace's summary
 
 
 def outline_of(trace: Trace) -> Outline:
@@ -67,4 +68,5 @@ def outline_of(trace: Trace) -> Outline:
         grace_s=0.0 if violation.invariant == "crash" else header.target.check.grace_s,
         topology=header.topology,
         witness_switches=witness_switches(violation, header.topology),
+        doubt=summary.doubt,
     )

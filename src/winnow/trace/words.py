@@ -99,6 +99,10 @@ def describe_violation(violation: Violation) -> str:
     return f"{violation.invariant} {when}: {violation.witnesses[0].text}"
 
 
+def describe_doubt(doubt: str) -> str:
+    return f"a shortage of CPU may have caused the recorded violation ({doubt})"
+
+
 def describe_evidence(witness: Witness) -> list[str]:
     """What a witness adds to its sentence, a line for each part."""
     hops = " > ".join(f"{hop.switch}:{hop.in_port}" for hop in witness.path)

@@ -1,0 +1,37 @@
+"""What a shortage of CPU lets a run prove."""
+
+from winnow.testbed.poller import Stalls
+from winnow.testbed.strain import Strain, Usage
+
+ALONE_ON_ONE_CORE = Usage(own_cpu_s=18, controller_cpu_s=24, waited_s=26)
+CROWDED = Usage(own_cpu_s=18, controller_cpu_s=24, waited_s=50)
+OVERLOADED = Usage(own_cpu_s=18, controller_cpu_s=24, waited_s=100)
+LAGGED = Stalls(lagged_s=2.0)
+
+
+def test_a_lag_for_the_controllers_own_sake_casts_no_doubt() -> None:
+    strain = Strain(ALONE_ON_ONE_CORE, LAGGED, is_controller_starved=False)
+    assert (strain.doubt(was_odd=False), strain.shortage) == ("", "")
+
+
+def test_any_lag_is_blamed_for_something_odd() -> None:
+    assert Strain(ALONE_ON_ONE_CORE, LAGGED, is_controller_starved=False).doubt(was_odd=True)
+
+
+def test_a_lag_among_other_programs_casts_doubt_on_hits_and_misses() -> None:
+    strain = Strain(CROWDED, LAGGED, is_controller_starved=False)
+    assert strain.doubt(was_odd=False)
+    assert strain.shortage
+    assert strain.is_by_others
+
+
+def test_a_freeze_casts_doubt_whoever_had_the_core() -> None:
+    strain = Strain(ALONE_ON_ONE_CORE, Stalls(0.3, 0.3), is_controller_starved=False)
+    assert "frozen" in strain.doubt(was_odd=False)
+    assert not strain.is_by_others
+
+
+def test_an_overload_without_a_stall_spoils_only_a_miss() -> None:
+    strain = Strain(OVERLOADED, Stalls(), is_controller_starved=False)
+    assert strain.shortage
+    assert not strain.doubt(was_odd=False)
