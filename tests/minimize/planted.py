@@ -46,6 +46,7 @@ class Bug:
     # Each of these inputs brings another violation, which ends the replay there.
     derailers: frozenset[int] = frozenset()
     switches: frozenset[int] = frozenset([1, 2])
+    doubt: str = ""
 
     def outline(self) -> Outline:
         """It gives no hints, so the search has to find the cause by itself."""
@@ -70,6 +71,7 @@ class Bug:
             grace_s=GRACE_S,
             topology=Topology(switches, ring),
             witness_switches=(1, 2),
+            doubt=self.doubt,
         )
 
     def ordering_ids(self, subsequence: Subsequence) -> list[int]:

@@ -238,6 +238,13 @@ def test_a_trace_that_never_comes_back_ends_not_certified(slots: int) -> None:
     assert ledger.replays < 120
 
 
+def test_a_starved_recording_that_never_comes_back_is_given_as_the_likely_reason() -> None:
+    bug = replace(planted(1), rate=0.0, doubt="Winnow was frozen for 2.0 s")
+    finished = Run(bug, seed=1).until().ledger.finished
+    assert finished is not None
+    assert bug.doubt in finished.reason
+
+
 def test_a_controller_that_never_starts_gets_no_verdict() -> None:
     run = Run(replace(planted(1), inconclusive_rate=1.0), seed=1)
     finished = run.until().ledger.finished

@@ -249,3 +249,19 @@ def test_an_input_waits_for_a_frame_that_the_controller_passes_on_hop_by_hop() -
     stage, _ = replayed(plan_of(trace), passing_on(80))
     assert all(position < stage.input_at(1) for position in stage.delivered)
     assert len(stage.delivered) == 160
+
+
+def test_a_fence_is_never_named_by_a_hold_that_would_catch_what_the_input_follows() -> None:
+    greeting, question = (struct.pack("!BBHI", 4, kind, 8, 0) for kind in (5, 7))
+    controller = answers(
+        Send(0.002, MASTER, 1, greeting),
+        Send(0.006, BACKUP, 1, greeting),
+        Send(0.007, MASTER, 1, question),
+    )
+    greeted = Selector(type="FEATURES_REQUEST", direction="to-switch", replica=0)
+    trace = recording([link_down(1), link_down(2, after=greeted)], controller)
+    fence = plan_of(trace).stages[1].fence
+    assert fence is not None
+    assert fence.next_up == Selector(
+        direction="to-switch", type="GET_CONFIG_REQUEST", replica="master"
+    )

@@ -1,7 +1,16 @@
 """What a shortage of CPU lets a run prove."""
 
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from tests.testbed.toys import RING, toy
+from winnow.cli.summary import doubt_lines
 from winnow.testbed.poller import Stalls
+from winnow.testbed.recorder import record
 from winnow.testbed.strain import Strain, Usage
+from winnow.trace.file import read_trace
+from winnow.trace.lines import Line
 
 ALONE_ON_ONE_CORE = Usage(own_cpu_s=18, controller_cpu_s=24, waited_s=26)
 CROWDED = Usage(own_cpu_s=18, controller_cpu_s=24, waited_s=50)
@@ -35,3 +44,21 @@ def test_an_overload_without_a_stall_spoils_only_a_miss() -> None:
     strain = Strain(OVERLOADED, Stalls(), is_controller_starved=False)
     assert strain.shortage
     assert not strain.doubt(was_odd=False)
+
+
+def _freeze_and_cut_a_link() -> Iterator[Line]:
+    time.sleep(0.3)
+    yield Line("link-down", a=1, b=2)
+
+
+def test_a_violation_after_a_freeze_is_recorded_all_the_same_and_said_to_be_in_doubt(
+    tmp_path: Path,
+) -> None:
+    record(toy(MODE="crash"), RING, _freeze_and_cut_a_link(), tmp_path / "trace")
+    summary = read_trace(tmp_path / "trace").summary
+    assert summary.violation is not None
+    assert "Winnow was frozen" in doubt_lines(summary)[0]
+
+
+def test_without_a_violation_there_is_nothing_to_doubt() -> None:
+    assert not record(toy(), RING, _freeze_and_cut_a_link(), None).doubt

@@ -33,6 +33,7 @@ from winnow.minimize.pacing import Timeline
 from winnow.minimize.parts import Clues
 from winnow.minimize.topology_pass import TopologyPass
 from winnow.minimize.waits import Waits
+from winnow.trace.words import describe_doubt
 
 # Every further batch is one more go at passing by luck, so they are few.
 _MOST_BATCHES_AT_THE_END, _MOST_FAILED_BATCHES = 7, 12
@@ -330,6 +331,8 @@ class Search:
             if not self._evidence.trial(standing.subsequence).hits
         )
         verdicts = [sealed for standing in missed if (sealed := standing.seal())]
+        if self.ledger.best is None and self.outline.doubt:
+            reason = f"{reason}; {describe_doubt(self.outline.doubt)}"
         return [*verdicts, Finished(self.ledger.best is not None, reason)]
 
     def _why_wrap_up(self) -> str | None:

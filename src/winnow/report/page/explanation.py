@@ -22,7 +22,7 @@ from winnow.report.page.timeline import Timeline, timeline_of
 from winnow.report.shape import shape_of
 from winnow.trace.events import Input, Settle, StateChange, Trace
 from winnow.trace.violation import Violation
-from winnow.trace.words import describe_line
+from winnow.trace.words import describe_doubt, describe_line
 
 # Of a result, and of a trace that has not been minimized.
 _MOST_STEPS = 60
@@ -71,6 +71,7 @@ class Explanation(Struct, frozen=True):
     log_tails: list[str]
     shape: str
     proof: Proof | None  # if it is a certified result
+    doubt: str = ""  # why the violation may be the work of a starved machine
 
 
 def explain(trace: Trace) -> Explanation:
@@ -119,6 +120,7 @@ def _explanation_of(trace: Trace, proof: Proof | None) -> Explanation:
         log_tails=_tails_of(trace),
         shape=shape_of(trace),
         proof=proof,
+        doubt=summary.doubt and describe_doubt(summary.doubt),
     )
 
 
