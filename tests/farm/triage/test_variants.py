@@ -7,6 +7,7 @@ from tests.farm.triage.test_sorting import FIXED, members, sorted_from
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import Announced, Checked, Decision, Merged, Split, Unmerged
 from winnow.farm.triage.sorting import pile_of
+from winnow.farm.triage.variants import MOST_OPEN
 from winnow.report.gist import Gist
 
 
@@ -43,6 +44,12 @@ def test_a_result_that_contains_two_causes_does_not_join_them() -> None:
 def test_a_bug_that_has_been_listed_is_not_taken_in_by_another_later() -> None:
     sorter = sorted_from(result("a", "xky", 1), result("b", "pxy", 2), result("c", "xy", 3))
     assert members(sorter) == {pile("xky"): "ac", pile("pxy"): "b"}
+
+
+def test_among_very_many_bugs_with_one_harm_the_plainest_still_takes_its_variants() -> None:
+    crowd = [result(f"job{number}", f"{number:03}", number) for number in range(3 * MOST_OPEN)]
+    sorter = sorted_from(result("a", "xy", 5.5), *crowd, result("b", "xky", 99))
+    assert members(sorter)[pile("xy")] == "ab"
 
 
 def test_a_bug_from_before_there_were_gists_stays_and_takes_variants() -> None:

@@ -13,6 +13,9 @@ from typing import NamedTuple
 from winnow.farm.jobs import Job
 from winnow.report.gist import Gist
 
+# Of the bugs with one harm, only the plainest take variants, or filing would take quadratic time.
+MOST_OPEN = 8
+
 _Harm = tuple[str, str]  # a group, and the harm of a gist
 
 
@@ -76,23 +79,26 @@ class Variants:
             self._stale.add(self._gists[pile][1])
 
     def _file(self, piles: set[str]) -> dict[str, str]:
-        plainest: dict[str, Gist] = {}  # of each bug so far
+        plainest: dict[str, Gist] = {}  # of each bug that takes variants, the smallest first
         filed = {}
         for pile in sorted(piles, key=lambda each: self._gists[each][0]):
             result, _, gist = self._gists[pile]
             # A pile from a version that had no gists has long been listed.
             may_move = pile not in self._kept and result == self._firsts[pile]
-            alike = [
+            for bug in list(plainest):
+                if self._closed_unix_s.get(bug, math.inf) <= result.ended_unix_s:
+                    del plainest[bug]
+            alike = (
                 bug
                 for bug, other in plainest.items()
-                if may_move and result.ended_unix_s < self._closed_unix_s.get(bug, math.inf)
-                if gist.is_variant_of(other) or other.is_variant_of(gist)
-            ]
-            bug = filed[pile] = min(alike, key=lambda each: _size(plainest[each]), default=pile)
+                if may_move and (gist.is_variant_of(other) or other.is_variant_of(gist))
+            )
+            bug = filed[pile] = next(alike, pile)
             if plainest.setdefault(bug, gist).is_variant_of(gist):
                 plainest[bug] = gist
+                plainest = dict(sorted(plainest.items(), key=_size)[:MOST_OPEN])
         return filed
 
 
-def _size(gist: Gist) -> int:
-    return sum(map(len, gist.steps))
+def _size(bug_and_gist: tuple[str, Gist]) -> int:
+    return sum(map(len, bug_and_gist[1].steps))
