@@ -14,8 +14,6 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from bench.alternatives import other_groupings
 from bench.morning.night import result_path
 from winnow.farm.jobs import Job, group_of
@@ -64,9 +62,9 @@ def _job_of(trace_path: Path, result: Trace, way: Way) -> Job:
 
 
 def _groups(jobs: list[Job], truth: dict[str, str], order: int) -> list[Group]:
-    sorter, chance = Sorter(), random.Random(order)
-    for job in jobs:
-        sorter.take_job(replace(job, ended_unix_s=chance.random()))
+    sorter = Sorter()
+    for job in random.Random(order).sample(jobs, len(jobs)):
+        sorter.take_job(job)
     return [
         (bug, Counter(truth[each.job] for each in sorter.failures(bug.bug)))
         for bug in sorter.bugs(0)

@@ -12,6 +12,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from bench.morning.night import result_path
 from winnow.farm.jobs import group_of
 from winnow.minimize.causes import Cause, cause_of
 from winnow.minimize.certificate import verify
@@ -30,7 +31,8 @@ def _bug_of(path: Path) -> str:
 
 
 def _known(folders: list[Path]) -> Causes:
-    results = (path for folder in folders for path in folder.glob("*.result"))
+    searched = (path for folder in folders for path in folder.glob("*.told"))
+    results = filter(Path.exists, map(result_path, searched))
     certificates = {path: verify(path.read_bytes()) for path in results}
     causes = {}
     for path in sorted(certificates, key=lambda each: -certificates[each].inputs):

@@ -61,6 +61,8 @@ class Catalog:
         self.held: dict[str, Job] = {}  # those that have an owner
         self.on_claim: Callable[[str], None] = lambda owner: None
         self.on_change: list[Callable[[Job], None]] = []
+        # These get every record, in the ledger's order. Our own writes reach `on_change` sooner.
+        self.on_read: list[Callable[[Job], None]] = []
         self.on_create: Callable[[], None] = lambda: None  # once we have saved a new job
         self._ledger = ledger
         self.read_up_to = EMPTY
@@ -128,7 +130,7 @@ class Catalog:
         self.newest_write = max(self.newest_write, version)
         # A new job is left for a read to bring, so that every coordinator has the same queues.
         if after != EMPTY:
-            self._take(record, version)
+            self._take(_decoder.decode(record), record, version)
         else:
             self.on_create()
         return True
@@ -137,7 +139,10 @@ class Catalog:
         while True:
             page = await self._ledger.read("job.*", self.read_up_to, PAGE)
             for append in page.appends:
-                self._take(append.entries[-1], append.version)
+                job = _decoder.decode(append.entries[-1])
+                self._take(job, append.entries[-1], append.version)
+                for take in self.on_read:
+                    take(job)
             self.read_up_to = page.version
             if len(page.appends) < PAGE:
                 return
@@ -147,8 +152,7 @@ class Catalog:
         row = self._database.execute(query, [job_id]).fetchone()
         return (None, EMPTY) if row is None else (_decoder.decode(row[0]), row[1])
 
-    def _take(self, record: bytes, version: int) -> None:
-        job = _decoder.decode(record)
+    def _take(self, job: Job, record: bytes, version: int) -> None:
         is_news = self._database.execute(
             """INSERT INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (job) DO UPDATE
             SET last = excluded.last, state = excluded.state, trace = excluded.trace,

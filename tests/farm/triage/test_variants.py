@@ -1,4 +1,5 @@
 import random
+from itertools import permutations
 
 from msgspec.structs import replace
 
@@ -35,8 +36,7 @@ def test_another_harm_or_violation_is_another_bug() -> None:
 
 
 def test_a_result_that_contains_two_causes_does_not_join_them() -> None:
-    for ended_s in (0, 1.5, 3):
-        jobs = (result("a", "xy", 1), result("b", "pq", 2), result("c", "xypq", ended_s))
+    for jobs in permutations((result("a", "xy", 1), result("b", "pq", 2), result("c", "xypq", 3))):
         sorter = sorted_from(*jobs)
         assert sorter.bug_of("a") != sorter.bug_of("b")
 
@@ -68,10 +68,15 @@ def test_variants_follow_a_merge_and_its_undoing() -> None:
     }
 
 
-def test_a_merge_holds_when_a_result_turns_up_from_a_clock_that_was_behind() -> None:
-    steps = (result("a", "xky", 2), result("b", "pkq", 3), Merged(pile("xky"), pile("pkq")))
-    sorter = sorted_from(*steps, result("c", "xy", 1), result("d", "pq", 1))
-    assert sorter.resolve(pile("xky")) == sorter.resolve(pile("pkq")) == pile("pkq")
+def test_a_result_from_a_clock_that_was_behind_neither_joins_nor_renames_bugs() -> None:
+    sorter = sorted_from(result("a", "xky", 2), result("b", "pxy", 3), result("c", "xy", 1))
+    assert members(sorter) == {pile("xky"): "ac", pile("pxy"): "b"}
+
+
+def test_a_merge_that_names_a_variant_takes_it_out_of_its_bug() -> None:
+    jobs = (result("a", "xy", 1), result("b", "xky", 2), result("c", "pq", 3))
+    sorter = sorted_from(*jobs, Merged(pile("pq"), pile("xky")))
+    assert members(sorter) == {pile("xy"): "a", pile("xky"): "bc"}
 
 
 def test_a_variant_can_be_split_off() -> None:
@@ -79,10 +84,10 @@ def test_a_variant_can_be_split_off() -> None:
     assert members(sorter) == {pile("xy"): "a", "mine": "b"}
 
 
-def test_a_new_shape_is_not_filed_under_a_bug_that_was_found_fixed() -> None:
-    before, after = result("b", "xky", 400), result("c", "pxy", 600)
-    sorter = sorted_from(result("a", "xy", 1), before, Checked(pile("xy"), FIXED), after)
-    assert members(sorter) == {pile("pxy"): "c", pile("xy"): "ab"}
+def test_a_variant_that_comes_after_a_fix_makes_the_bug_come_back() -> None:
+    later = replace(result("b", "xky", 700), submitted_unix_s=600)
+    sorter = sorted_from(result("a", "xy", 1), Checked(pile("xy"), FIXED), later)
+    assert [(bug.bug, bug.state) for bug in sorter.bugs(0)] == [(pile("xy"), "came-back")]
 
 
 def test_a_variant_is_not_announced() -> None:
@@ -90,7 +95,7 @@ def test_a_variant_is_not_announced() -> None:
     assert sorted_from(*steps, result("c", "pq", 3)).unannounced() == [pile("pq")]
 
 
-def test_the_order_of_reading_makes_no_difference_to_variants() -> None:
+def test_how_jobs_and_decisions_are_interleaved_makes_no_difference_to_variants() -> None:
     for seed in range(200):
         chance = random.Random(seed)
         shapes = ["".join(chance.choices("xyz", k=chance.randint(2, 4))) for _ in range(12)]
@@ -105,7 +110,8 @@ def test_the_order_of_reading_makes_no_difference_to_variants() -> None:
             Checked(third, FIXED),
             Split("s", ("job1",)),
         ]
-        steps: list[Job | Decision] = list(decisions)
-        for job in jobs:
-            steps.insert(chance.randint(0, len(steps)), job)
+        steps: list[Job | Decision] = list(jobs)
+        places = sorted(chance.choices(range(len(jobs) + 1), k=len(decisions)))
+        for place, decision in reversed(list(zip(places, decisions, strict=True))):
+            steps.insert(place, decision)
         assert sorted_from(*steps).bugs(0) == sorted_from(*decisions, *jobs).bugs(0)

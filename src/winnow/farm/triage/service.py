@@ -39,7 +39,7 @@ class Triage:
     def __init__(self, ledger: Ledger, catalog: Catalog) -> None:
         """The catalog must not have read anything yet."""
         self.sorter = Sorter()
-        catalog.on_change.append(self.sorter.take_job)
+        catalog.on_read.append(self.sorter.take_job)
         self._ledger = ledger
         self._catalog = catalog
         self._version = EMPTY

@@ -7,8 +7,8 @@
 5. A bug is a pile, with all the piles that users have merged into it, and the variants of them all.
    Later failures follow.
 
-The answer depends on the latest record of each job and on the triage log, and not on the order in
-which the two are read. So every coordinator gives the same one, also after a crash.
+The answer depends on the jobs' records and on the triage log, each in the ledger's order, and not
+on how the two are interleaved. So every coordinator gives the same one, also after a crash.
 """
 
 import hashlib
@@ -72,7 +72,9 @@ class Sorter:
         self._split_to: dict[str, str] = {}  # by job
         self._merged_into: dict[str, str] = {}
         self._variants = Variants()
-        self._filed: dict[str, set[str]] = defaultdict(set)  # the variants under each pile
+        self._filed: dict[str, set[str]] = defaultdict(set)  # the piles under each
+        # No variant is merged, unless by an older version or before a salvage. Then the merge wins.
+        self._ever_merged: set[str] = set()
         self._checks: dict[str, tuple[FixCheck, float]] = {}
         self._announced: set[str] = set()
         self._summaries: dict[str, _Summary] = {}
@@ -87,19 +89,19 @@ class Sorter:
             job.job, job.state, job.submitted_unix_s, job.inputs, job.orderings, shape
         )
         member = _Member(failure, job.symptom, *words)
+        if shape:
+            self._variants.take_result(member.pile, job.group, job.gist)
+            self._filed[self._variants.under(member.pile)].add(member.pile)
         if self._members.get(job.job) != member:
             self._lift(job.job)
             self._members[job.job] = member
             self._put_down(job.job)
-        if shape:
-            self._variants.take_result(member.pile, job)
 
     def take_entry(self, entry: Entry) -> None:
         self._summaries.clear()
         match entry.decision:
             case Merged(bug, into):
-                self._variants.keep(bug)
-                self._variants.keep(into)
+                self._ever_merged |= {bug, into}
                 source, dest = self._after_merges(bug), self._after_merges(into)
                 if source != dest:
                     self._merged_into[source] = dest
@@ -117,22 +119,12 @@ class Sorter:
                     self._put_down(job)
             case Checked(bug, check):
                 self._checks[bug] = (check, entry.unix_s)
-                self._variants.keep(bug)
-                if check.verdict == "fixed":
-                    # What turns up in a new shape after that has not been checked.
-                    for pile in (bug, *self._merged(bug)):
-                        self._variants.close(pile, entry.unix_s)
             case Announced(bug):
                 self._announced.add(bug)
 
     def resolve(self, bug: str) -> str:
         """An id stays good after a merge, and leads to the bug that it was merged into."""
-        for pile, was_under, under in self._variants.refile():
-            self._filed[was_under].discard(pile)
-            self._filed[under].add(pile)
-            for changed in (was_under, under):
-                self._summaries.pop(self._after_merges(changed), None)
-        return self._home_of(bug)
+        return self._after_merges(self._under(bug))
 
     def bug_of(self, job: str) -> str | None:
         return self.resolve(self._pile_of(job)) if job in self._members else None
@@ -163,9 +155,8 @@ class Sorter:
 
     def own_jobs(self, bug: str) -> set[str]:
         """Those that did not come to it by a merge."""
-        return {
-            job for pile in {bug, *self._filed.get(bug, ())} for job in self._piles.get(pile, ())
-        }
+        piles = (pile for pile in {bug, *self._filed.get(bug, ())} if self._under(pile) == bug)
+        return {job for pile in piles for job in self._piles.get(pile, ())}
 
     def unannounced(self) -> list[str]:
         """The bugs that have a result, and that the webhook has not heard of under any id."""
@@ -173,17 +164,13 @@ class Sorter:
         bugs = sorted(set(map(self.resolve, self._piles)) - told)
         return [each for each in bugs if self._summary(each).bug.shape]
 
-    def _home_of(self, pile: str) -> str:
-        """Without refiling, which is put off so that a start does not do it for every job."""
-        return self._after_merges(self._variants.under(pile))
+    def _under(self, pile: str) -> str:
+        return pile if pile in self._ever_merged else self._variants.under(pile)
 
     def _after_merges(self, pile: str) -> str:
         while pile in self._merged_into:
             pile = self._merged_into[pile]
         return pile
-
-    def _merged(self, bug: str) -> list[str]:
-        return sorted(pile for pile in self._merged_into if self._after_merges(pile) == bug)
 
     def _pile_of(self, job: str) -> str:
         return self._split_to.get(job) or self._members[job].pile
@@ -191,7 +178,7 @@ class Sorter:
     def _lift(self, job: str) -> None:
         if job in self._members:
             pile = self._pile_of(job)
-            self._summaries.pop(self._home_of(pile), None)
+            self._summaries.pop(self.resolve(pile), None)
             self._piles[pile].discard(job)
             if not self._piles[pile]:
                 del self._piles[pile]
@@ -199,13 +186,13 @@ class Sorter:
     def _put_down(self, job: str) -> None:
         if job in self._members:
             pile = self._pile_of(job)
-            self._summaries.pop(self._home_of(pile), None)
+            self._summaries.pop(self.resolve(pile), None)
             self._piles[pile].add(job)
 
     def _summary(self, asked: str) -> _Summary:
         bug = self.resolve(asked)
         if bug not in self._summaries:
-            merged = self._merged(bug)
+            merged = sorted(pile for pile in self._merged_into if self.resolve(pile) == bug)
             jobs = [job for pile in (bug, *merged) for job in self.own_jobs(pile)]
             if not jobs:
                 raise NotFoundError(f"there is no bug {asked} (`winnow bugs` lists them)")
