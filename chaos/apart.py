@@ -6,6 +6,7 @@
     judge     anywhere: merges the history with the notes and a list of the faults, and checks it
 
 The faults must be over when the load ends, and the run must be under an hour.
+coordinator.json needs a webhook with a secret, at a free port of the clients' machine.
 """
 
 import argparse
@@ -57,16 +58,18 @@ def _follow(source: Path, copy: Path) -> None:
 def clients(config: Path, folder: Path, seed: int, minutes: float) -> None:
     access, recorder = read_access(config), Recorder(folder / FILE_NAME)
     load = Load(access, recorder, FULL, seed, _STARTS)
-    load.start()
-    print(f"the load began at {time.time():.0f}", flush=True)
-    time.sleep(60 * minutes)
-    load.stop()
-    audit = Audit(access, recorder)
-    audit.await_the_jobs()
-    audit.await_idle_workers()
-    statuses = audit.await_the_jobs()
-    audit.read_back(statuses, load.traces)
-    audit.read_logs(statuses)
+    with load.receiver.listening():
+        load.start()
+        print(f"the load began at {time.time():.0f}", flush=True)
+        time.sleep(60 * minutes)
+        load.stop()
+        audit = Audit(access, recorder)
+        audit.await_the_jobs()
+        audit.await_idle_workers()
+        statuses = audit.await_the_jobs()
+        audit.read_back(statuses, load.traces)
+        audit.read_bugs(load.merged_bugs, load.split_bugs, load.receiver.bugs)
+        audit.read_logs(statuses)
     recorder.close()
     print("the audit is over", flush=True)
 

@@ -62,7 +62,16 @@ class Audit:
         self._for_each({*traces, *found}, self._fetch)
         self._for_each([each for each in statuses if each.kind == "minimize"], self._read_job)
 
-    def follow_bugs(self, bugs: Iterable[str]) -> None:
+    def read_bugs(self, merged: list[str], split: list[str], announced: set[str]) -> None:
+        """`announced` grows meanwhile. A post that failed is tried again within a minute."""
+        listed = self._insist(self._client().list_bugs).bugs
+        due = set(listed).difference(split)
+        heard, heard_s = 0, time.monotonic()
+        while not due <= announced and time.monotonic() - heard_s < _STALL_S:
+            if len(announced) > heard:
+                heard, heard_s = len(announced), time.monotonic()
+            time.sleep(1)
+        bugs = {*listed, *merged, *split}
         self._for_each(bugs, lambda bug: self._insist(lambda: self._client().follow(bug)))
 
     def read_logs(self, statuses: tuple[Status, ...]) -> None:

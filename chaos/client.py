@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from chaos.answers import JobLog, ReplayLog, Result, Status
 from chaos.history import (
+    BugsListed,
     Call,
     Event,
     Examined,
@@ -29,8 +30,10 @@ from chaos.history import (
     Polled,
     Recorder,
     Regrouped,
+    SplitOff,
     Submitted,
 )
+from chaos.webhook import Webhook
 from winnow.minimize.certificate import log_name, read_certificate
 from winnow.replay.sameness import same_violation
 from winnow.trace.errors import BadInputError
@@ -50,14 +53,15 @@ Recorded = TypeVar("Recorded", bound=Event)
 class Access(NamedTuple):
     urls: tuple[str, ...]
     token: str
+    webhook: Webhook
 
 
 def read_access(config: Path) -> Access:
-    """From the folder that `winnow configure` made."""
+    """From the folder that `winnow configure` made, with a webhook added."""
     settings = json.loads((config / "coordinator.json").read_text())
     urls = tuple(f"http://{each['host']}:{each['port']}" for each in settings["coordinators"])
     token = next(each["secret"] for each in settings["tokens"] if each["right"] == "submit")
-    return Access(urls, token)
+    return Access(urls, token, Webhook(**settings["webhook"]))
 
 
 def sha256(data: bytes) -> str:
@@ -134,10 +138,11 @@ class Client:
         result = _read_result(body, parse_cover(original)) if call.is_ok else None
         return self._noted(Examined(call, job, result_id, result))
 
-    def sorted_bugs(self) -> list[str]:
+    def list_bugs(self) -> BugsListed:
         call, body = self._send("GET", "/v1/bugs")
         bugs = json.loads(body)["bugs"] if call.is_ok else []
-        return [each["bug"] for each in bugs if each["state"] != "unsorted"]
+        ids = tuple(each["bug"] for each in bugs if each["state"] != "unsorted")
+        return self._noted(BugsListed(call, ids))
 
     def merge(self, bug: str, into: str, key: str) -> Call:
         request = msgspec.json.encode({"into": into})
@@ -148,10 +153,30 @@ class Client:
         call, _ = self._send("POST", f"/v1/bugs/{into}/split?key={key}", b'{"jobs": []}')
         return self._noted(Regrouped(call, bug, should_lead_to=bug)).call
 
+    def split_off(self, bug: str, job: str, key: str) -> SplitOff:
+        request = msgspec.json.encode({"jobs": [job]})
+        call, body = self._send("POST", f"/v1/bugs/{bug}/split?key={key}", request)
+        return self._noted(SplitOff(call, job, json.loads(body)["bug"] if call.is_ok else None))
+
     def follow(self, bug: str) -> Followed:
         call, body = self._send("GET", f"/v1/bugs/{bug}")
-        leads_to = json.loads(body)["bug"]["bug"] if call.is_ok else None
-        return self._noted(Followed(call, bug, leads_to))
+        if not call.is_ok:
+            return self._noted(Followed(call, bug))
+        detail = json.loads(body)
+        failures = tuple(each["job"] for each in detail["failures"])
+        return self._noted(Followed(call, bug, detail["bug"]["bug"], failures))
+
+    def commonest_bug(self) -> tuple[str, dict[str, str]]:
+        """Its id, and the shape of each of its failures by job. Empty if there is none."""
+        call, body = self._send("GET", "/v1/bugs")
+        listed = json.loads(body)["bugs"] if call.is_ok else []
+        sizes = {each["bug"]: each["failures"] for each in listed if each["state"] != "unsorted"}
+        if not sizes:
+            return "", {}
+        bug = max(sizes, key=lambda each: sizes[each])
+        call, body = self._send("GET", f"/v1/bugs/{bug}")
+        failures = json.loads(body)["failures"] if call.is_ok else []
+        return bug, {each["job"]: each["shape"] for each in failures}
 
     def sees_only_idle_workers(self) -> bool:
         call, body = self._send("GET", "/v1/farm")

@@ -1,6 +1,7 @@
 """A machine's disk: a plain folder, or an ext4 image that can also fill, stall and lose power."""
 
 import contextlib
+import ctypes
 import fcntl
 import os
 import random
@@ -14,6 +15,7 @@ from pathlib import Path
 _IMAGE_BYTES = 6 * 2**30
 _FREEZE, _THAW, _SHUT_DOWN = 0xC0045877, 0xC0045878, 0x8004587D
 _WITHOUT_FLUSHING = struct.pack("I", 2)
+_WRITE_AND_WAIT = 7  # flags of sync_file_range
 
 
 def only_seeing(root: Path) -> tuple[str, ...]:
@@ -54,11 +56,7 @@ class Disk:
 
     def flip_a_bit(self, rng: random.Random) -> str:
         """Half the time every byte is as likely, and half the time every file. Says which bit."""
-        sizes = {}
-        for folder, _, names in os.walk(self.folder):
-            for path in (Path(folder, name) for name in names if "replays" not in name):
-                with contextlib.suppress(OSError):
-                    sizes[path] = path.stat().st_size if path.is_file() else 0
+        sizes = self._sizes()
         paths = sorted(path for path, size_bytes in sizes.items() if size_bytes)
         if not paths:
             return "no file"
@@ -70,6 +68,18 @@ class Disk:
             os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)
             os.fsync(file.fileno())
         return f"{path.relative_to(self.folder)} at {offset}"
+
+    def used_bytes(self) -> int:
+        return sum(self._sizes().values())
+
+    def _sizes(self) -> dict[Path, int]:
+        """Of the node's files, but for the notes that the check itself relies on."""
+        sizes = {}
+        for folder, _, names in os.walk(self.folder):
+            for path in (Path(folder, name) for name in names if "replays" not in name):
+                with contextlib.suppress(OSError):
+                    sizes[path] = path.stat().st_size if path.is_file() else 0
+        return sizes
 
     def discard(self) -> None:
         shutil.rmtree(self.backup, ignore_errors=True)
@@ -96,6 +106,20 @@ class ImageDisk(Disk):
         """From this moment nothing reaches the image, so all that was not synced is gone."""
         with self._opened() as descriptor:
             fcntl.ioctl(descriptor, _SHUT_DOWN, _WITHOUT_FLUSHING)
+
+    def write_back_some(self, rng: random.Random) -> None:
+        """What the kernel may do at any time: of each file nothing, all, or a first part."""
+        write_back = ctypes.CDLL(None).sync_file_range
+        for path, size_bytes in sorted(self._sizes().items()):
+            written_bytes = rng.choice((0, size_bytes, rng.randint(0, size_bytes)))
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                if written_bytes:
+                    span = ctypes.c_int64(0), ctypes.c_int64(written_bytes)
+                    write_back(file.fileno(), *span, _WRITE_AND_WAIT)
+        # The files' new sizes count only once the journal has them, which any fsync sees to.
+        with (self.root / "tick").open("ab", buffering=0) as tick:
+            tick.write(b".")
+            os.fsync(tick.fileno())
 
     def regain_power(self) -> None:
         self._unmount()

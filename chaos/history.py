@@ -20,8 +20,11 @@ FILE_NAME = "history.jsonl.zst"
 
 # The client that reads everything back once the faults are over.
 AUDITOR = "auditor"
+# How a client's name begins if it reads while only one store of a group runs.
+PROBER = "prober"
 
-# Jobs look alike only if their targets have one name. Every other target is named by its label.
+# Jobs look alike only if their targets have one name, and all such names begin with this. Every
+# other target is named by its label.
 FLOOD_TARGET = "flood"
 
 # Clocks are only ever skewed by whole hours, so that the true time can be worked out afterwards.
@@ -115,6 +118,29 @@ class Followed(_Event, frozen=True):
     call: Call
     bug: str
     leads_to: str | None = None
+    failures: tuple[str, ...] = ()  # their jobs
+
+
+class SplitOff(_Event, frozen=True):
+    """A bug of this one failure was asked for."""
+
+    call: Call
+    job: str
+    bug: str | None = None
+
+
+class BugsListed(_Event, frozen=True):
+    call: Call
+    bugs: tuple[str, ...] = ()  # without the unsorted
+
+
+class Announced(_Event, frozen=True):
+    """A post to the webhook."""
+
+    bug: str
+    at_s: float
+    is_taken: bool
+    flaw: str = ""
 
 
 class Planted(_Event, frozen=True):
@@ -171,10 +197,10 @@ class Stuck(_Event, frozen=True):
     at_s: float
 
 
-Request = (
-    Submitted | Launched | Polled | Listed | Fetched | Inspected | Examined | Regrouped | Followed
-)
-Event = Request | Planted | ReplayStarted | ControllerStarts | Struck | Spell | Exited | Stuck
+_AboutJobs = Submitted | Launched | Polled | Listed | Fetched | Inspected | Examined
+Request = _AboutJobs | Regrouped | Followed | SplitOff | BugsListed
+_Note = Planted | ReplayStarted | ControllerStarts | Struck | Spell | Exited | Stuck | Announced
+Event = Request | _Note
 
 Kind = TypeVar("Kind", bound=_Event)
 
@@ -222,7 +248,7 @@ class History:
             each.trace: by_hash.get(each.sha256) for each in self.of(Fetched) if each.sha256
         }
         return {
-            job: (status.target == FLOOD_TARGET and by_trace.get(status.trace or ""))
+            job: (status.target.startswith(FLOOD_TARGET) and by_trace.get(status.trace or ""))
             or status.target
             for job, status in self.final_statuses().items()
         }

@@ -8,6 +8,7 @@ import json
 import os
 import random
 import re
+import secrets
 import socket
 import subprocess
 import sys
@@ -23,7 +24,7 @@ import httpx
 from chaos import network
 from chaos.client import WINNOW, read_access
 from chaos.disks import Disk, ImageDisk, only_seeing
-from chaos.history import Exited, Recorder
+from chaos.history import Exited, Recorder, Stuck
 from chaos.machine import Machine, Role
 
 # A store refuses new work once it has less than this free.
@@ -34,6 +35,10 @@ _INSIDE = "CHAOS_IS_ISOLATED"
 _ISOLATE = ("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc")
 _LEADER = re.compile(rb"\] (\S+ \S+) \[INF\] JetStream cluster new stream leader for '(\w+)")
 _LOG_TAIL_BYTES = 2**19
+_PORTS = 50
+_HEALING_S = 180
+# What a coordinator says of the stores may be two seconds old.
+_STALENESS_S = 2.5
 
 
 def isolate() -> bool:
@@ -65,6 +70,7 @@ class Lab:
             (folder / part).mkdir(parents=True)
         if is_isolated:
             network.build_router()
+        self._is_stuck = False
         self.machines: list[Machine] = []
         self.stores = self._add("store", 5 * groups)
         self.groups = [self.stores[first : first + 5] for first in range(0, 5 * groups, 5)]
@@ -96,7 +102,23 @@ class Lab:
             for machine in self.machines:
                 machine.kill()
 
-    def ailment(self) -> str | None:
+    def await_health(self, recorder: Recorder, may_workers_rest: bool) -> bool:
+        """Says whether the farm is whole. If it never is, writes down why not, and gives it up."""
+        deadline_s = time.monotonic() + _HEALING_S
+        well_since_s = time.monotonic()
+        while not self._is_stuck:
+            ailment = self._ailment(may_workers_rest)
+            if ailment is None and time.monotonic() - well_since_s > _STALENESS_S:
+                return True
+            if ailment and time.monotonic() > deadline_s:
+                recorder.add(Stuck(f"after {_HEALING_S} s without a fault, {ailment}", time.time()))
+                self._is_stuck = True
+            time.sleep(0.5)
+            if ailment:
+                well_since_s = time.monotonic()
+        return False
+
+    def _ailment(self, may_workers_rest: bool) -> str | None:
         """What the farm says is wrong with it, if anything."""
         headers = {"Authorization": f"Bearer {self.access.token}"}
         for url in self.access.urls:
@@ -112,6 +134,8 @@ class Lab:
                 return f"{url} is not ready: {ready.text}"
             if view["workers"] < len(self.workers):
                 return f"{url} sees only {view['workers']} workers"
+            if view.get("resting_workers") and not may_workers_rest:
+                return f"{url} sees {view['resting_workers']} workers that take no task"
         command = [*WINNOW, "stores", "--config", str(self.folder / "config" / "store.json")]
         stores = subprocess.run(command, capture_output=True, text=True)
         return f"not every store is whole: {stores.stdout}" if stores.returncode else None
@@ -143,20 +167,27 @@ class Lab:
 
     def _configure(self) -> None:
         config = self.folder / "config"
-        command = [*WINNOW, "configure", "-o", str(config), "--port", str(_free_ports())]
+        port = _free_ports()
+        command = [*WINNOW, "configure", "-o", str(config), "--port", str(port)]
         command += ["--stores", ",".join(each.address for each in self.stores)]
         command += ["--coordinators", ",".join(each.address for each in self.coordinators)]
         subprocess.run(command, check=True, capture_output=True)
-        settings = json.loads((config / "store.json").read_text())
-        (config / "store.json").write_text(json.dumps(settings | {"reserve_bytes": RESERVE_BYTES}))
+        _add_setting(config / "store.json", "reserve_bytes", RESERVE_BYTES)
+        host = network.gateway_of(1) if self.is_isolated else "127.0.0.1"
+        webhook = {"url": f"http://{host}:{port + _PORTS - 1}/", "secret": secrets.token_hex()}
+        _add_setting(config / "coordinator.json", "webhook", webhook)
+
+
+def _add_setting(path: Path, key: str, value: object) -> None:
+    path.write_text(json.dumps(json.loads(path.read_text()) | {key: value}))
 
 
 def _free_ports() -> int:
-    """The first of thirty, below those that the kernel hands out."""
+    """The first of a block, below those that the kernel hands out."""
     while True:
-        first = random.SystemRandom().randrange(11_000, 16_000, 50)
+        first = random.SystemRandom().randrange(11_000, 16_000, _PORTS)
         try:
-            for port in range(first, first + 30):
+            for port in range(first, first + _PORTS):
                 socket.create_server(("127.0.0.1", port)).close()
         except OSError:
             continue

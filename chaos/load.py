@@ -4,6 +4,7 @@ import itertools
 import random
 import threading
 import time
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
@@ -12,14 +13,17 @@ from typing import NamedTuple
 
 from chaos import material
 from chaos.client import Access, Client
-from chaos.history import FLOOD_TARGET, Call, Planted, Recorder, Submitted
+from chaos.history import FLOOD_TARGET, PROBER, Call, Planted, Recorder, Submitted
 from chaos.material import Specimen
+from chaos.webhook import Receiver
 
 _RETRY_S = 0.3
 _RECENT = 60
 # Such a search takes some 550 replays, and one is set aside after 400.
 _LONG_WIRES = 46
 _LONG_JOBS = 2
+_POURERS = 4
+_POURED_TRACE_BYTES = 3 * 2**20
 
 
 class Mix(NamedTuple):
@@ -31,6 +35,7 @@ class Mix(NamedTuple):
     has_kestrel: bool
     workers: int  # that it takes to keep up
     is_flood: bool = False  # all jobs look alike, a few are long, and bugs are merged and split
+    may_starve: bool = False  # it is for a small or busy machine, on which workers rightly rest
 
 
 FULL = Mix(
@@ -43,7 +48,14 @@ FULL = Mix(
     workers=12,
 )
 LIGHT = Mix(
-    jobs=3, readers=6, uploaders=2, uploads_per_s=6, campaign_gap_s=8, has_kestrel=False, workers=3
+    jobs=3,
+    readers=6,
+    uploaders=2,
+    uploads_per_s=6,
+    campaign_gap_s=8,
+    has_kestrel=False,
+    workers=3,
+    may_starve=True,
 )
 # A farm of this size has room for 64 jobs. The rest are probed, moved up and set aside.
 FLOOD = FULL._replace(jobs=100, has_kestrel=False, is_flood=True)
@@ -55,7 +67,7 @@ class Load:
     ) -> None:
         self._access = access
         self._recorder = recorder
-        self._mix = mix
+        self.mix = mix
         self._seed = seed
         self._starts = starts
         self._specimens = _specimens(seed, mix)
@@ -66,18 +78,23 @@ class Load:
         self.traces: list[str] = []
         self.jobs: list[str] = []
         self.merged_bugs: list[str] = []
+        self.receiver = Receiver(access.webhook, recorder, random.Random(seed))
+        self._guests = itertools.count()  # numbers the clients that a plot brings in
+        self.split_bugs: list[str] = []
 
     def start(self) -> None:
-        mix = self._mix
+        mix = self.mix
         roles: list[tuple[str, Callable[[Client], None], int]] = [
             ("author", self._submit_jobs, mix.jobs - 1),
             ("script", self._submit_jobs_by_command, 1),
             ("uploader", self._upload, mix.uploaders),
             ("campaigner", self._launch_campaigns, 1),
             ("reader", self._read, mix.readers),
+            ("namesake", self._submit_variants, 1),
+            ("lister", self._list_bugs, 1),
         ]
         if mix.is_flood:
-            roles += [("plodder", self._submit_long_jobs, _LONG_JOBS), ("sorter", self._merge, 1)]
+            roles += [("plodder", self._submit_long_jobs, _LONG_JOBS), ("sorter", self._sort, 1)]
         pool = ThreadPoolExecutor(sum(count for _, _, count in roles))
         for name, role, count in roles:
             for number in range(count):
@@ -86,6 +103,7 @@ class Load:
 
     def stop(self) -> None:
         self._is_over.set()
+        self.receiver.is_flaky = False
         for client in self._clients:
             client.result()
 
@@ -93,6 +111,38 @@ class Load:
         """Returns the moment that a client is told that its trace or campaign is saved."""
         with self._acknowledged:
             return self._last_acknowledgement if self._acknowledged.wait(10) else None
+
+    def pour(self, size_bytes: int, patience_s: float) -> None:
+        """Submits that much in large traces, beside the rest of the load."""
+        deadline_s = time.monotonic() + patience_s
+
+        def upload(client: Client) -> None:
+            for key in itertools.islice(self._keys(client), each_count):
+                data = material.padded(self._specimens[0], client.rng, _POURED_TRACE_BYTES)
+                while time.monotonic() < deadline_s:
+                    if trace := client.submit(data, key, None).trace:
+                        self.traces.append(trace)
+                        break
+                    time.sleep(_RETRY_S)
+
+        each_count = size_bytes // _POURED_TRACE_BYTES // _POURERS
+        names = [f"pourer{next(self._guests)}" for _ in range(_POURERS)]
+        with ThreadPoolExecutor(_POURERS) as pool:
+            list(pool.map(partial(self._act, role=upload), names))
+
+    def probe(self, traces: list[str], patience_s: float) -> None:
+        """Fetches each until it comes, or until nothing has come for that long."""
+
+        def fetch_all(client: Client) -> None:
+            left, progress_s = deque(traces), time.monotonic()
+            while left and time.monotonic() - progress_s < patience_s:
+                if client.fetch(trace := left.popleft())[0].call.is_ok:
+                    progress_s = time.monotonic()
+                else:
+                    left.append(trace)
+                    time.sleep(0.05)
+
+        self._act(f"{PROBER}{next(self._guests)}", fetch_all)
 
     def _act(self, name: str, role: Callable[[Client], None]) -> None:
         client = Client(name, self._access, self._recorder, random.Random(f"{self._seed} {name}"))
@@ -139,9 +189,10 @@ class Load:
         self._insist(client, send_and_keep)
         return receipts[0] if receipts else None
 
-    def _plant(self, specimen: Specimen, label: str) -> bytes:
+    def _plant(self, specimen: Specimen, label: str, target: str | None = None) -> bytes:
         self._recorder.add(Planted(label, specimen.cause, specimen.is_certain))
-        return specimen.labelled(label, self._starts, FLOOD_TARGET if self._mix.is_flood else None)
+        target = target or (FLOOD_TARGET if self.mix.is_flood else None)
+        return specimen.labelled(label, self._starts, target)
 
     def _submit_jobs(self, client: Client) -> None:
         for key in self._keys(client):
@@ -150,13 +201,22 @@ class Load:
     def _submit_long_jobs(self, client: Client) -> None:
         """Only into a full farm: one that was admitted at once would crawl along with the rest."""
         specimen = material.tripwire_specimen(client.rng, wires=_LONG_WIRES, flaps=10)
-        while len(self.jobs) < self._mix.jobs and not self._is_over.wait(1):
+        while len(self.jobs) < self.mix.jobs and not self._is_over.wait(1):
             pass
         for key in self._keys(client):
             self._see_through(client, specimen, key)
 
-    def _see_through(self, client: Client, specimen: Specimen, key: str) -> None:
-        data = self._plant(specimen, key)
+    def _submit_variants(self, client: Client) -> None:
+        """A new target's crash is listed as a bug, and only then comes about in another way."""
+        for key in self._keys(client):
+            for number, specimen in enumerate(client.rng.sample(self._specimens[:2], 2)):
+                self._see_through(client, specimen, f"{key}-{number}", f"{FLOOD_TARGET}-{key}")
+                client.list_bugs()
+
+    def _see_through(
+        self, client: Client, specimen: Specimen, key: str, target: str | None = None
+    ) -> None:
+        data = self._plant(specimen, key, target)
         receipt = self._submit(client, partial(client.submit, data, key, key))
         if receipt and receipt.job:
             self._follow(client, receipt.job, data)
@@ -188,7 +248,7 @@ class Load:
 
     def _upload(self, client: Client) -> None:
         """In bursts, with long lulls between them."""
-        mean_gap_s = self._mix.uploaders / self._mix.uploads_per_s
+        mean_gap_s = self.mix.uploaders / self.mix.uploads_per_s
         for key in self._keys(client):
             data = material.bulk_trace(self._specimens[0], client.rng)
             self._submit(client, partial(client.submit, data, key, None))
@@ -199,31 +259,59 @@ class Load:
         for key in self._keys(client):
             request, count = material.campaign_request(key, client.rng)
             self._insist(client, partial(self._launch, client, request, key, count))
-            self._is_over.wait(client.rng.expovariate(1 / self._mix.campaign_gap_s))
+            self._is_over.wait(client.rng.expovariate(1 / self.mix.campaign_gap_s))
 
     def _launch(self, client: Client, request: bytes, key: str, count: int) -> Call:
         answer = client.launch(request, key, key, count)
         self.jobs += answer.jobs
         return answer.call
 
-    def _merge(self, client: Client) -> None:
-        """No bug takes part twice, so where each should lead is beyond doubt."""
+    def _list_bugs(self, client: Client) -> None:
+        while not self._is_over.wait(client.rng.uniform(0, 4)):
+            client.list_bugs()
+
+    def _sort(self, client: Client) -> None:
+        """One client does both, so that no merge can make a split's request wrong."""
         used: set[str] = set()
         for key in self._keys(client):
-            unused = sorted(set(client.sorted_bugs()) - used)
-            if len(unused) >= 2:
-                bug, into = client.rng.sample(unused, 2)
-                used |= {bug, into}
-                self.merged_bugs.append(bug)
-                is_merged = self._insist(client, partial(client.merge, bug, into, key))
-                client.follow(bug)
-                if is_merged and client.rng.random() < 0.5:
-                    self._is_over.wait(client.rng.uniform(0, 10))
-                    self._insist(client, partial(client.undo_merge, bug, into, key))
-                    client.follow(bug)
-            if self.merged_bugs:
-                client.follow(client.rng.choice(self.merged_bugs))
+            self._merge(client, key, used)
+            self._split(client, key)
+            for bugs in filter(None, (self.merged_bugs, self.split_bugs)):
+                client.follow(client.rng.choice(bugs))
             self._is_over.wait(client.rng.uniform(0, 4))
+
+    def _merge(self, client: Client, key: str, used: set[str]) -> None:
+        """No bug takes part twice, so where each should lead is beyond doubt."""
+        unused = sorted(set(client.list_bugs().bugs) - used - set(self.split_bugs))
+        if len(unused) < 2:
+            return
+        bug, into = client.rng.sample(unused, 2)
+        used |= {bug, into}
+        self.merged_bugs.append(bug)
+        is_merged = self._insist(client, partial(client.merge, bug, into, key))
+        client.follow(bug)
+        if is_merged and client.rng.random() < 0.5:
+            self._is_over.wait(client.rng.uniform(0, 10))
+            self._insist(client, partial(client.undo_merge, bug, into, key))
+            client.follow(bug)
+
+    def _split(self, client: Client, key: str) -> None:
+        """Only a failure that has a twin, since a bug must keep one of its own."""
+        bug, shapes = client.commonest_bug()
+        ours = {job: shapes[job] for job in self.jobs if job in shapes}
+        counts = Counter(ours.values())
+        if twins := [job for job, shape in ours.items() if counts[shape] > 1]:
+            self._insist(
+                client, partial(self._split_off, client, bug, client.rng.choice(twins), key)
+            )
+            client.follow(bug)
+
+    def _split_off(self, client: Client, bug: str, job: str, key: str) -> Call:
+        answer = client.split_off(bug, job, key)
+        if answer.bug:
+            self.split_bugs.append(answer.bug)
+            client.follow(answer.bug)
+        return answer.call
 
     def _read(self, client: Client) -> None:
         """Readers differ thirtyfold in pace, and crowd around the newest jobs and traces."""

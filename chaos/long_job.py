@@ -17,6 +17,7 @@ from chaos.checks.deadlines import RESUMPTION_S
 from chaos.client import Client
 from chaos.history import FILE_NAME, Recorder
 from chaos.lab import Lab, isolate
+from chaos.load import LIGHT, Load
 from chaos.stage import Stage, names
 
 _WORKERS = 16
@@ -41,13 +42,14 @@ def seconds_to_resume(lab: Lab, recorder: Recorder, seed: int, attempts: int) ->
     rng = random.Random(seed)
     specimen = material.tripwire_specimen(rng, wires=attempts // 8, flaps=attempts // 50)
     data = specimen.labelled("long", Path("/dev/null"))
+    no_load = Load(lab.access, recorder, LIGHT, seed, Path("/dev/null"))  # it is never started
     client = Client("author", lab.access, recorder, rng)
     while (job := client.submit(data, "long", "long").job) is None:
         time.sleep(1)
     owner = _await_attempts(client, job, attempts).owner or ""
     lost = [lab.leader("ledger")]
     lost += [each for each in lab.coordinators if owner.startswith(f"{each.name}-")]
-    stage = Stage(lab, recorder, lambda: None, rng)
+    stage = Stage(lab, recorder, no_load, rng)
     with stage.powerless(lost) if lab.is_isolated else stage.paused(lost):
         lost_s = time.time()
         time.sleep(_WATCH_S)

@@ -82,6 +82,10 @@ def bulk_trace(specimen: Specimen, rng: random.Random) -> bytes:
     """Most are a few kB. One in 150 takes several of the store's chunks."""
     is_large = rng.random() < 1 / 150
     size_bytes = rng.randrange(2**20, 9 * 2**20) if is_large else int(rng.lognormvariate(8, 1.2))
+    return padded(specimen, rng, size_bytes)
+
+
+def padded(specimen: Specimen, rng: random.Random, size_bytes: int) -> bytes:
     padding = {"padding": rng.randbytes(16 + size_bytes)}
     return encode_trace(replace(specimen.trace, attachments=padding))
 

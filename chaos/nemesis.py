@@ -13,7 +13,7 @@ from functools import partial
 
 from chaos.checks.order import clock
 from chaos.faults import FAULTS
-from chaos.history import Recorder, Stuck
+from chaos.history import Recorder
 from chaos.lab import Lab
 from chaos.load import Load
 from chaos.machine import Machine
@@ -21,10 +21,6 @@ from chaos.plots import PLOTS
 from chaos.stage import Stage
 
 ROLES = ("store", "coordinator", "worker")
-
-_HEALING_S = 180
-# What a coordinator says of the stores may be two seconds old.
-_STALENESS_S = 2.5
 
 
 def random_rounds(seed: int) -> Iterator[str]:
@@ -58,7 +54,8 @@ class Nemesis:
         for number, aimed in enumerate(rounds):
             name, _, suffix = aimed.partition("@")
             group = int(suffix or 1)
-            if _needs_a_whole_farm(name) and not self.await_health():
+            lull = self._stage(number, "lull", group)
+            if _needs_a_whole_farm(name) and not lull.await_health():
                 return
             print(f"{clock(time.time())} {aimed}", flush=True)
             if name not in PLOTS:
@@ -67,23 +64,8 @@ class Nemesis:
                     list(pool.map(partial(self._strike, number, group), parts))
             elif self._can_do(name, PLOTS[name].needs_root):
                 PLOTS[name].play(self._stage(number, name, group))
-            self._stage(number, "lull", group).wait(0, 6)
-        self.await_health()
-
-    def await_health(self) -> bool:
-        deadline_s = time.monotonic() + _HEALING_S
-        well_since_s = time.monotonic()
-        while True:
-            ailment = self._lab.ailment()
-            if ailment is None and time.monotonic() - well_since_s > _STALENESS_S:
-                return True
-            if ailment and time.monotonic() > deadline_s:
-                what = f"after {_HEALING_S} s without a fault, {ailment}"
-                self._recorder.add(Stuck(what, time.time()))
-                return False
-            time.sleep(0.5)
-            if ailment:
-                well_since_s = time.monotonic()
+            lull.wait(0, 6)
+        self._lab.await_health(self._recorder, self._load.mix.may_starve)
 
     def _strike(self, number: int, group: int, part: str) -> None:
         name, role = part.split(":")
@@ -116,7 +98,7 @@ class Nemesis:
 
     def _stage(self, number: int, part: str, group: int) -> Stage:
         rng = random.Random(f"{self._seed} {number} {part}")
-        return Stage(self._lab, self._recorder, self._load.await_acknowledgement, rng, group)
+        return Stage(self._lab, self._recorder, self._load, rng, group)
 
 
 def _needs_a_whole_farm(name: str) -> bool:

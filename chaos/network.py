@@ -18,6 +18,11 @@ def address_of(number: int) -> str:
     return f"{_PREFIX}.{number}.2"
 
 
+def gateway_of(number: int) -> str:
+    """The router's end of that machine's cable. Every machine reaches it, whatever is cut."""
+    return f"{_PREFIX}.{number}.1"
+
+
 def build_router() -> None:
     _ip(["link set lo up"])
     settings = Path("/proc/sys/net/ipv4")
@@ -31,7 +36,7 @@ def plug_in(number: int, namespace: Path) -> tuple[str, ...]:
     """Makes a machine's namespace. Gives the prefix that runs a command in it."""
     namespace.touch()
     subprocess.run(["unshare", f"--net={namespace}", "true"], check=True)
-    cable, gateway = f"cable{number}", f"{_PREFIX}.{number}.1"
+    cable, gateway = f"cable{number}", gateway_of(number)
     _ip(
         [
             f"link add name {cable} type veth peer name eth0 netns {namespace}",

@@ -1,5 +1,6 @@
 """Faults that take the whole farm, most of them aimed at a promise's weakest moment."""
 
+import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 from typing import NamedTuple
@@ -11,6 +12,9 @@ from chaos.stage import Machines, Stage, image_of
 _REFUSING_S = 14
 # Long enough to tell a standstill of 30 s from one that lasts.
 _TWO_LOST_S = 36
+# Enough that the leader of every stream of blobs drops the log from which it could have been fed.
+_MISSED_BYTES = 120 * 2**20
+_SERVING = b"caught up, and serving"
 
 
 class Plot(NamedTuple):
@@ -103,6 +107,67 @@ def _kill_the_sources(stage: Stage) -> None:
         stage.wait(5, 12)
 
 
+def _interrupt_a_catch_up(stage: Stage) -> None:
+    """A store goes down while it fetches what it missed, and two others have bad disks.
+
+    If it then counts as damaged, three are bad and the group never recovers. If it has a hole
+    instead, that shows when it is made to answer alone.
+    """
+    stores = stage.rng.sample(stage.stores, 5)
+    laggard, spoilt, sources = stores[0], stores[1:3], stores[3:]
+    first = max(0, len(stage.load.traces) - 50)
+    stage.back_up(spoilt)
+    with stage.partitioned([laggard], stage.others([laggard])):
+        stage.load.pour(_MISSED_BYTES * len(stage.lab.groups), patience_s=60)
+        for store in spoilt:
+            store.kill()
+        stage.note("kill", spoilt)
+        _spoil(stage, spoilt)
+        missed = stage.load.traces[first:]
+    for _ in range(stage.rng.choice((1, 1, 2))):
+        _await_growth(laggard, int(stage.rng.uniform(0.02, 0.4) * _MISSED_BYTES))
+        laggard.pause()
+        times_served = laggard.times_logged(_SERVING)
+        is_power_cut = stage.rng.random() < 0.8
+        if is_power_cut:
+            image_of(laggard).write_back_some(stage.rng)
+        with stage.powerless([laggard]) if is_power_cut else stage.killed([laggard]):
+            stage.wait(0, 6)
+    for store in spoilt:
+        store.start()
+    if _await(lambda: laggard.times_logged(_SERVING) > times_served, patience_s=120):
+        # At once, before its scrub can find a hole and mend it.
+        with stage.killed([*spoilt, *sources]):
+            stage.load.probe(missed, patience_s=20)
+    # From here on, the only disk that was there throughout is the one that was interrupted.
+    if stage.await_health():
+        with stage.killed(sources, "empty-disk"):
+            for store in sources:
+                store.disk.wipe()
+
+
+def _await_growth(store: Machine, by_bytes: int) -> None:
+    """From its lowest, since a store that is sent a snapshot first drops its own log."""
+    lowest_bytes = store.disk.used_bytes()
+
+    def has_grown() -> bool:
+        nonlocal lowest_bytes
+        used_bytes = store.disk.used_bytes()
+        lowest_bytes = min(lowest_bytes, used_bytes)
+        return used_bytes > lowest_bytes + by_bytes
+
+    _await(has_grown, patience_s=40)
+
+
+def _await(is_so: Callable[[], bool], patience_s: float) -> bool:
+    deadline_s = time.monotonic() + patience_s
+    while not is_so():
+        if time.monotonic() > deadline_s:
+            return False
+        time.sleep(0.01)
+    return True
+
+
 def _lose_the_quorum(stage: Stage) -> None:
     """Half the time, the leader is among those that are left."""
     stores = _stores_led_by_the_leader(stage)
@@ -177,6 +242,7 @@ PLOTS = {
     "cold-start-on-bad-disks": Plot(_cold_start_on_bad_disks),
     "destroy-the-holders": Plot(_destroy_the_holders),
     "kill-the-sources": Plot(_kill_the_sources),
+    "interrupt-a-catch-up": Plot(_interrupt_a_catch_up, needs_root=True, is_drawn=False),
     "lose-the-quorum": Plot(_lose_the_quorum),
     "run-out-of-room": Plot(_run_out_of_room, needs_root=True),
     "lose-two": Plot(_lose_two),

@@ -22,20 +22,22 @@ def run(lab: Lab, mix: Mix, seed: int, rounds: Iterable[str]) -> None:
         starts.chmod(0o666)
         load = Load(lab.access, recorder, mix, seed, starts)
         try:
-            with lab.running(recorder):
-                _strike_under_load(Nemesis(lab, load, recorder, seed), load, rounds)
+            with load.receiver.listening(), lab.running(recorder):
+                _strike_under_load(lab, load, recorder, seed, rounds)
                 _audit(lab, load, recorder, starts)
         finally:
             recorder.close()
 
 
-def _strike_under_load(nemesis: Nemesis, load: Load, rounds: Iterable[str]) -> None:
-    if not nemesis.await_health():
+def _strike_under_load(
+    lab: Lab, load: Load, recorder: Recorder, seed: int, rounds: Iterable[str]
+) -> None:
+    if not lab.await_health(recorder, may_workers_rest=False):
         return
     load.start()
     try:
         load.await_acknowledgement()
-        nemesis.play(rounds)
+        Nemesis(lab, load, recorder, seed).play(rounds)
     finally:
         load.stop()
 
@@ -47,7 +49,7 @@ def _audit(lab: Lab, load: Load, recorder: Recorder, starts: Path) -> None:
     _await_empty_outboxes(lab, recorder)
     statuses = audit.await_the_jobs()
     audit.read_back(statuses, load.traces)
-    audit.follow_bugs(load.merged_bugs)
+    audit.read_bugs(load.merged_bugs, load.split_bugs, load.receiver.bugs)
     notes: list[Event] = [*controller_starts([starts])]
     for worker in lab.workers:
         worker.keep_replay_lines()
@@ -55,6 +57,8 @@ def _audit(lab: Lab, load: Load, recorder: Recorder, starts: Path) -> None:
     for note in notes:
         recorder.add(note)
     audit.read_logs(statuses)
+    # With no work left, nothing can starve a worker, and its last rest is soon over.
+    lab.await_health(recorder, may_workers_rest=False)
 
 
 def _await_empty_outboxes(lab: Lab, recorder: Recorder) -> None:

@@ -58,6 +58,14 @@ SABOTAGES = {
             ),
         ),
     ),
+    "a-catch-up-is-not-cut-back": Sabotage(
+        "stores-have-no-holes",
+        ("interrupt-a-catch-up",) * 3,
+        (
+            Edit("farm/launcher/store.py", "await self._trim_unfinished()", "pass"),
+            Edit("farm/launcher/recovery.py", "kept < self._snapshots[name]", "False"),
+        ),
+    ),
     "a-batch-of-three": Sabotage(
         "results-are-certified",
         _CALM,
@@ -144,6 +152,22 @@ SABOTAGES = {
                 "farm/launcher/admission.py", "if is_worth_trying:", "if is_worth_trying & intact:"
             ),
         ),
+    ),
+    "a-worker-rests-for-ever": Sabotage(
+        "farm-recovers",
+        _CALM,
+        (
+            Edit(
+                "farm/worker/node.py",
+                "_now_s() + rest_s)",
+                "_now_s() + rest_s + 1e6 * self.session.startswith('worker1-'))",
+            ),
+        ),
+    ),
+    "news-is-posted-only-once": Sabotage(
+        "bugs-are-announced",
+        _CALM * 4,
+        (Edit("farm/triage/webhook.py", "return not complaint", "return True"),),
     ),
     "the-list-of-jobs-crashes": Sabotage(
         "answers-are-documented",

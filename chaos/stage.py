@@ -3,14 +3,15 @@
 import itertools
 import random
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Literal
 
 from chaos import network
 from chaos.disks import ImageDisk
-from chaos.history import Call, Recorder, Spell, Struck
+from chaos.history import Recorder, Spell, Struck
 from chaos.lab import Lab
+from chaos.load import Load
 from chaos.machine import Machine
 
 Machines = Sequence[Machine]
@@ -33,7 +34,7 @@ class Stage:
         self,
         lab: Lab,
         recorder: Recorder,
-        await_acknowledgement: Callable[[], Call | None],
+        load: Load,
         rng: random.Random,
         group: int = 1,
     ) -> None:
@@ -41,11 +42,15 @@ class Stage:
         self.group = group  # of stores, at which the faults are aimed
         self.stores = lab.groups[group - 1]
         self.rng = rng
-        self.await_acknowledgement = await_acknowledgement
+        self.load = load
+        self.await_acknowledgement = load.await_acknowledgement
         self._recorder = recorder
 
     def leader(self, of: str) -> Machine:
         return self.lab.leader(of, self.group)
+
+    def await_health(self) -> bool:
+        return self.lab.await_health(self._recorder, self.load.mix.may_starve)
 
     def note(self, fault: str, machines: Machines, detail: str = "") -> None:
         self._recorder.add(Struck(fault, names(machines), time.time(), detail))

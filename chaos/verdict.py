@@ -7,13 +7,17 @@ from chaos import checks
 from chaos.checks.deadlines import calls_to_refuse, standstills
 from chaos.checks.status import sightings_by_job
 from chaos.history import (
+    PROBER,
+    Announced,
     ControllerStarts,
     Examined,
     Exited,
+    Fetched,
     History,
     Launched,
     Regrouped,
     ReplayStarted,
+    SplitOff,
     Struck,
     Submitted,
 )
@@ -28,6 +32,8 @@ def figures(history: History) -> dict[str, object]:
     results = {each.result.sha256 for each in history.of(Examined) if each.result}
     refusals_s = [call.answered_s - call.sent_s for call in calls_to_refuse(history)]
     regroupings = [each for each in history.of(Regrouped) if each.call.is_ok]
+    posts = history.of(Announced)
+    fetches = [each.call for each in history.of(Fetched) if each.call.is_ok]
     return {
         "seconds": round(max(call.answered_s for call in calls) - calls[0].sent_s),
         "faults": faults.total(),
@@ -42,7 +48,10 @@ def figures(history: History) -> dict[str, object]:
         "replays started": len(history.of(ReplayStarted)),
         "  seen by tripwires": sum(each.count for each in history.of(ControllerStarts)),
         "jobs by their place in line": _places(history),
-        "merges and splits": len({(each.bug, each.should_lead_to) for each in regroupings}),
+        "merges and their undoings": len({(each.bug, each.should_lead_to) for each in regroupings}),
+        "failures split off": len({each.job for each in history.of(SplitOff) if each.bug}),
+        "bugs announced": f"{len({each.bug for each in posts})}, in {len(posts)} posts",
+        "traces read from one store": sum(call.client.startswith(PROBER) for call in fetches),
         "verdicts": sum(len(log.verdicts) for log in logs),
         "nodes that exited": dict(Counter(each.machine for each in history.of(Exited))),
         "refusals": _spread(refusals_s),

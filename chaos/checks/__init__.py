@@ -12,6 +12,7 @@ Check = Callable[[History], Iterator[str]]
 
 PROMISES: dict[str, Check] = {
     "traces-survive": traces.acknowledged_traces_come_back,
+    "stores-have-no-holes": traces.a_store_that_serves_has_every_trace,
     "results-are-certified": results.results_have_five_fresh_logs,
     "results-never-grow": results.results_never_grow,
     "no-replay-after-verdict": attempts.nothing_starts_after_its_verdict,
@@ -22,6 +23,9 @@ PROMISES: dict[str, Check] = {
     "accepted-work-is-kept": admission.accepted_work_is_kept,
     "requests-act-once": admission.a_request_acts_once_and_a_refused_one_never,
     "merges-are-kept": bugs.a_bug_leads_where_it_was_last_put,
+    "splits-are-kept": bugs.a_failure_that_was_split_off_stays_apart,
+    "bugs-keep-their-ids": bugs.a_bug_that_was_listed_stays_listed,
+    "bugs-are-announced": bugs.every_bug_is_announced,
     "jobs-end-right": endings.every_job_ends_with_the_right_answer,
     "farm-recovers": endings.the_farm_recovers,
     "answers-are-documented": endings.every_answer_is_a_documented_one,

@@ -1,9 +1,10 @@
-"""Merges and splits are saved like traces, and every coordinator gives the same answer."""
+"""Merges and splits are saved like traces, and every bug keeps its id and is announced."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 from chaos.checks.order import told
-from chaos.history import Followed, History, Regrouped
+from chaos.history import AUDITOR, Announced, BugsListed, Followed, History, Regrouped, SplitOff
 
 
 def a_bug_leads_where_it_was_last_put(history: History) -> Iterator[str]:
@@ -30,3 +31,63 @@ def _misled(change: Regrouped, seen: Followed) -> Iterator[str]:
             f"bug {seen.bug} was made to lead to {change.should_lead_to} ({told(change.call)}), "
             f"and then led to {seen.leads_to} ({told(seen.call)})"
         )
+
+
+def a_failure_that_was_split_off_stays_apart(history: History) -> Iterator[str]:
+    """No job is split off twice, and no bug that was made so is ever merged."""
+    tries_by_job = defaultdict(list)
+    for each in history.of(SplitOff):
+        tries_by_job[each.job].append(each)
+    looks = [each for each in history.of(Followed) if each.call.outcome in ("ok", "not-found")]
+    for job, tries in tries_by_job.items():
+        made = [each for each in tries if each.call.is_ok]
+        if len({each.bug for each in made}) > 1:
+            yield f"one request to split off job {job} made several bugs"
+        if made:
+            yield from _not_apart(made[0], looks)
+        elif all(each.call.outcome == "refused" for each in tries):
+            for look in (each for each in looks if each.failures == (job,)):
+                yield f"job {job} is alone in bug {look.bug}, though its splitting off was refused"
+
+
+def _not_apart(split: SplitOff, looks: list[Followed]) -> Iterator[str]:
+    for look in (each for each in looks if each.call.sent_s > split.call.answered_s):
+        if look.bug == split.bug:
+            is_right = (look.leads_to, look.failures) == (split.bug, (split.job,))
+        else:
+            is_right = split.job not in look.failures
+        if not is_right:
+            yield (
+                f"job {split.job} was split off as bug {split.bug} ({told(split.call)}), and then "
+                f"bug {look.bug} had {len(look.failures)} failures ({told(look.call)})"
+            )
+
+
+def a_bug_that_was_listed_stays_listed(history: History) -> Iterator[str]:
+    """Unless a client has merged it into another. The farm itself never joins two."""
+    merged = {each.bug for each in history.of(Regrouped)}
+    lists = [each for each in history.of(BugsListed) if each.call.is_ok]
+    first_listed: dict[str, BugsListed] = {}
+    for listing in sorted(lists, key=lambda each: each.call.answered_s):
+        for bug in sorted(first_listed.keys() - merged - set(listing.bugs)):
+            if first_listed[bug].call.answered_s < listing.call.sent_s:
+                before = told(first_listed.pop(bug).call)
+                yield f"bug {bug} was listed ({before}), and then was not ({told(listing.call)})"
+        first_listed = dict.fromkeys(listing.bugs, listing) | first_listed
+
+
+def every_bug_is_announced(history: History) -> Iterator[str]:
+    """Under its own id or one that leads to it. Whoever splits a bug off needs no news of it."""
+    for post in history.of(Announced):
+        if post.flaw:
+            yield f"bug {post.bug} was announced, but {post.flaw}"
+    looks = [each for each in history.of(Followed) if each.call.client == AUDITOR]
+    final = {each.bug: each for each in looks if each.call.is_ok}
+    taken = {post.bug for post in history.of(Announced) if post.is_taken}
+    excused = taken | {final[bug].leads_to for bug in taken & final.keys()}
+    split_off = {(each.job,) for each in history.of(SplitOff)}
+    excused |= {bug for bug, look in final.items() if look.failures in split_off}
+    for listing in history.of(BugsListed):
+        if listing.call.client == AUDITOR:
+            for bug in sorted(set(listing.bugs) - excused):
+                yield f"the webhook never took the news of bug {bug}"

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from chaos.checks.order import told
-from chaos.history import AUDITOR, Fetched, History, Submitted
+from chaos.history import AUDITOR, PROBER, Fetched, History, Submitted
 
 
 def acknowledged_traces_come_back(history: History) -> Iterator[str]:
@@ -30,3 +30,12 @@ def acknowledged_traces_come_back(history: History) -> Iterator[str]:
     for status in history.final_statuses().values():
         if status.trace and status.trace not in read_back and status.trace not in receipts:
             yield f"the trace of job {status.job} could not be read back at the end"
+
+
+def a_store_that_serves_has_every_trace(history: History) -> Iterator[str]:
+    """Reads fall back on other stores, so a hole in one shows only while it is alone."""
+    probes = [each for each in history.of(Fetched) if each.call.client.startswith(PROBER)]
+    last_tries = {(each.call.client, each.trace): each for each in probes}
+    for (_, trace), fetched in last_tries.items():
+        if not (call := fetched.call).is_ok:
+            yield f"a store that was alone lacked {trace}: {call.error} ({told(call)})"

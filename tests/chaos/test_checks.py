@@ -19,7 +19,10 @@ from chaos.answers import (
 from chaos.history import (
     AUDITOR,
     FLOOD_TARGET,
+    PROBER,
     SKEW_STEP_S,
+    Announced,
+    BugsListed,
     Call,
     ControllerStarts,
     Event,
@@ -36,6 +39,7 @@ from chaos.history import (
     Regrouped,
     ReplayStarted,
     Spell,
+    SplitOff,
     Struck,
     Stuck,
     Submitted,
@@ -65,6 +69,11 @@ def call(sent_s: float, outcome: Outcome = "ok", took_s: float = 1) -> Call:
 
 AUDIT = replace(call(100), client=AUDITOR)
 
+
+def probe(outcome: Outcome, prober: int = 1) -> Fetched:
+    return Fetched(replace(call(50, outcome), client=f"{PROBER}{prober}"), "trace", "bytes")
+
+
 GOOD: Events = {
     "planted": Planted("label", (3, 7), is_certain=True),
     "submitted": Submitted(call(1), "key", "bytes", "label", "trace", "job"),
@@ -77,6 +86,12 @@ GOOD: Events = {
     "refused": Launched(call(30, "refused"), "other key", "campaign", 1),
     "merged": Regrouped(call(50), "bug", should_lead_to="other"),
     "followed": Followed(AUDIT, "bug", leads_to="other"),
+    "bugs": BugsListed(call(45), ("bug", "other", "third")),
+    "split": SplitOff(call(70), "job", "new"),
+    "apart": Followed(AUDIT, "new", "new", ("job",)),
+    "announced": Announced("other", 45, is_taken=True),
+    "third announced": Announced("third", 45, is_taken=True),
+    "last bugs": BugsListed(AUDIT, ("other", "third", "new")),
     "listed": Listed(AUDIT, (DONE,), is_complete=True),
     "fetched": Fetched(AUDIT, "trace", "bytes"),
     "examined": Examined(AUDIT, "job", "result", RESULT),
@@ -115,6 +130,10 @@ DOCTORED: dict[str, list[Events]] = {
         {"fetched": Fetched(AUDIT, "trace", "other bytes")},
         {"fetched": Fetched(replace(AUDIT, outcome="refused"), "trace")},
         {"for a while": Fetched(call(3, "not-found"), "trace")},
+    ],
+    "stores-have-no-holes": [
+        {"probed": probe("refused")},
+        {"probed": probe("unknown"), "in a later round": probe("ok", prober=2)},
     ],
     "results-are-certified": [
         result_with(*LOGS[:4]),
@@ -177,6 +196,22 @@ DOCTORED: dict[str, list[Events]] = {
             "followed": Followed(AUDIT, "bug", "bug"),
         },
     ],
+    "splits-are-kept": [
+        {"apart": Followed(call(80, "not-found"), "new")},
+        {"apart": Followed(AUDIT, "new", "new", ("job", "another"))},
+        {"back": Followed(call(80), "third", "third", ("job", "another"))},
+        {"repeat": SplitOff(call(72), "job", "newer")},
+        {"split": SplitOff(call(70, "refused"), "job")},
+    ],
+    "bugs-keep-their-ids": [
+        {"last bugs": BugsListed(AUDIT, ("other", "new"))},
+        {"for a while": BugsListed(call(47), ("bug", "other"))},
+    ],
+    "bugs-are-announced": [
+        {"announced": Announced("other", 45, is_taken=False)},
+        {"third announced": Announced("fourth", 45, is_taken=True)},
+        {"again": Announced("bug", 46, is_taken=True, flaw="its signature is wrong")},
+    ],
     "jobs-end-right": [
         ending(replace(DONE, target=FLOOD_TARGET)) | {"planted": Planted("label", (3,), True)},
         ending(RUNNING),
@@ -203,6 +238,12 @@ HARMLESS: list[Events] = [
         "maybe undone": Regrouped(call(60, "unknown"), "bug", "bug"),
         "followed": Followed(AUDIT, "bug", "bug"),
     },
+    {"probed": probe("refused"), "again": probe("ok")},
+    {"maybe split": SplitOff(call(70, "unknown"), "job"), "split": Struck("kill", (), 70)},
+    {"as it is split": Followed(call(70.5), "third", "third", ("job", "another"))},
+    {"as it is listed": BugsListed(call(45.5), ())},
+    {"announced twice": Announced("other", 46, is_taken=True)},
+    {"announced": Announced("bug", 45, is_taken=True)},  # which was merged into it
     {"in doubt": Launched(call(50, "unknown"), "third", "maybe", 1)},
     {"repeat": Submitted(call(21), "key", "bytes", "label", "trace", "job")},
 ]

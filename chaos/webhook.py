@@ -1,0 +1,77 @@
+"""Where the farm announces its bugs: a chat service that is slow, and now and then fails."""
+
+import contextlib
+import hashlib
+import hmac
+import itertools
+import json
+import random
+import threading
+import time
+from collections.abc import Iterator
+from email.message import Message
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import NamedTuple
+from urllib.parse import urlsplit
+
+from chaos.history import Announced, Recorder
+
+_FAILS_ONE_IN = 20  # beginning with the first
+# So that some faults find a coordinator between its post and its note of it.
+_LONGEST_DELAY_S = 0.3
+
+
+class Webhook(NamedTuple):
+    url: str
+    secret: str
+
+
+class Receiver:
+    def __init__(self, webhook: Webhook, recorder: Recorder, rng: random.Random) -> None:
+        self.is_flaky = True
+        self.bugs: set[str] = set()  # whose news it has taken
+        self._webhook = webhook
+        self._recorder = recorder
+        self._rng = rng
+        self._posts = itertools.count()
+
+    @contextlib.contextmanager
+    def listening(self) -> Iterator[None]:
+        take = self._take
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                size_bytes = int(self.headers["Content-Length"])
+                # Its sender may be killed at any moment.
+                with contextlib.suppress(ConnectionError):
+                    if len(body := self.rfile.read(size_bytes)) == size_bytes:
+                        self.send_response_only(take(self.headers, body))
+                        self.end_headers()
+
+        address = urlsplit(self._webhook.url)
+        host = "127.0.0.1" if address.hostname == "127.0.0.1" else ""
+        with ThreadingHTTPServer((host, address.port or 80), Handler) as server:
+            threading.Thread(target=server.serve_forever).start()
+            try:
+                yield
+            finally:
+                server.shutdown()
+
+    def _take(self, headers: Message, body: bytes) -> HTTPStatus:
+        bug = headers.get("Idempotency-Key", "")
+        is_taken = not (self.is_flaky and next(self._posts) % _FAILS_ONE_IN == 0)
+        self._recorder.add(Announced(bug, time.time(), is_taken, self._flaw(headers, body)))
+        if is_taken:
+            self.bugs.add(bug)
+        time.sleep(self._rng.uniform(0, _LONGEST_DELAY_S))
+        return HTTPStatus.NO_CONTENT if is_taken else HTTPStatus.SERVICE_UNAVAILABLE
+
+    def _flaw(self, headers: Message, body: bytes) -> str:
+        signature = hmac.new(self._webhook.secret.encode(), body, hashlib.sha256).hexdigest()
+        if headers["X-Winnow-Signature"] != f"sha256={signature}":
+            return "its signature is wrong"
+        news = json.loads(body)
+        if (news["event"], news["bug"]["bug"]) != ("new-bug", headers["Idempotency-Key"]):
+            return "its key is not the id of a new bug in its body"
+        return "" if news["bug"]["shape"] else "the bug has no result"
