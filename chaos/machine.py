@@ -74,9 +74,6 @@ class Machine:
         with self._clock.open("r+b") as clock:
             clock.write(struct.pack("q", offset_s))
 
-    def times_logged(self, words: bytes) -> int:
-        return self.log.read_bytes().count(words)
-
     def keep_replay_lines(self) -> None:
         """To be called before anything that could take them from the disk."""
         for path in self.disk.folder.glob("replays*.jsonl"):

@@ -1,10 +1,10 @@
 """Faults that take the whole farm, most of them aimed at a promise's weakest moment."""
 
-import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 from typing import NamedTuple
 
+from chaos import catch_ups
 from chaos.lab import RESERVE_BYTES
 from chaos.machine import Machine
 from chaos.stage import Machines, Stage, image_of
@@ -12,9 +12,6 @@ from chaos.stage import Machines, Stage, image_of
 _REFUSING_S = 14
 # Long enough to tell a standstill of 30 s from one that lasts.
 _TWO_LOST_S = 36
-# Enough that the leader of every stream of blobs drops the log from which it could have been fed.
-_MISSED_BYTES = 120 * 2**20
-_SERVING = b"caught up, and serving"
 
 
 class Plot(NamedTuple):
@@ -38,17 +35,6 @@ def _out_of_reach(stage: Stage, machines: Machines) -> AbstractContextManager[No
     return ways[int(stage.rng.random() * len(ways))]
 
 
-def _spoil(stage: Stage, victims: Machines) -> None:
-    """Gives each stopped machine its old disk, or an empty one."""
-    for victim in victims:
-        if stage.rng.random() < 0.5:
-            victim.disk.wipe()
-            stage.note("empty-disk", [victim])
-        else:
-            victim.disk.restore()
-            stage.note("old-disk", [victim])
-
-
 def _blackout(stage: Stage) -> None:
     stage.await_acknowledgement()
     with stage.powerless(stage.lab.machines):
@@ -64,7 +50,7 @@ def _cold_start_on_bad_disks(stage: Stage) -> None:
     stage.await_acknowledgement()
     with stage.killed(last):
         with stage.killed(stage.others(last)):
-            _spoil(stage, victims)
+            stage.spoil(victims)
         stage.wait(4, 10)
 
 
@@ -83,7 +69,7 @@ def _destroy_the_holders(stage: Stage) -> None:
         with stage.killed(doomed):
             witness[0].kill()
             stage.note("kill", witness)
-            _spoil(stage, doomed)
+            stage.spoil(doomed)
             # Coordinators and workers may remember how far the stores had got. Make them forget.
             if stage.rng.random() < 0.5:
                 with stage.killed(stage.lab.coordinators, "empty-disk"):
@@ -105,67 +91,6 @@ def _kill_the_sources(stage: Stage) -> None:
             sources[0].disk.wipe()
             stage.note("empty-disk", sources[:1])
         stage.wait(5, 12)
-
-
-def _interrupt_a_catch_up(stage: Stage) -> None:
-    """A store goes down while it fetches what it missed, and two others have bad disks.
-
-    If it then counts as damaged, three are bad and the group never recovers. If it has a hole
-    instead, that shows when it is made to answer alone.
-    """
-    stores = stage.rng.sample(stage.stores, 5)
-    laggard, spoilt, sources = stores[0], stores[1:3], stores[3:]
-    first = max(0, len(stage.load.traces) - 50)
-    stage.back_up(spoilt)
-    with stage.partitioned([laggard], stage.others([laggard])):
-        stage.load.pour(_MISSED_BYTES * len(stage.lab.groups), patience_s=60)
-        for store in spoilt:
-            store.kill()
-        stage.note("kill", spoilt)
-        _spoil(stage, spoilt)
-        missed = stage.load.traces[first:]
-    for _ in range(stage.rng.choice((1, 1, 2))):
-        _await_growth(laggard, int(stage.rng.uniform(0.02, 0.4) * _MISSED_BYTES))
-        laggard.pause()
-        times_served = laggard.times_logged(_SERVING)
-        is_power_cut = stage.rng.random() < 0.8
-        if is_power_cut:
-            image_of(laggard).write_back_some(stage.rng)
-        with stage.powerless([laggard]) if is_power_cut else stage.killed([laggard]):
-            stage.wait(0, 6)
-    for store in spoilt:
-        store.start()
-    if _await(lambda: laggard.times_logged(_SERVING) > times_served, patience_s=120):
-        # At once, before its scrub can find a hole and mend it.
-        with stage.killed([*spoilt, *sources]):
-            stage.load.probe(missed, patience_s=20)
-    # From here on, the only disk that was there throughout is the one that was interrupted.
-    if stage.await_health():
-        with stage.killed(sources, "empty-disk"):
-            for store in sources:
-                store.disk.wipe()
-
-
-def _await_growth(store: Machine, by_bytes: int) -> None:
-    """From its lowest, since a store that is sent a snapshot first drops its own log."""
-    lowest_bytes = store.disk.used_bytes()
-
-    def has_grown() -> bool:
-        nonlocal lowest_bytes
-        used_bytes = store.disk.used_bytes()
-        lowest_bytes = min(lowest_bytes, used_bytes)
-        return used_bytes > lowest_bytes + by_bytes
-
-    _await(has_grown, patience_s=40)
-
-
-def _await(is_so: Callable[[], bool], patience_s: float) -> bool:
-    deadline_s = time.monotonic() + patience_s
-    while not is_so():
-        if time.monotonic() > deadline_s:
-            return False
-        time.sleep(0.01)
-    return True
 
 
 def _lose_the_quorum(stage: Stage) -> None:
@@ -242,7 +167,8 @@ PLOTS = {
     "cold-start-on-bad-disks": Plot(_cold_start_on_bad_disks),
     "destroy-the-holders": Plot(_destroy_the_holders),
     "kill-the-sources": Plot(_kill_the_sources),
-    "interrupt-a-catch-up": Plot(_interrupt_a_catch_up, needs_root=True, is_drawn=False),
+    "power-cut-a-catch-up": Plot(catch_ups.cut_its_power, needs_root=True, is_drawn=False),
+    "kill-a-catch-up": Plot(catch_ups.kill_it_and_cut_later, needs_root=True, is_drawn=False),
     "lose-the-quorum": Plot(_lose_the_quorum),
     "run-out-of-room": Plot(_run_out_of_room, needs_root=True),
     "lose-two": Plot(_lose_two),

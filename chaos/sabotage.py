@@ -60,7 +60,7 @@ SABOTAGES = {
     ),
     "a-catch-up-is-not-cut-back": Sabotage(
         "stores-have-no-holes",
-        ("interrupt-a-catch-up",) * 3,
+        ("power-cut-a-catch-up",) * 3,
         (
             Edit("farm/launcher/store.py", "await self._trim_unfinished()", "pass"),
             Edit("farm/launcher/recovery.py", "kept < self._snapshots[name]", "False"),

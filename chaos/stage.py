@@ -74,6 +74,16 @@ class Stage:
             machine.disk.back_up()
             machine.resume()
 
+    def spoil(self, machines: Machines) -> None:
+        """Gives each stopped machine its old disk, or an empty one."""
+        for machine in machines:
+            if self.rng.random() < 0.5:
+                machine.disk.wipe()
+                self.note("empty-disk", [machine])
+            else:
+                machine.disk.restore()
+                self.note("old-disk", [machine])
+
     @contextmanager
     def killed(self, machines: Machines, fault: str = "kill") -> Iterator[None]:
         for machine in machines:

@@ -1,0 +1,105 @@
+"""Plots in which a store goes down as it fetches what it missed, while two others have bad disks.
+
+If it then counts as damaged, three are bad and the group never recovers. If it has a hole instead,
+that shows when it is made to answer alone.
+"""
+
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from chaos.machine import Machine
+from chaos.stage import Stage, image_of
+
+# Enough that the leader of every stream of blobs drops the log from which it could have been fed.
+_MISSED_BYTES = 120 * 2**20
+# Traces from before the partition share a block with those that it missed.
+_EARLIER_TRACES = 100
+
+
+def cut_its_power(stage: Stage) -> None:
+    with _a_store_that_lags(stage) as laggard:
+        for _ in range(stage.rng.choice((1, 1, 2))):
+            _await_fetching(stage, laggard)
+            _cut_power(stage, laggard)
+
+
+def kill_it_and_cut_later(stage: Stage) -> None:
+    """What it wrote before the kill is in the page cache, and nobody may think of syncing it."""
+    with _a_store_that_lags(stage) as laggard:
+        _await_fetching(stage, laggard)
+        with stage.killed([laggard]):
+            has_come_to_serve = _watch_for_serving(laggard)
+        _await(has_come_to_serve, patience_s=120)
+        _cut_power(stage, laggard)
+
+
+@contextmanager
+def _a_store_that_lags(stage: Stage) -> Iterator[Machine]:
+    """It has just come out of a partition, and must just have been started when the block ends."""
+    stores = stage.rng.sample(stage.stores, 5)
+    laggard, spoilt, sources = stores[0], stores[1:3], stores[3:]
+    first = max(0, len(stage.load.traces) - _EARLIER_TRACES)
+    stage.back_up(spoilt)
+    with stage.partitioned([laggard], stage.others([laggard])):
+        stage.load.pour(_MISSED_BYTES * len(stage.lab.groups), patience_s=60)
+        for store in spoilt:
+            store.kill()
+        stage.note("kill", spoilt)
+        stage.spoil(spoilt)
+        missed = stage.load.traces[first:]
+    yield laggard
+    has_come_to_serve = _watch_for_serving(laggard)
+    for store in spoilt:
+        store.start()
+    if _await(has_come_to_serve, patience_s=120):
+        # At once, before its scrub can find a hole and mend it.
+        with stage.killed([*spoilt, *sources]):
+            stage.load.probe(missed, patience_s=20)
+    # After this, the only disk that was there throughout is the one that was interrupted.
+    if stage.await_health():
+        with stage.killed(sources, "empty-disk"):
+            for store in sources:
+                store.disk.wipe()
+
+
+def _cut_power(stage: Stage, store: Machine) -> None:
+    store.pause()
+    image_of(store).write_back_some(stage.rng)
+    with stage.powerless([store]):
+        stage.wait(0, 6)
+
+
+def _await_fetching(stage: Stage, store: Machine) -> None:
+    """Until its disk has grown. From its lowest, since it first drops its own log."""
+    growth_bytes = stage.rng.uniform(0.1, 0.6) * _MISSED_BYTES
+    lowest_bytes = store.disk.used_bytes()
+
+    def has_grown() -> bool:
+        nonlocal lowest_bytes
+        used_bytes = store.disk.used_bytes()
+        lowest_bytes = min(lowest_bytes, used_bytes)
+        return used_bytes > lowest_bytes + growth_bytes
+
+    _await(has_grown, patience_s=30)
+
+
+def _watch_for_serving(store: Machine) -> Callable[[], bool]:
+    """By its log, since what a coordinator says is seconds old."""
+    start = store.log.stat().st_size
+
+    def has_come_to_serve() -> bool:
+        with store.log.open("rb") as log:
+            log.seek(start)
+            return b"caught up, and serving" in log.read()
+
+    return has_come_to_serve
+
+
+def _await(is_so: Callable[[], bool], patience_s: float) -> bool:
+    deadline_s = time.monotonic() + patience_s
+    while not is_so():
+        if time.monotonic() > deadline_s:
+            return False
+        time.sleep(0.01)
+    return True
