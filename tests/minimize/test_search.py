@@ -9,7 +9,8 @@ from itertools import pairwise
 import pytest
 
 from tests.minimize.planted import ANOTHER, Bug, Run
-from winnow.minimize.entries import Certificate, Ended, Lost, Reported, Sealed, Started
+from winnow.minimize.entries import Certificate, Ended, Entry, Lost, Reported, Sealed, Started
+from winnow.minimize.input_pass import InputPass
 from winnow.minimize.search import Limits
 from winnow.replay.attempt import Subsequence
 
@@ -133,6 +134,20 @@ def test_whoever_reads_the_log_makes_the_same_plan() -> None:
         for entry in run.log:
             successor.record(entry)
         assert successor.plan(30) == search.plan(30)
+
+
+def test_keeping_an_input_pass_that_is_done_changes_no_decision(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def log_of(seed: int) -> list[Entry]:
+        bug = replace(planted(seed, races=seed % 3, inputs=40), rate=(0.9, 0.6)[seed % 2])
+        run = Run(bug, seed)
+        run.until()
+        return run.log
+
+    logs = [log_of(seed) for seed in range(18)]
+    monkeypatch.setattr(InputPass, "is_still_done", False)
+    assert [seed for seed, log in enumerate(logs) if log != log_of(seed)] == []
 
 
 def test_the_orderings_shrink_to_those_that_the_race_needs() -> None:

@@ -1,15 +1,13 @@
 """Collects the replays that the passes ask for, until the free slots are taken."""
 
-from collections import Counter
-from dataclasses import dataclass
+from msgspec import Struct
 
 from winnow.minimize.evidence import MOST_TRIES, Evidence, Trial
 from winnow.minimize.pacing import Timeline
 from winnow.replay.attempt import Subsequence
 
 
-@dataclass(frozen=True)
-class Ask:
+class Ask(Struct, frozen=True):
     subsequence: Subsequence
     in_batch: bool  # one of a certificate's five: its log must be kept
     speculative: bool  # worth a slot only if nobody else needs it
@@ -22,7 +20,7 @@ class Agenda:
         self._evidence = evidence
         self._timeline = timeline
         self.free_slots = free_slots
-        self._asked: Counter[Subsequence] = Counter()
+        self._asked: dict[Subsequence, int] = {}
 
     @property
     def is_full(self) -> bool:
@@ -34,12 +32,13 @@ class Agenda:
         return len(self._evidence.running) + len(self.asks)
 
     def pending(self, trial: Trial) -> int:
-        return trial.running + self._asked[trial.subsequence]
+        return trial.running + self._asked.get(trial.subsequence, 0)
 
     def want(self, trial: Trial, tries: int, speculative: bool = False) -> bool:
         """Asks for a trial to have had so many tries in all. True if that is yet to come."""
         lacking = 0 if trial.is_spent else min(tries, MOST_TRIES) - trial.tries
-        self._add(trial.subsequence, lacking - self.pending(trial), False, speculative)
+        if lacking > 0:
+            self._add(trial.subsequence, lacking - self.pending(trial), False, speculative)
         return lacking > 0
 
     def want_one_more(self, trial: Trial) -> None:
@@ -54,5 +53,5 @@ class Agenda:
         if count > 0:
             cost_s = self._timeline.cost_s(subsequence)
             self.asks += [Ask(subsequence, in_batch, speculative, cost_s)] * count
-            self._asked[subsequence] += count
+            self._asked[subsequence] = self._asked.get(subsequence, 0) + count
             self.free_slots -= count

@@ -8,9 +8,9 @@ them explains it.
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from winnow.minimize.bits import Indices
@@ -29,10 +29,11 @@ _SHUFFLED_WITHIN = 0.3
 # Made once, which also keeps a plan a function of the log.
 _SHUFFLES = np.exp(np.random.default_rng(0).gumbel(scale=_SHUFFLED_WITHIN, size=2**14))
 _SHUFFLE_STRIDE = 1237
+# NumPy takes about as long to convert a plain 1 as to add it to some hundreds of numbers.
+_ONE = np.ones(())
 
 
-@dataclass(frozen=True)
-class Cut:
+class Cut(Struct, frozen=True):
     left_out: Indices  # among the parts
     chance: float  # that none of them is needed
 
@@ -43,7 +44,7 @@ class Belief:
     def __init__(self, priors: Floats, outcomes: Sequence[tuple[Indices, float]]) -> None:
         """An outcome is a set of parts that was left out, and its blame: the log of how much
         likelier what its replays did is if one of those parts is needed than if none is."""
-        odds = self._odds = priors / (1 - priors)
+        odds = self._odds = priors / (_ONE - priors)
         shared = []
         for left_out, blame in outcomes:
             if len(left_out) == 1:
@@ -56,7 +57,7 @@ class Belief:
         for _ in range(_SWEEPS - 1 if len(shared) > 1 else 0):
             for row, (left_out, ratio) in enumerate(shared):
                 applied[row] = self._apply(left_out, ratio, odds[left_out] * applied[row])
-        self._needless: Floats = 1 / (1 + odds)
+        self._needless: Floats = _ONE / (_ONE + odds)
         self._supposed = 0
 
     def suppose(self, left_out: Indices, blame: float) -> None:
@@ -83,7 +84,8 @@ class Belief:
         hopeful, best = np.count_nonzero(chances >= _LEAST_CHANCE), 0
         if hopeful > 1:
             kept = np.arange(len(self._odds) - 1.0, len(self._odds) - 1 - hopeful, -1)
-            best = int((_entropy(_NEARLY * chances[:hopeful]) / (1.0 + part_cost * kept)).argmax())
+            costs = _ONE + part_cost * kept
+            best = int((_entropy(_NEARLY * chances[:hopeful]) / costs).argmax())
         return Cut(order[: best + 1], float(chances[best]))
 
     def _unpinned(self, pinned_at: float) -> tuple[Indices, Floats]:
@@ -91,8 +93,7 @@ class Belief:
         ranks = np.minimum(self._odds, 1e30)
         if self._supposed:
             # Cuts that cross each other tell more together.
-            first = self._supposed * _SHUFFLE_STRIDE
-            ranks *= _SHUFFLES.take(np.arange(first, first + len(ranks)), mode="wrap")
+            ranks *= _shuffles(self._supposed * _SHUFFLE_STRIDE % len(_SHUFFLES), len(ranks))
             order = ranks.argsort()
         else:
             # Ties keep their order, so a lone cut is a run of neighbours: causes cluster in time.
@@ -103,19 +104,25 @@ class Belief:
 
     def _apply(self, left_out: Indices, ratio: float, odds_without: Floats) -> Floats:
         """Shares out one outcome's blame, and gives what it divided each part's odds by."""
-        needless = 1 / (1 + odds_without)
+        needless = _ONE / (_ONE + odds_without)
         all_needless = float(np.multiply.reduce(needless))
         # Of each part, all_needless / needless is the chance that none of the others is needed.
-        divisors: Floats = 1 + all_needless * (1 / ratio - 1) / needless
+        divisors: Floats = _ONE + all_needless * (1 / ratio - 1) / needless
         self._odds[left_out] = odds_without / divisors
         return divisors
 
 
+def _shuffles(first: int, count: int) -> Floats:
+    if first + count <= len(_SHUFFLES):
+        return _SHUFFLES[first : first + count]
+    return _SHUFFLES.take(np.arange(first, first + count), mode="wrap")
+
+
 def _ratio(blame: float) -> float:
-    return math.exp(min(_MOST_BLAME, max(-_MOST_BLAME, blame)))
+    return math.exp(blame if abs(blame) < _MOST_BLAME else math.copysign(_MOST_BLAME, blame))
 
 
 def _entropy(chances: Floats) -> Floats:
-    rest = 1 - chances
+    rest = _ONE - chances
     entropy: Floats = -chances * np.log(chances) - rest * np.log(rest)
     return entropy

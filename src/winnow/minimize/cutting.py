@@ -7,10 +7,10 @@ out of all later cuts.
 """
 
 from collections.abc import Callable, Hashable, Iterable, Mapping
-from dataclasses import dataclass
 from typing import TypeVar
 
 import numpy as np
+from msgspec import Struct
 
 from winnow.minimize.agenda import Agenda
 from winnow.minimize.belief import Belief, Cut
@@ -34,8 +34,7 @@ _MOST_REFUSALS = 30
 _EXPLAINS_AT = 4.0
 
 
-@dataclass(frozen=True)
-class Cutting:
+class Cutting(Struct, frozen=True):
     parts: Parts
     trials: Iterable[tuple[Bits, Trial]]  # each with the members that it kept; read once
     standard: Standard
@@ -54,10 +53,11 @@ class Cutting:
             if agenda.want(trial, self.standard.tries_to_trust(trial)):
                 return True
         miss = self.standard.blame(0, 1)
-        for left_out, running in pending:
-            belief.suppose(left_out, running * miss)
+        to_suppose = [(left_out, running * miss) for left_out, running in pending]
         asked = refused = 0
         while asked != most and refused < _MOST_REFUSALS and not (is_open and agenda.is_full):
+            for left_out, blame in to_suppose:
+                belief.suppose(left_out, blame)
             cut = belief.best_cut(_PINNED_AT, self.part_cost)
             if cut is None:
                 break
@@ -65,9 +65,10 @@ class Cutting:
             before = agenda.pending(trial)
             tries = trial.tries + min(before + 1, _MOST_AT_ONCE)
             is_open |= agenda.want(trial, tries, speculative=agenda.width >= NEEDED_WIDTH)
-            asked += agenda.pending(trial) - before
-            refused += agenda.pending(trial) == before
-            belief.suppose(cut.left_out, miss)
+            added = agenda.pending(trial) - before
+            asked += added
+            refused += not added
+            to_suppose = [(cut.left_out, miss)]
         return is_open
 
     def ask_to_trust(self, agenda: Agenda, pinned_at: float) -> bool:

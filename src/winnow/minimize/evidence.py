@@ -4,8 +4,9 @@ import math
 from bisect import insort
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import lru_cache
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.minimize.bits import Bits
@@ -32,6 +33,7 @@ class Trial:
     """
 
     subsequence: Subsequence
+    inputs: Bits
     hits: int = 0
     missed: int = 0
     inconclusive: int = 0
@@ -45,11 +47,9 @@ class Trial:
     misses: int = 0
     tries: int = 0
     rank: int = 0  # among the trials, by when it was first started
-    inputs: Bits = field(init=False)
     gaps_s: float = field(init=False)
 
     def __post_init__(self) -> None:
-        self.inputs = Bits.of(self.subsequence.inputs)
         self.gaps_s = sum([gap.seconds for gap in self.subsequence.gaps])
 
     @property
@@ -80,8 +80,7 @@ def measured_rate(trials: Iterable[Trial], least: float, most: float) -> float:
     return min(most, max(least, rate))
 
 
-@dataclass(frozen=True)
-class Standard:
+class Standard(Struct, frozen=True):
     """What it takes to believe that a candidate has kept all that matters."""
 
     rate: float  # at which it hits if it has
@@ -89,13 +88,10 @@ class Standard:
     # proves little.
     strict: bool
 
-    @cached_property
+    @property
     def blame_of_each(self) -> tuple[float, float]:
         """Of a hit, and of a miss."""
-        # The share of its hits that it keeps all the same. Never 0: with two separate causes, one
-        # hit does not clear all that it left out. In a flaky bug, only a deep fall can be seen.
-        leak = 0.65 * self.rate**2 if self.strict else 0.02
-        return math.log(leak), math.log((1 - self.rate * leak) / (1 - self.rate))
+        return _blame_of_each(self.rate, self.strict)
 
     def blame(self, hits: int, misses: int) -> float:
         """The log of how much likelier these outcomes are if something that matters is gone."""
@@ -121,6 +117,14 @@ class Standard:
         return trial.tries + max(0, math.ceil(lacking / self.blame(0, 1)))
 
 
+@lru_cache
+def _blame_of_each(rate: float, strict: bool) -> tuple[float, float]:
+    # The share of its hits that it keeps all the same. Never 0: with two separate causes, one
+    # hit does not clear all that it left out. In a flaky bug, only a deep fall can be seen.
+    leak = 0.65 * rate**2 if strict else 0.02
+    return math.log(leak), math.log((1 - rate * leak) / (1 - rate))
+
+
 class Evidence:
     def __init__(self) -> None:
         self.input_trials: list[Trial] = []  # with every ordering, on the whole topology
@@ -128,6 +132,7 @@ class Evidence:
         self.leads: list[Trial] = []  # the input trials that have hit, from the smallest up
         self.paced_trials: list[Trial] = []  # the input trials that have gaps
         self.input_tries = 0
+        self.input_changes = 0  # rises with each entry about an input trial
         self.running: dict[int, Trial] = {}
         self.spent_s = 0.0
         self.has_missed = False
@@ -138,12 +143,14 @@ class Evidence:
         self._of_inputs: set[Trial] = set()
         self._by_identity: dict[str, Trial] = {}
 
-    def trial(self, subsequence: Subsequence) -> Trial:
+    def trial(self, subsequence: Subsequence, inputs: Bits | None = None) -> Trial:
+        """A caller that has its `inputs` at hand saves the making of them."""
         trial = self._trials.get(subsequence) or self._untried.get(subsequence)
         if trial is None:
             if len(self._untried) >= _MOST_UNTRIED:
                 self._untried.clear()
-            trial = self._untried[subsequence] = Trial(subsequence)
+            inputs = Bits.of(subsequence.inputs) if inputs is None else inputs
+            trial = self._untried[subsequence] = Trial(subsequence, inputs)
         return trial
 
     def record(self, entry: Entry) -> None:
@@ -157,12 +164,18 @@ class Evidence:
                 trial.running -= 1
                 trial.lost += 1
             case Ended(number, attempt):
-                self._count(self.running.pop(number), attempt)
+                trial = self.running.pop(number)
+                self._count(trial, attempt)
             case Sealed(identity, verdict):
-                self._by_identity[identity].verdict = verdict
+                trial = self._by_identity[identity]
+                trial.verdict = verdict
+            case _:
+                return
+        self.input_changes += trial in self._of_inputs
 
     def _add(self, subsequence: Subsequence) -> Trial:
-        trial = self._untried.pop(subsequence, None) or Trial(subsequence)
+        trial = self.trial(subsequence)
+        del self._untried[subsequence]
         trial.rank = len(self._trials)
         self._trials[subsequence] = trial
         if subsequence.orderings is None and subsequence.switches is None:

@@ -8,6 +8,7 @@ input, and every pair, is left out until it has missed often enough for this bug
 import math
 from dataclasses import dataclass
 from enum import Enum
+from typing import NamedTuple
 
 from winnow.minimize.agenda import Agenda
 from winnow.minimize.bits import Bits
@@ -57,6 +58,14 @@ _SLIGHT, _DEEP = _Contrast(3, 11, 22, 1), _Contrast(9, 16, 12, 4)
 _HITS_TO_CLEAR = 2 / 3  # of those that a control needs
 
 
+class _Grounds(NamedTuple):
+    """All that can change whether the pass is done. Other passes' trials bear on the last two."""
+
+    input_changes: int
+    input_cost_s: float
+    strict: Standard | None
+
+
 class Stage(Enum):
     GUESSING = "looking for a first hit"
     CUTTING = "shrinking the inputs"
@@ -66,7 +75,7 @@ class Stage(Enum):
 
 
 class InputPass:
-    """One look at the evidence. Nothing is carried from one look to the next."""
+    """One look at the evidence. It serves for another only while it `is_still_done`."""
 
     def __init__(self, clues: Clues, evidence: Evidence) -> None:
         self._inputs = clues.timeline.inputs
@@ -83,18 +92,34 @@ class InputPass:
         self.has_given_up = self._is_strict and self._tries >= _MOST_STRICT_REPLAYS
         self._pace_s = self._time_to_allow_s()
         self._standard = strict or Standard(self._rate_so_far(), strict=False)
+        self._done_on: _Grounds | None = None
+
+    @property
+    def is_still_done(self) -> bool:
+        """Half of all plans come after this pass, and would only weigh the same trials again."""
+        return self._done_on is not None and self._done_on == self._grounds()
 
     def ask(self, agenda: Agenda) -> Stage:
         if not self.lead.hits:
             return self._ask_for_first_hit(agenda)
         if self.has_given_up:
             return Stage.DONE
+        if self._done_on is not None:
+            self._ask_for_paced_cuts(agenda)
+            return Stage.DONE
         is_open = self._ask_for_shorter_gaps(agenda)
         if self._ask_for_cuts(agenda):
             return Stage.CUTTING
         is_open |= self._ask_how_dependable(agenda)
         is_open |= self._ask_for_checks(agenda)
-        return Stage.CHECKING if is_open else Stage.DONE
+        if is_open:
+            return Stage.CHECKING
+        self._done_on = self._grounds()
+        return Stage.DONE
+
+    def _grounds(self) -> _Grounds:
+        changes = self._evidence.input_changes
+        return _Grounds(changes, self._timeline.input_cost_s, self._strict_standard())
 
     def _ask_for_first_hit(self, agenda: Agenda) -> Stage:
         whole = self.lead
@@ -128,19 +153,23 @@ class InputPass:
         return self._trial_of(Bits.of(list(clear)), is_paced=False)
 
     def _ask_for_cuts(self, agenda: Agenda) -> bool:
-        trials = self._evidence.input_trials
+        self._ask_for_paced_cuts(agenda)
         pairs = self._parts.pairs
-        if not self._is_paced and not agenda.is_full:
-            every = _PACED_EVERY if self.lead.hits else _PACED_EVERY_WHILE_GUESSING
-            due = (len(trials) + agenda.free_slots) // every
-            lacking = due - len(self._evidence.paced_trials)
-            if lacking > 0:
-                self._cutting(pairs, is_paced=True).ask(agenda, most=lacking)
         is_open = self._cutting(pairs, self._is_paced).ask(agenda)
         count = len(self.lead.subsequence.inputs)
         if count == len(pairs) or (is_open and (agenda.is_full or count > _FEW_INPUTS)):
             return is_open
         return self._cutting(self._parts.singles, self._is_paced).ask(agenda) or is_open
+
+    def _ask_for_paced_cuts(self, agenda: Agenda) -> None:
+        """The pass does not wait for these."""
+        if self._is_paced or agenda.is_full:
+            return
+        every = _PACED_EVERY if self.lead.hits else _PACED_EVERY_WHILE_GUESSING
+        due = (len(self._evidence.input_trials) + agenda.free_slots) // every
+        lacking = due - len(self._evidence.paced_trials)
+        if lacking > 0:
+            self._cutting(self._parts.pairs, is_paced=True).ask(agenda, most=lacking)
 
     def _ask_for_checks(self, agenda: Agenda) -> bool:
         standard = self._standard
@@ -225,11 +254,13 @@ class InputPass:
 
     def _strict_standard(self) -> Standard | None:
         """Once a lead has proved weaker than a larger one, a single hit is no longer enough."""
-        tried = [lead for lead in self.leads if lead.tries > 1]
+        shaky = [lead for lead in self.leads if lead.misses >= _SLIGHT.lead_misses]
         for contrast in (_SLIGHT, _DEEP):
-            weak = next((each for each in tried if self._is_weak(each, contrast)), None)
-            steady = list(filter(contrast.fits_control, tried))
-            if weak is not None and steady and steady[-1].size > weak.size:
+            weak = next((each for each in shaky if self._is_weak(each, contrast)), None)
+            if weak is None:
+                continue
+            steady = list(filter(contrast.fits_control, self.leads))
+            if steady and steady[-1].size > weak.size:
                 return Standard(measured_rate(steady, least=0.75, most=0.95), strict=True)
         return None
 
@@ -277,7 +308,8 @@ class InputPass:
         )
 
     def _trial_of(self, kept: Bits, is_paced: bool) -> Trial:
-        return self._evidence.trial(self._parts.candidate(kept, self._pace_s if is_paced else None))
+        candidate = self._parts.candidate(kept, self._pace_s if is_paced else None)
+        return self._evidence.trial(candidate, kept)
 
     def _without_gaps(self) -> Trial:
         return self._trial_of(self.lead.inputs, is_paced=False)

@@ -23,6 +23,7 @@ _EXPECTED = {(True, True): 1.5, (True, False): 0.2, (False, True): 1.0, (False, 
 _REPLAYS_TO_SETTLE, _MOST_REPLAYS = 200, 280
 _IN_DOUBT_AT = 0.1
 _DEPENDABLE_RATE = 0.8
+_KINDS = sorted(Kind)
 
 
 class OrderingPass:
@@ -74,8 +75,10 @@ class OrderingPass:
     def _with_fences(self) -> Trial | None:
         """A lead that misses now and then may be winning its race by being quick. If it never
         misses with its fences, which are few, then they stay."""
+        if not self.lead.misses or self._standard.rate < _DEPENDABLE_RATE:
+            return None
         fences = {each for each in self._all if _kind_of(each) is Kind.FENCE}
-        if not self.lead.misses or fences <= self._kept or self._standard.rate < _DEPENDABLE_RATE:
+        if fences <= self._kept:
             return None
         fenced = self._trial_of(self._kept | fences)
         return None if fenced.misses else fenced
@@ -114,7 +117,7 @@ class OrderingPass:
         full = self._full.subsequence
         ids = tuple(sorted(each for each in kept if isinstance(each, int)))
         gaps = tuple(gap for gap in full.gaps if gap in kept)
-        return self._evidence.trial(replace(full, orderings=ids, gaps=gaps))
+        return self._evidence.trial(replace(full, orderings=ids, gaps=gaps), self._full.inputs)
 
 
 def _rate_of(full: Trial, evidence: Evidence) -> float:
@@ -135,7 +138,7 @@ def _is_aimed(ordering: Ordering) -> bool:
 
 
 def _kind_of(ordering: Ordering) -> Kind:
-    return Kind.PAUSE if isinstance(ordering, Gap) else Kind(ordering % len(Kind))
+    return Kind.PAUSE if isinstance(ordering, Gap) else _KINDS[ordering % len(_KINDS)]
 
 
 def _orderings_of(subsequence: Subsequence) -> frozenset[Ordering]:

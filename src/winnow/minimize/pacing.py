@@ -5,7 +5,7 @@ alive as filler, unless the noise is traded for gaps.
 """
 
 import math
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -50,7 +50,7 @@ class Timeline:
             self._timed_s += max(0.0, seconds - gaps_s - self.empty_cost_s)
 
     def cost_s(self, subsequence: Subsequence) -> float:
-        gaps_s = sum(gap.seconds for gap in subsequence.gaps)
+        gaps_s = sum(gap.seconds for gap in subsequence.gaps) if subsequence.gaps else 0.0
         inputs_s = self.input_cost_s * len(subsequence.inputs)
         return self.empty_cost_s + min(inputs_s + gaps_s, _SLACK * self.end_s)
 
@@ -61,11 +61,14 @@ class Timeline:
         """
         lead_gaps_s = {gap.before: gap.seconds for gap in lead.gaps}
         gaps = []
+        first = len(lead.inputs) + 1
         for last_kept, number in zip((*reversed(kept), None), (END, *reversed(kept)), strict=True):
             if total_s < _GAP_STEP_S / 2:
                 break
-            first = 0 if last_kept is None else bisect_right(lead.inputs, last_kept)
-            end = len(lead.inputs) if number == END else bisect_left(lead.inputs, number)
+            # The lead's inputs from `first` up to `end` lie between the two. Mostly there are none.
+            first = end = first - 1
+            if not end or lead.inputs[end - 1] != last_kept:
+                first = 0 if last_kept is None else bisect_right(lead.inputs, last_kept)
             seconds = lead_gaps_s.get(number, 0.0)
             if first < end:
                 pruned = lead.inputs[first:end]

@@ -30,6 +30,7 @@ class Parts:
         self._position_of = np.zeros(self.members.mask.bit_length(), np.intp)
         self._position_of[members] = positions
         self._most_members = int(np.bincount(positions).max(initial=0))
+        self._all_kept = np.ones(len(priors), np.bool_)
         self._touched: dict[int, Indices] = {}
         self._sole: dict[int, int] = {}
 
@@ -44,7 +45,7 @@ class Parts:
 
     def without(self, left_out: Indices) -> Bits:
         """The members of all other parts."""
-        is_kept = np.ones(len(self), np.bool_)
+        is_kept = self._all_kept.copy()
         is_kept[left_out] = False
         kept = Bits.of(self._members[is_kept[self._positions]])
         self._touched[self.members.mask ^ kept.mask] = left_out.copy()  # for when it has been tried
@@ -54,7 +55,7 @@ class Parts:
         """The parts that hold any of these members."""
         if mask not in self._touched:
             positions = self._position_of[Bits(mask).indices()]
-            if len(self) < len(self._members):
+            if self._most_members > 1:
                 positions = np.bincount(positions).nonzero()[0]
             self._touched[mask] = positions
         return self._touched[mask]
@@ -104,7 +105,10 @@ class Clues:
 
     def of_lead(self, lead: Subsequence) -> "LeadInputs":
         """A lead lasts for many plans, so what follows from it alone is worked out once."""
-        if (lead.inputs, lead.gaps) != (self._latest.lead.inputs, self._latest.lead.gaps):
+        latest = self._latest.lead
+        # Tuples of unequal length are compared item by item all the same.
+        is_as_long = len(lead.inputs) == len(latest.inputs)
+        if not is_as_long or (lead.inputs, lead.gaps) != (latest.inputs, latest.gaps):
             self._latest = LeadInputs(lead, self)
         return self._latest
 
@@ -116,7 +120,7 @@ class LeadInputs:
         self.lead = lead
         self._timeline = clues.timeline
         self._bursts = clues.burst
-        self._numbers = np.array(lead.inputs, np.intp)
+        self._numbers = np.fromiter(lead.inputs, np.intp, len(lead.inputs))
         self._suspicion = clues.suspicion[self._numbers]
         self._had_effect = clues.had_effect[self._numbers]
         self._failure = clues.failure[self._numbers]

@@ -6,7 +6,6 @@ the log can carry on. The passes run in turn: inputs, orderings, and after the r
 """
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
 from itertools import chain, islice
 
 from msgspec import Struct
@@ -57,11 +56,10 @@ class Limits(Struct, frozen=True):
     topology: bool = True  # whether to go on to an extra result on fewer switches
 
 
-@dataclass(frozen=True)
-class Plan:
-    entries: list[Entry] = field(default_factory=list)  # record these, and then plan again
-    start: list[Ask] = field(default_factory=list)  # the best first
-    stop: list[int] = field(default_factory=list)  # running attempts that are no longer wanted
+class Plan(Struct, frozen=True):
+    entries: list[Entry] = []  # record these, and then plan again
+    start: list[Ask] = []  # the best first
+    stop: list[int] = []  # running attempts that are no longer wanted
 
 
 class Progress(Struct, frozen=True):
@@ -87,6 +85,7 @@ class Search:
         self._failed_batches = 0
         self._spent_at_last_batch_s = 0.0
         self._reason_to_wrap_up: str | None = None
+        self._input_pass: InputPass | None = None
         self._topology_pass: TopologyPass | None = None
         self._progress = Progress(Stage.GUESSING.value, len(outline.inputs), None)
 
@@ -131,7 +130,9 @@ class Search:
             free_slots = min(free_slots, _MOST_SLOTS_FOR_THE_EXTRA - len(ledger.running))
             return self._plan_extra(Agenda(self._evidence, self._timeline, free_slots))
         agenda = Agenda(self._evidence, self._timeline, free_slots)
-        inputs = InputPass(self._clues, self._evidence)
+        if self._input_pass is None or not self._input_pass.is_still_done:
+            self._input_pass = InputPass(self._clues, self._evidence)
+        inputs = self._input_pass
         entries = self._plan_result(inputs, agenda)
         if entries:
             return Plan(entries=entries)
@@ -227,7 +228,8 @@ class Search:
         leads = [
             lead
             for lead in inputs.leads
-            if least <= len(lead.inputs) < most and lead.subsequence.orderings is not None
+            if least <= len(lead.subsequence.inputs) < most
+            if lead.subsequence.orderings is not None
             if lead.verdict != "flaky" and self._improves(lead)
         ]
         for lead in leads:

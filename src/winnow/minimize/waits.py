@@ -10,15 +10,15 @@ from winnow.replay.attempt import Attempt, Subsequence
 
 class Waits:
     def __init__(self) -> None:
-        self._inputs: frozenset[int] | None = None  # of the smallest hit
+        self._inputs: tuple[int, ...] | None = None  # of the smallest hit
         self._ample_s: dict[int, float] = {}
 
     def learn(self, subsequence: Subsequence, attempt: Attempt) -> None:
         if attempt.outcome != "reproduced" or subsequence.switches is not None:
             return
         if self._inputs is None or len(subsequence.inputs) < len(self._inputs):
-            self._inputs, self._ample_s = frozenset(subsequence.inputs), attempt.ample_waits_s
-        elif self._inputs == frozenset(subsequence.inputs):
+            self._inputs, self._ample_s = subsequence.inputs, attempt.ample_waits_s
+        elif self._inputs == subsequence.inputs:
             # Timers have jitter, so the slowest hit counts.
             self._ample_s = {
                 number: max(seconds, attempt.ample_waits_s[number])
@@ -28,5 +28,6 @@ class Waits:
 
     def ample_s(self, subsequence: Subsequence, in_batch: bool) -> dict[int, float]:
         """For some of its inputs, the longest that its replay should wait after each."""
-        is_part = self._inputs is not None and self._inputs.issuperset(subsequence.inputs)
-        return self._ample_s if is_part and not in_batch else {}
+        if in_batch or self._inputs is None or not self._ample_s:
+            return {}
+        return self._ample_s if set(self._inputs).issuperset(subsequence.inputs) else {}
