@@ -135,6 +135,8 @@ class Dispatcher:
         self._plan_the_late(now_s)
         for holding in self._holdings.values():
             self._review(holding, now_s)
+            if holding.run.unsaved:
+                self.changed.add(holding.run.job.job)
         self._reckon(now_s)
         self.place_idle(now_s)
         for pick in self.scheduler.victims(now_s):
@@ -188,8 +190,7 @@ class Dispatcher:
                 self._review(holding, now_s)
         else:
             duty.is_held = True
-            is_saved = duty.permit_needs <= duty.run.saved
-            if call.wants_permit and duty.stop_reason is None and is_saved:
+            if call.wants_permit and duty.stop_reason is None and duty.is_saved:
                 self._ask_permit(duty)
 
     def _ask_permit(self, duty: Duty) -> None:
@@ -204,11 +205,10 @@ class Dispatcher:
         call, duty = worker.call, worker.duty
         order = Order(self._session, call.serial)
         if duty is not None and duty.stop_reason is None:
-            is_saved = duty.permit_needs <= duty.run.saved
-            if is_saved or duty.is_sent:
+            if duty.may_be_sent:
                 duty.is_sent = True
                 task = None if duty.is_held else duty.task
-                permit_until_s = duty.permit_until_s if is_saved else None
+                permit_until_s = duty.permit_until_s if duty.is_saved else None
                 order = Order(self._session, call.serial, duty.task.id, task, permit_until_s)
             elif call.outcome is not None:
                 return  # its next task is about to follow
@@ -246,7 +246,7 @@ class Dispatcher:
                     continue
                 break
             del self._idle[worker.call.worker]
-            if worker.duty is not None and worker.duty.permit_needs <= worker.duty.run.saved:
+            if worker.duty is not None and worker.duty.may_be_sent:
                 self._answer(worker)
 
     def _assign(self, worker: Worker, pick: Pick, now_s: float) -> bool:
@@ -283,7 +283,7 @@ class Dispatcher:
                     self._stop_unwanted(holding, unwanted)
             holding.claim.cost_s, holding.claim.is_done = run.cost_s, run.close_at_s < math.inf
         self._count_wants(holding)
-        if run.unsaved or run.failure is not None or run.is_standing_back:
+        if run.has_news or run.failure is not None or run.is_standing_back:
             self.changed.add(run.job.job)
 
     def _plan_the_late(self, now_s: float) -> None:
@@ -378,7 +378,8 @@ class Dispatcher:
             del holding.duties[duty.task.id]
             if duty.stop_reason is None:
                 self._count_running(holding.claim, duty, -1)
-            self.changed.add(duty.run.job.job)
+            if not (duty.is_replay and holding.duties):
+                self.changed.add(duty.run.job.job)
         return holding
 
     def _holding_of(self, run: Run) -> Holding | None:

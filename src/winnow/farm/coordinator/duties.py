@@ -32,6 +32,16 @@ class Duty:
     def is_replay(self) -> bool:
         return isinstance(self.task.work, Replay)
 
+    @property
+    def is_saved(self) -> bool:
+        return self.permit_needs <= self.run.saved
+
+    @property
+    def may_be_sent(self) -> bool:
+        """A worker can load the trace while the attempt is saved, since it needs a permit too."""
+        must_load = self.is_replay and self.worker.call.warm_job != self.task.job
+        return self.is_saved or self.is_sent or must_load
+
     def is_safe(self, now_s: float) -> bool:
         least_s, most_s = SAFE_FOR_S
         return self.is_hurried and now_s - self.began_s <= (least_s if self.has_started else most_s)

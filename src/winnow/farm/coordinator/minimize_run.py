@@ -68,6 +68,7 @@ class MinimizeRun(LoggedRun):
         self._logs: dict[int, str] = {}
         self._reports: dict[str, Reported] = {}  # by subsequence
         self._published: dict[bool, tuple[Certificate, Published]] = {}  # the last, extra or not
+        self._to_publish: dict[bool, Certificate] = {}  # the same
         self._chore: Work | None = None  # a survey or an assembly that a worker holds
         self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}
         self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
@@ -146,11 +147,7 @@ class MinimizeRun(LoggedRun):
         return None
 
     def _unpublished(self) -> list[Certificate]:
-        if self._search is None:
-            return []
-        ledger = self._search.ledger
-        published = [certificate for certificate, _ in self._published.values()]
-        return [each for each in (ledger.best, ledger.extra) if each and each not in published]
+        return list(self._to_publish.values())
 
     def _next_work(self, speculative: bool) -> tuple[Work, float] | None:
         if not speculative and (chore := self._due_chore()):
@@ -220,11 +217,14 @@ class MinimizeRun(LoggedRun):
             case Published(subsequence):
                 report = self._reports[subsequence]
                 self._published[report.extra] = (report.certificate, entry)
+                if self._to_publish.get(report.extra) is report.certificate:
+                    del self._to_publish[report.extra]
             case _:
                 assert self._search is not None
                 self._search.record(entry)
                 if isinstance(entry, Reported):
                     self._reports[entry.certificate.subsequence.identity()] = entry
+                    self._to_publish[entry.extra] = entry.certificate
 
     def _progress(self) -> Progress:
         if self._search is None:

@@ -30,7 +30,7 @@ TICK_S = 0.1
 # A tick looks at every job, so with very many it comes less often. Workers do not wait for it.
 TICK_S_FOR_EACH_JOB, LONGEST_TICK_S = 0.001, 0.25
 # Calls that come faster than this are taken together, and so are the writes that follow from them.
-ANSWER_EVERY_S = 0.01
+ANSWER_EVERY_S = 0.004
 ROLL_EVERY_S = 0.5
 # A read of the ledger costs a write, so without news it is only a safeguard against lost news.
 READ_EVERY_S = 2.0
@@ -63,7 +63,8 @@ class Coordinator:
         self._calls: list[Call] = []
         self._has_calls = asyncio.Event()
         self._findings: set[str] = set()
-        self._outgoing: asyncio.Queue[tuple[str, bytes]] = asyncio.Queue()
+        self._outgoing: list[tuple[str, bytes]] = []
+        self._has_outgoing = asyncio.Event()
         self._tasks = asyncio.TaskGroup()
         self._read_s: float | None = None
         self._newest_write = EMPTY  # of a job's record, by anyone
@@ -98,7 +99,11 @@ class Coordinator:
             self._tasks.create_task(self._keep_answering())
             self._tasks.create_task(self._keep_ticking())
             while True:
-                await bus.publish(*await self._outgoing.get())
+                await self._has_outgoing.wait()
+                self._has_outgoing.clear()
+                outgoing, self._outgoing = self._outgoing, []
+                for subject, data in outgoing:
+                    await bus.publish(subject, data)
 
     async def _keep_reading(self) -> None:
         while True:
@@ -149,10 +154,10 @@ class Coordinator:
             if self.is_current and is_roll_due:
                 self._look_for_losses(now_s)
                 rolled_s = now_s
-                self._outgoing.put_nowait((messages.ROLL, self.session.encode()))
+                self._publish(messages.ROLL, self.session.encode())
             if self.is_current and (is_roll_due or self._keepers or self.dispatcher.workers):
                 self._own_bulletin = msgspec.msgpack.encode(bulletin)
-                self._outgoing.put_nowait((messages.BULLETINS, self._own_bulletin))
+                self._publish(messages.BULLETINS, self._own_bulletin)
             self._announce()
             self._act()
             await asyncio.sleep(self._tick_s)
@@ -167,7 +172,7 @@ class Coordinator:
     def _announce(self) -> None:
         if self.catalog.newest_write > self._announced:
             self._announced = self.catalog.newest_write
-            self._outgoing.put_nowait((messages.NEWS, b"%d" % self._announced))
+            self._publish(messages.NEWS, b"%d" % self._announced)
 
     def _take_jobs(self) -> None:
         for keeper, task in self._keepers.values():
@@ -266,8 +271,11 @@ class Coordinator:
         dispatcher.changed.clear()
 
     def _send(self, worker: str, message: ToWorker) -> None:
-        subject = messages.worker_subject(worker)
-        self._outgoing.put_nowait((subject, msgspec.msgpack.encode(message)))
+        self._publish(messages.worker_subject(worker), msgspec.msgpack.encode(message))
+
+    def _publish(self, subject: str, data: bytes) -> None:
+        self._outgoing.append((subject, data))
+        self._has_outgoing.set()
 
 
 def _now_s() -> float:

@@ -14,7 +14,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.farm.history import Entry, Permitted, Timed
+from winnow.farm.history import Entry, Logged, Permitted, Timed
 from winnow.farm.jobs import Job, Ranking, State
 from winnow.farm.messages import (
     Assemble,
@@ -44,6 +44,8 @@ CHORE_LIMIT_S = 600.0
 
 # The first and the longest wait for a blob that cannot be read. Each is twice the one before.
 RETRY_ABSENT_S = (2.0, 300.0)
+
+_ENDINGS = (Ended, Timed, Logged, Lost)
 
 Needs = Literal["trace", "logs", "plan"]
 
@@ -143,6 +145,11 @@ class Run(ABC):
     @property
     def is_standing_back(self) -> bool:
         return self.ranking is not None and not self.tasks
+
+    @property
+    def has_news(self) -> bool:
+        """The mere ends of attempts can wait for a tick, or share the next permit's write."""
+        return not all(isinstance(entry, _ENDINGS) for entry in self.unsaved)
 
     @property
     def taking_the_blame(self) -> _Blame:

@@ -281,8 +281,8 @@ class Worker:
         self.meter.turn_to("permit")
         # A permit that is about to run out would not survive the way to the sandbox.
         while _now_s() > duty.permit_until_s - 0.25:
-            if not duty.wants_permit:
-                duty.wants_permit = True
+            duty.wants_permit = True
+            if duty.permit_until_s > float("-inf"):  # the first comes unasked
                 self._has_news.set()
             self._permit_came.clear()
             await self._permit_came.wait()
