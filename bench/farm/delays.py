@@ -39,7 +39,7 @@ def _time_first_replays(rig: Rig, load_s: float) -> None:
     )
 
 
-def _describe_causes(sightings: list[Sighting], load_s: float, from_s: float, to_s: float) -> str:
+def describe_causes(sightings: list[Sighting], load_s: float, from_s: float, to_s: float) -> str:
     latest: dict[str, Sighting] = {}
     spent_s: dict[str, float] = defaultdict(float)
     staying_s = []
@@ -77,7 +77,7 @@ def main() -> None:
         time.sleep(arguments.seconds)
         to_s, sightings = time.time(), rig.sightings()
     print(describe_gaps(sightings, from_s, to_s))
-    print(_describe_causes(sightings, arguments.load_s, from_s, to_s))
+    print(describe_causes(sightings, arguments.load_s, from_s, to_s))
     print(machine())
 
 
