@@ -8,6 +8,8 @@ from bench.farm.standin import Planted, plan_for_ever, standin_trace
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
 from winnow.farm import history
+from winnow.farm.coordinator.runs import STRIKES_TO_FAIL
+from winnow.farm.messages import WRITE_OFF_S
 from winnow.minimize.agenda import Ask
 from winnow.minimize.search import Plan, Search
 from winnow.replay.attempt import Subsequence
@@ -57,5 +59,29 @@ def test_an_answer_is_soon_saved_though_no_attempt_follows_it(
         appends = world.contents.logs[history.log_name(job)]
         saved = history.history_of(job, (entry for each in appends for entry in each.entries))
         assert sorted(each.outcome for each in saved.attempts) == ["missed", "running"]
+
+    world.run(story())
+
+
+def test_workers_that_vanish_before_any_permit_count_against_no_job(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=1)
+        job = await world.submit(standin_trace(Planted(BUG, 200.0), "look", "run"), "key")
+        await world.until(lambda: world.sightings, 10)
+        world.is_electing = True
+        for _ in range(STRIKES_TO_FAIL):
+            worker = world.new_worker()
+            await asyncio.sleep(2)
+            worker.machine.is_dead = True
+            await asyncio.sleep(WRITE_OFF_S + 1)
+        world.is_electing = False
+        world.workers.append(world.new_worker())
+        await world.until(lambda: len(_times_s(world, "start")) == 2, within_s=3)
+        assert world.job(job).is_open
 
     world.run(story())

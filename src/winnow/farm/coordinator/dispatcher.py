@@ -206,7 +206,7 @@ class Dispatcher:
         order = Order(self._session, call.serial)
         if duty is not None and duty.stop_reason is None:
             if duty.may_be_sent:
-                duty.is_sent = True
+                duty.is_sent |= duty.is_saved
                 task = None if duty.is_held else duty.task
                 permit_until_s = duty.permit_until_s if duty.is_saved else None
                 order = Order(self._session, call.serial, duty.task.id, task, permit_until_s)

@@ -23,7 +23,7 @@ class Duty:
     is_hurried: bool = False  # its job went before the others
     permit_until_s: float | None = None
     permit_needs: int = 0  # the permit counts once the run has saved this many entries
-    is_sent: bool = False
+    is_sent: bool = False  # once it was saved. Only from then is a lost worker held against the job
     is_held: bool = False  # the worker has said so
     has_started: bool = False  # a replay, by the worker's word
     stop_reason: str | None = None
@@ -40,7 +40,7 @@ class Duty:
     def may_be_sent(self) -> bool:
         """A worker can load the trace while the attempt is saved, since it needs a permit too."""
         must_load = self.is_replay and self.worker.call.warm_job != self.task.job
-        return self.is_saved or self.is_sent or must_load
+        return self.is_saved or self.is_sent or self.is_held or must_load
 
     def is_safe(self, now_s: float) -> bool:
         least_s, most_s = SAFE_FOR_S
