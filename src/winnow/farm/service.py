@@ -37,6 +37,8 @@ def run_node(serve: Serve, config: Path, name: str, folder: Path) -> None:
             await serving
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    # It would log the webhook's URL at each post, and that may be a secret.
+    logging.getLogger("httpx").setLevel(logging.WARNING)
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     with asyncio.Runner(loop_factory=_Loop) as runner:
         runner.run(until_signalled())

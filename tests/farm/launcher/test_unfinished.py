@@ -1,6 +1,7 @@
 """A store goes down after taking a leader's snapshot, and before it has what that stands for."""
 
 import functools
+import os
 import random
 import shutil
 import signal
@@ -13,6 +14,7 @@ from bench.storage.power_cuts import missing_messages
 from bench.storage.rig import STORES, Rig, patiently, until
 from winnow.farm.launcher import blocks
 from winnow.farm.launcher.disk import Disk
+from winnow.farm.launcher.unfinished import sync_blocks
 from winnow.farm.store.streams import SHELVES
 
 pytestmark = pytest.mark.anyio
@@ -106,3 +108,20 @@ async def test_it_comes_to_serve_though_it_finds_no_leader_at_first(rig: Rig) ->
     await until(lambda: "Draining and replaying snapshot" in log.read_text())
     rig.signal(signal.SIGCONT, *frozen)
     await rig.serving(*STORES)
+
+
+async def test_what_a_killed_server_left_unsynced_is_synced_for_the_next(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """That a later power cut then leaves no hole is shown by the check's `kill-a-catch-up`."""
+    _, unsynced = await interrupt_a_catch_up(rig)
+    folder = unsynced[0].parents[1]
+    paths = blocks.blocks_in(folder)
+    synced: set[Path] = set()
+    monkeypatch.setattr(os, "fsync", lambda number: synced.add(Path(f"/dev/fd/{number}").resolve()))
+
+    sync_blocks(folder, disk_of(rig, "store3").synced.get(folder.name, 0))
+    assert synced == {*paths, folder / "msgs"}
+    synced.clear()
+    sync_blocks(folder, blocks.highest_sequence(paths[-2]))
+    assert synced == {*paths[-2:], folder / "msgs"}

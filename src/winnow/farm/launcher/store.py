@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import signal
+import sys
 import time
 from asyncio.subprocess import Process
 from pathlib import Path
@@ -88,6 +89,7 @@ class Store:
                     await self._be_admitted()
                     await self._inspect()
                     await self._drop_dead_ends()
+                    await asyncio.to_thread(self._sync_what_the_last_server_left)
                     await self._serve()
                 except* StopServerError as stops:
                     self._note_stop(_first(stops))
@@ -219,10 +221,13 @@ class Store:
     async def _inspect(self) -> None:
         """Lets the server read its disk where it can do no harm (see `recovery`)."""
         disk = self._disk
-        if not disk.raft_groups:
+        if not (disk.folder / "jetstream").exists():
             return
         self._wait_for("its server is reading its disk")
         await self._trim_unfinished()
+        if not disk.raft_groups:
+            return
+        await asyncio.to_thread(self._sync_what_the_last_server_left)
         recovery = await asyncio.to_thread(Recovery, disk)
         alone = server_on_its_own(self._config, self._address, disk.folder)
         try:
@@ -246,17 +251,28 @@ class Store:
 
     async def _trim_unfinished(self) -> None:
         disk = self._disk
-        for stream, group in disk.raft_groups.items():
-            snapshot = blocks.snapshot_sequence(disk.raft_folder(group))
+        for stream in (each.name for each in self._group.streams):
             folder, synced = disk.stream_folder(stream), disk.synced.get(stream, 0)
+            if group := disk.raft_groups.get(stream):
+                snapshot = blocks.snapshot_sequence(disk.raft_folder(group))
+            elif len(blocks.blocks_in(folder)) > 1:
+                # A refill that went down before its server had found time to report on it.
+                snapshot = sys.maxsize
+            else:
+                continue
             trim = await asyncio.to_thread(unfinished.plan_trim, folder, stream, snapshot, synced)
             if trim is not None:
-                logger.info(
-                    "it was still fetching %s, and resumes after %d", stream, trim.last_kept
-                )
+                logger.info("it was still fetching %s, and has up to %d", stream, trim.last_kept)
                 disk.synced[stream] = min(synced, trim.last_kept)
                 await disk.remember()
                 await asyncio.to_thread(disk.cut_back, stream, trim.spoilt)
+
+    def _sync_what_the_last_server_left(self) -> None:
+        disk = self._disk
+        for stream in (each.name for each in self._group.streams):
+            unfinished.sync_blocks(disk.stream_folder(stream), disk.synced.get(stream, 0))
+        for folder in disk.raft_folders().values():
+            unfinished.sync_blocks(folder)
 
     async def _replicas_once_listening(self, server: Process) -> dict[str, Replica]:
         while server.returncode is None:

@@ -9,14 +9,19 @@ So the blocks from the first spoilt one on are set aside, which leaves a replica
 further behind. It has forgotten no vote and no entry of its log, so it may vote, and NATS will not
 let it lead until it has fetched the rest. No copy that counts is lost: a replica is sent a snapshot
 only when a quorum has gone on without it, and that quorum has all that it had.
+
+A mere kill spoils nothing. But the next server syncs only what it writes itself, and would leave the
+blocks of the last one open to a power cut long after it has caught up. So we sync those for it.
 """
 
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
 from msgspec import Struct
 
 from winnow.farm.launcher import blocks
+from winnow.farm.store.memo import sync_folder
 
 
 class Trim(Struct, frozen=True):
@@ -53,6 +58,20 @@ def plan_trim(folder: Path, stream: str, snapshot: int, synced: int) -> Trim | N
             return Trim(spoilt, last_kept or max(extent.first - 1, 0))
         last_kept = max(last_kept, extent.last)
     return Trim([], last_kept) if snapshot else None
+
+
+def sync_blocks(folder: Path, synced: int = 0) -> None:
+    """Of a stream or a Raft group: all that may hold a message after `synced`."""
+    paths = blocks.blocks_in(folder)
+    for path in reversed(paths):
+        with path.open("rb") as stream:
+            os.fsync(stream.fileno())
+            framed = blocks.framed_in(stream.read(), path)
+        first = next((each.sequence for each in framed if not each.is_deleted), 0)
+        if 0 < first <= synced:
+            break
+    if paths:
+        sync_folder(folder / "msgs")
 
 
 def _newest_first(folder: Path, stream: str) -> Iterator[_Extent]:
