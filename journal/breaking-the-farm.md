@@ -39,6 +39,8 @@ which the nemesis sets wrong. With whole hours, the true time can be worked out 
 | 14 | Found in writing that test: after such a power cut, **a store could serve with messages missing**, and would have passed the holes on if it had come to lead | A block that never reached the disk, or that only NATS's summary knew of, leaves no cut to notice | The same cure and test |
 | 15 | Found by that test: a store had every message, and stayed `catching-up` for good | It had started in the middle of a catch-up, and found no leader for 5 s. NATS then never begins to answer reads | Its launcher restarts it after 30 s of that. `test_it_comes_to_serve_though_it_finds_no_leader_at_first` |
 | 16 | On one core, `farm-recovers` failed with "sees only 0 workers" | Workers that rested after starved replays were left out of `GET /v1/farm`, as if they were gone | They are counted, and shown as resting. `test_workers_that_rest_are_shown_as_resting_and_not_as_gone` |
+| 17 | **A store came back from a power cut without 44 messages, led, and passed the hole on** (seed 61, `kill-a-catch-up`). The scrub mended it | It had been killed in a catch-up before. No later server syncs what an earlier one wrote | The launcher does, before each start: [unfinished-catch-ups.md](unfinished-catch-ups.md#a-third-which-the-cure-had-missed). `test_what_a_killed_server_left_unsynced_is_synced_for_the_next`, and that round |
+| 18 | Coordinators logged the webhook's URL, which may be a secret | The HTTP library logs every request | It is silenced. `test_a_night_ends_with_its_bugs_listed_drawn_and_announced` |
 
 The first cure of bug 9 failed its own new test. A worker died with a task, the task was pre-empted for another job before
 anyone had noticed, and so it was no longer counted as lost: that job waited 38 s. The stores' own fault runs found

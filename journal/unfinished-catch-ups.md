@@ -57,6 +57,16 @@ restarts a server that has held its barrier for 30 s without showing it.
 This may be why `farm-recovers` broke in two runs on an overloaded machine, whose logs were not kept. So may the workers that were not
 counted while they rested ([bug 16](breaking-the-farm.md)). We cannot tell now.
 
+## A third, which the cure had missed
+
+The independent check then killed a store in a catch-up, let it restart, finish and serve, and only then cut its power
+(`python -m chaos --light --seed 61 --rounds kill-a-catch-up kill-a-catch-up`). **It came back without its first 44 messages of one
+stream, said nothing, became the leader, and passed the hole on to a store that was refilling.** The scrub mended both, and no trace was lost.
+
+We had taken "it has got past its snapshot" to mean "all of that is synced". But NATS remembers in memory which blocks it must sync, so a new
+server syncs only what it wrote itself. The launcher now syncs the newer blocks, and the Raft logs, before every start. To sync the whole file
+system would be shorter, but would make a restart wait for whatever else shares the disk.
+
 ## Where it ends
 
 If the very last message of a catch-up reaches the disk and an earlier block does not, the replica looks finished. A torn block then counts as

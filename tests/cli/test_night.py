@@ -93,3 +93,5 @@ def test_a_night_ends_with_its_bugs_listed_drawn_and_announced(
 
     cut_short = as_json("night", KESTREL, "-t", "ring:4", "--count", "5", "--hours", "0", status=3)
     assert (cut_short["unfinished"], cut_short["bugs"]) == (5, [])
+    logs = [farm.log_of(node.name) for node in farm.nodes() if node.role == "coordinator"]
+    assert not any(hook[0] in log.read_text() for log in logs), "its URL may be a secret"

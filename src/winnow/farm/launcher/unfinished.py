@@ -10,8 +10,8 @@ further behind. It has forgotten no vote and no entry of its log, so it may vote
 let it lead until it has fetched the rest. No copy that counts is lost: a replica is sent a snapshot
 only when a quorum has gone on without it, and that quorum has all that it had.
 
-A mere kill spoils nothing. But the next server syncs only what it writes itself, and would leave the
-blocks of the last one open to a power cut long after it has caught up. So we sync those for it.
+A mere kill spoils nothing. But the next server syncs only what it writes itself, and would leave
+the last one's blocks open to a power cut long after it has caught up. So we sync those for it.
 """
 
 import os
