@@ -11,6 +11,7 @@ from chaos.verdict import figures
 
 ROUNDS = {
     "aimed": ("blackout", "destroy-the-holders", "lose-the-quorum"),
+    "catching-up": ("kill-a-catch-up", "power-cut-a-catch-up", "kill-the-sources"),
     "overlapping": (
         "flipped-bit:store+clock-skew:coordinator+full-disk:worker",
         "mute:store+pause:coordinator+power-loss:worker",
