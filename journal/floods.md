@@ -74,6 +74,18 @@ Against one dead-link bug's cause:
 So in a flood from the fuzzer, a rare bug is picked out if its own cause is among the first guesses, which it was in a third of these. Otherwise it waits
 much as before. These probes took 4 to 18 s. Causes learned from the fuzzer's own results may do better; that was not measured here.
 
+**Ending alike.** What a replay cannot bring back can often be read off the trace: the last inputs on what the witness names, and whether they raced. A trace that no probe
+explains, but that ends as a known cause does, now waits behind those that do not. It is not called a duplicate, or a rare bug that merely looks like a planted flood would lose its place.
+`python -m bench.morning.probes found --known night`, on 19 fresh traces from the fuzzer, with planted causes, at a load of 40:
+
+| Known cause | Its own traces: duplicate, alike, unexplained | The other two bugs': alike, unexplained |
+|---|---|---|
+| `lost-update` | 2, 7, 5 | 0, 5 |
+| `damping-expiry` | 0, 3, 0 | 5, 11 |
+| `takeover-gap` | 0, 1, 1 | 1, 16 |
+
+So 13 of 19 duplicates step back, where 2 did, and so do 6 of 38 other bugs. None was shown to be novel. By that count a rare bug waits for about a third of such a flood. Its wait was not measured.
+
 ## A bug that looks different
 
 It has had a group of its own all along, and we expected nothing to be left to do. But an idle farm gives a search hundreds of workers

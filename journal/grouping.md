@@ -48,6 +48,8 @@ others' moves cannot be cut, and they differ in every run. A shape now leaves ou
 takes, and only says that there were such. Eight more traces of that bug, cut down to those moves by a script and replayed, had eight shapes before and one after.
 The other bugs' extra groups remain: one crash had six, most of them other true ways to reach it.
 
+A larger night made 110 groups of eight bugs, and containment [came back with a guard](variants.md).
+
 ## Where the answer is kept
 
 The list of bugs is not stored. It is a function of the jobs' records and of one log of what users decided, and does not depend on the order in which the
