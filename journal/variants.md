@@ -9,8 +9,8 @@ We read all 110 shapes. Nothing volatile was in them: each bug had one violation
 
 - **Which message was held or dropped** to win the race. The crash needs a link to fail in the middle of a handshake, and stalling nearly any of its messages makes room for that.
 - **Other true roads.** A switch is cut off from its master by a reboot, or with its channel. A link fails by itself, or with a switch.
-- **Inputs that only made the timing right**: a master that is cut off slows a commit down, and so does another link's failure. The search
-  ended with "no single input can go" on such results. Few have the same extras, so the groups grow with the failures.
+- **Inputs that only made the timing right**: a master that is cut off slows a commit down, and so does another link's failure, in `lost-update`. The search
+  ended with "no single input can go" on 20 of that bug's 31 results. Few have the same extras, so the groups grow with the failures.
 
 ## The rule
 
