@@ -16,7 +16,8 @@ def plot(results: list[Result], path: Path) -> None:
     figure = Figure(figsize=(10, 7), layout="constrained")
     rates, times = figure.subplots(2, len(_VARIANTS), sharex=True, sharey="row")
     for (variant, title), rate_axes, time_axes in zip(_VARIANTS.items(), rates, times, strict=True):
-        for design, marker in zip(DESIGNS, "osD^v", strict=True):
+        # The last design is the gate again, with other priorities.
+        for design, marker in zip(DESIGNS[:-1], "osD^v", strict=True):
             points = [
                 steady(group) for key, group in groups.items() if key[::2] == (design, variant)
             ]

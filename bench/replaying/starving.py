@@ -13,10 +13,12 @@ from collections import Counter
 from functools import partial
 from pathlib import Path
 
+from bench.alternatives.humble_controllers import humbled
 from bench.alternatives.visible_effects import BothWays, Judgements
 from bench.corpus import SIZES, Case, make_case
 from bench.replaying.seats import in_processes
 from winnow.replay.attempt import Subsequence
+from winnow.testbed.options import Options
 from winnow.trace.file import read_trace
 
 
@@ -30,16 +32,18 @@ def main() -> None:
     parser.add_argument("--size", choices=SIZES, default="full")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--shared-session", action="store_true", help="which starves Winnow more")
+    parser.add_argument("--humble", action="store_true", help="the controller gets a low priority")
     parser.add_argument("--corpus", type=Path, default=Path("out/corpus"))
     arguments = parser.parse_args()
     case = make_case("rollback-order", arguments.seed, arguments.size, arguments.corpus)
+    options = humbled(Options()) if arguments.humble else Options()
     print(
         "| Loops | Replays | The crash came | False hits | Called missed "
         "| False hits if only a visible effect voids one |"
     )
     print("|---" * 6 + "|")
     for loops in arguments.loops:
-        tasks = [partial(_starved, case, loops)] * arguments.repeats
+        tasks = [partial(_starved, case, loops, options)] * arguments.repeats
         own_session = not arguments.shared_session
         rows = list(in_processes(tasks, arguments.jobs, pins=True, own_session=own_session))
         outcomes = Counter(row.outcome for row in rows)
@@ -54,8 +58,8 @@ def main() -> None:
         print("| " + " | ".join(map(str, cells)) + " |", flush=True)
 
 
-def _starved(case: Case, loops: int) -> Judgements:
-    replayer = BothWays(read_trace(case.path))
+def _starved(case: Case, loops: int, options: Options) -> Judgements:
+    replayer = BothWays(read_trace(case.path), options=options)
     command = [sys.executable, "-c", "while True: pass"]
     rivals = [subprocess.Popen(command, start_new_session=True) for _ in range(loops)]
     try:

@@ -9,6 +9,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from bench.alternatives.humble_controllers import humbled
 from bench.alternatives.replay_by_timing import replay_by_timing
 from bench.alternatives.replay_in_total_order import OutOfTimeError, replay_in_total_order
 from bench.alternatives.replay_with_one_layer import ExactReplayer, LooseReplayer
@@ -22,7 +23,7 @@ from winnow.trace.events import Trace
 from winnow.trace.file import read_trace
 from winnow.trace.violation import Violation
 
-DESIGNS = ("gate", "timing", "total-order", "exact", "loose")
+DESIGNS = ("gate", "timing", "total-order", "exact", "loose", "humble")
 # The cause with this share of the other inputs; the bug switched off; the cause less one input.
 VARIANTS = ("whole", "50%", "10%", "1%", "0%", "bug-off", "less-one")
 _TOTAL_ORDER_LIMIT_S = 300
@@ -110,7 +111,9 @@ def _attempt(
 ) -> Attempt:
     target = without_bug(trace.header.target, trial.bug) if trial.variant == "bug-off" else None
     replayer_type = {"exact": ExactReplayer, "loose": LooseReplayer}.get(trial.design, Replayer)
-    replayer = replayer_type(trace, target, options)
+    replayer = replayer_type(
+        trace, target, humbled(options) if trial.design == "humble" else options
+    )
     planner = replayer.planner
     if trial.design == "timing":
         return _judged(trace, replay_by_timing(trace, planner.steps, subsequence, options))
