@@ -63,5 +63,5 @@ A real farm of 8 workers on two cores, with two small jobs, once each way, on a 
 
 So the old rules got through this time, without a single miss that counted.
 
-**Not done.** `record` and `fuzz` do not doubt a violation that starvation provoked. It is a real violation, but its trace
-may not reproduce, and its job then ends `not-certified`.
+This rule turned out to void true hits on one core. [Long turns](long-turns.md) tells how that was mended, and what
+`record` and `fuzz` now say of a violation that starvation may have provoked.
