@@ -142,3 +142,5 @@ class _Connection:
         exchange.close(self._to_switch)
         exchange.close(self._to_controller)
         self._wire.close(reset=reset)
+        # They refer back to this, and a run makes no full collection that would free the cycle.
+        del self._wire, self._to_switch, self._to_controller
