@@ -109,6 +109,8 @@ has had a visible effect, such as an election, should mend the figure. That weak
 We do not know why the flaky bug came back so seldom from whole traces. With `--own-session` it was 2 of 9; in a trial by hand on fourteen other
 recordings, each pinned and in its own session, 11 of 14.
 
+[Long turns](long-turns.md) takes up both, and has the latest figures: 162 of 162 on one core.
+
 ## What went wrong on the way
 
 1. **Pruned replays were no quicker.** With a tenth of the inputs, a full trace took 1.3 times its
