@@ -52,6 +52,42 @@ real workers, each of those would have loaded a trace. These went in together, s
 Now 28% change job. Planning is 43% of what is left (the belief 12%), writes to the ledger 10%, and nothing else stands
 out. More coordinators help little, since each uses its slack to plan more often, and hears of every job.
 
+## A second try, which gained little
+
+The same benchmark on a quiet machine, old (`b79f217`) and new (`9273a26`) alternately. **The CPU did not change beyond the noise.**
+
+| | Attempts a second | The busiest coordinator | For an attempt | A worker's gap, in the median |
+|---|---|---|---|---|
+| old | 1,930; 1,890; 1,915 | 79; 83; 80% | 1.21; 1.28; 1.21 ms | 54; 59; 54 ms |
+| new | 1,945; 1,912; 1,970 | 80; 81; 79% | 1.21; 1.24; 1.18 ms | 37; 45; 37 ms |
+| old, `--replay-s 0.4 --seconds 30` | 1,978 | 81% | 1.22 ms | 79 ms |
+| new, the same | 2,081; 2,128 | 81; 82% | 1.14; 1.13 ms | 48; 43 ms |
+
+With 2,222 on offer, 2,000 also needs a mean gap of 50 ms, and it is about 65. The profile is flat: no function
+has over 6% to itself. A plan serves 3.4 attempts, and 86% of its asks are used, so there is little waste to cut. What went in:
+
+- An input pass that is done is kept until its evidence changes, a cut's bits are not made twice, and NumPy is called less.
+  On a recorded run of 4,106 plans, taken in turns in one process, the search took 0.82 of the time. In 500 seeded
+  searches of the noisy fake (8 to 2,000 inputs, rates of 0.3 to 1, races, timers, restarts), all 175,260 plans equalled the old code's.
+- The mere end of an attempt waits for the next permit's write, or for a tick. There had been 1.19 writes for each attempt.
+- Calls are taken every 4 ms, and not every 10. That is where the gap went, and perhaps the CPU that the rest had saved.
+
+Tried and left, in single runs of 30 s:
+
+| | For an attempt | |
+|---|---|---|
+| calls every 1, 4, 10 or 20 ms | 1.20; 1.16; 1.15 and 1.23; 1.17 ms | gaps of 33; 34; 49 and 59; 66 ms. We had expected larger batches to be cheaper |
+| not even reading the bus for 8 or 16 ms, to be woken less | 1.26; 1.21 ms | no gain |
+| writing through the ledger's leader, as in the two rows above, or through any store | 1.14 to 1.19 ms without | no gain on one machine |
+| huge pages for `malloc` | 1.18 ms | no gain, though it had taken a fifth off the recorded run |
+| one transaction for the catalog's whole life | about 2% less, by the profile | a full disk then leaves the database malformed, and today it does not |
+
+We were misled once. The first run of the old code, on a machine that had just started, gave 1.40 ms, and the next, of the new code, 1.15.
+Only the alternation showed that this was no gain of 18%.
+
+Two designs would remove a large part, and neither was built: the belief in compiled code, which ends Winnow's being pure Python; and
+[several attempts to a write](gaps-between-tasks.md#options), which changes what the search knows when it chooses.
+
 ## Waiting
 
 `python -m bench.farm.delays`: 200 stand-ins, 60 jobs, replays of 2.5 s, and 1 s to load a trace. A new job is now announced at once,
@@ -63,7 +99,7 @@ and idle workers are placed as soon as there is a task, where each of those step
 | after, at a load of 91 | 0.46 s, 0.81 s | 115 ms | 4.4%; 2.6% |
 | after, on a quiet machine (`3deee58`) | 0.28 s, 0.39 s | 16 ms | 0.6%; 0.8% |
 
-That wait is the write that earns the permit, and we did not shorten it. Batching calls has since added up to 10 ms.
+That wait is the write that earns the permit, and we did not shorten it. Batching calls has since added up to 4 ms.
 
 On a farm with room, most loads were for speculation: a free worker went to whichever job had the fewest guesses running.
 It now stays unless its own job has more than about twice as many, and a job that only seeks a smaller topology takes no worker from an open one. In simulated
