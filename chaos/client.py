@@ -74,6 +74,7 @@ class Client:
     def __init__(self, name: str, access: Access, recorder: Recorder, rng: random.Random) -> None:
         self.name = name
         self.rng = rng
+        self.urls = access.urls
         self._access = access
         self._recorder = recorder
         headers = {"Authorization": f"Bearer {access.token}"}
@@ -122,6 +123,11 @@ class Client:
         page = json.loads(body)
         statuses = tuple(_status(fields) for fields in page["jobs"])
         return self._noted(Listed(call, statuses, is_complete=page["next"] is None))
+
+    def list_running_jobs(self) -> Listed:
+        call, body = self._send("GET", f"/v1/jobs?state=running&limit={_LONGEST_LIST}")
+        jobs = json.loads(body)["jobs"] if call.is_ok else []
+        return self._noted(Listed(call, tuple(_status(fields) for fields in jobs)))
 
     def inspect(self, job: str) -> Inspected:
         call, body = self._send("GET", f"/v1/jobs/{job}/history")
@@ -188,7 +194,7 @@ class Client:
         return event
 
     def _send(self, method: str, path: str, content: bytes | None = None) -> tuple[Call, bytes]:
-        url = self.rng.choice(self._access.urls)
+        url = self.rng.choice(self.urls)
         sent_s = time.time()
         try:
             response = self._http.request(method, url + path, content=content)

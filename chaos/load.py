@@ -95,6 +95,10 @@ class Load:
         ]
         if mix.is_flood:
             roles += [("plodder", self._submit_long_jobs, _LONG_JOBS), ("sorter", self._sort, 1)]
+            roles += [
+                (f"watcher{number}-", partial(self._watch, url), 1)
+                for number, url in enumerate(self._access.urls)
+            ]
         pool = ThreadPoolExecutor(sum(count for _, _, count in roles))
         for name, role, count in roles:
             for number in range(count):
@@ -265,6 +269,12 @@ class Load:
         answer = client.launch(request, key, key, count)
         self.jobs += answer.jobs
         return answer.call
+
+    def _watch(self, url: str, client: Client) -> None:
+        """Each keeps to one coordinator, so one that is frozen hides no job's being set aside."""
+        client.urls = (url,)
+        while not self._is_over.wait(2):
+            client.list_running_jobs()
 
     def _list_bugs(self, client: Client) -> None:
         while not self._is_over.wait(client.rng.uniform(0, 4)):

@@ -1,13 +1,15 @@
 """The promises that name a time."""
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from chaos.answers import Status
 from chaos.checks.admission import writes
 from chaos.checks.attempts import true_starts
-from chaos.checks.order import clock, told
+from chaos.checks.order import Sighting, clock, told
 from chaos.checks.status import sightings_by_job
 from chaos.history import Call, History, Spell
 
@@ -54,7 +56,7 @@ def standstills(history: History) -> list[Standstill]:
     moments["reads"] = [each.call.answered_s for seen in sightings.values() for each in seen]
     for job, seen in sightings.items():
         # While it is set aside it waits by design. Its clock runs again once it has been taken up.
-        moments[job] += [call.sent_s for call, status in seen if status.is_set_aside]
+        moments[job] += _moments_set_aside(seen)
     longest = []
     for spell in (each for each in history.of(Spell) if each.kind == "two-lost"):
         ends_s = dict.fromkeys(("writes", "reads", "replays"), spell.ended_s)
@@ -72,6 +74,20 @@ def standstills(history: History) -> list[Standstill]:
         ]
         longest.append(max(gaps, key=lambda gap: gap.seconds))
     return longest
+
+
+def _moments_set_aside(seen: list[Sighting[Status]]) -> list[float]:
+    """One version is one state, so it was so between two sightings of it too, seen or not."""
+    calls_by_version = defaultdict(list)
+    for call, status in seen:
+        if status.is_set_aside:
+            calls_by_version[status.version].append(call)
+    moments = []
+    for calls in calls_by_version.values():
+        sent_s = [call.sent_s for call in calls]
+        first_s = min(call.answered_s for call in calls)
+        moments += [*sent_s, *range(math.ceil(first_s), math.floor(max(sent_s)))]
+    return moments
 
 
 def _longest_gap_s(moments: list[float], began_s: float, ended_s: float) -> float:

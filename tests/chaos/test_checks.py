@@ -270,3 +270,17 @@ def test_a_job_that_was_set_aside_may_wait_only_until_it_is_taken_up(
         events += [Polled(call(at_s), "job", status), Launched(call(at_s), f"{at_s}", "other", 1)]
         events.append(replace(START, job="other", unix_s=at_s))
     assert ("resumption-within-30-s" in checks.broken(History(events), checks.DEADLINES)) is is_late
+
+
+@pytest.mark.parametrize(("later_version", "is_late"), [(2, False), (4, True)])
+def test_a_job_that_nobody_saw_for_a_while_was_set_aside_only_if_its_version_is_the_same(
+    later_version: int, is_late: bool
+) -> None:
+    status = replace(RUNNING, version=2, ranking=Ranking("set-aside"))
+    events: list[Event] = [Spell("two-lost", 50, 86), Polled(call(49), "job", status)]
+    events.append(Polled(call(87), "job", replace(status, version=later_version)))
+    for at_s in range(45, 95, 5):
+        events += [Polled(call(at_s), "other", replace(DONE, job="other"))]
+        events += [Launched(call(at_s), f"{at_s}", "other", 1)]
+        events.append(replace(START, job="other", unix_s=at_s))
+    assert ("resumption-within-30-s" in checks.broken(History(events), checks.DEADLINES)) is is_late
