@@ -81,6 +81,7 @@ class Load:
         self.receiver = Receiver(access.webhook, recorder, random.Random(seed))
         self._guests = itertools.count()  # numbers the clients that a plot brings in
         self.split_bugs: list[str] = []
+        self._look_alikes: list[str] = []  # in a flood, jobs of its one target
 
     def start(self) -> None:
         mix = self.mix
@@ -223,6 +224,7 @@ class Load:
         data = self._plant(specimen, key, target)
         receipt = self._submit(client, partial(client.submit, data, key, key))
         if receipt and receipt.job:
+            self._look_alikes += [] if target else [receipt.job]
             self._follow(client, receipt.job, data)
 
     def _follow(self, client: Client, job: str, original: bytes) -> None:
@@ -308,7 +310,7 @@ class Load:
     def _split(self, client: Client, key: str) -> None:
         """Only a failure that has a twin, since a bug must keep one of its own."""
         bug, shapes = client.commonest_bug()
-        ours = {job: shapes[job] for job in self.jobs if job in shapes}
+        ours = {job: shapes[job] for job in self._look_alikes if job in shapes}
         counts = Counter(ours.values())
         if twins := [job for job, shape in ours.items() if counts[shape] > 1]:
             self._insist(

@@ -41,6 +41,7 @@ which the nemesis sets wrong. With whole hours, the true time can be worked out 
 | 16 | On one core, `farm-recovers` failed with "sees only 0 workers" | Workers that rested after starved replays were left out of `GET /v1/farm`, as if they were gone | They are counted, and shown as resting. `test_workers_that_rest_are_shown_as_resting_and_not_as_gone` |
 | 17 | **A store came back from a power cut without 44 messages, led, and passed the hole on** (seed 61, `kill-a-catch-up`). The scrub mended it | It had been killed in a catch-up before. No later server syncs what an earlier one wrote | The launcher does, before each start: [unfinished-catch-ups.md](unfinished-catch-ups.md#a-third-which-the-cure-had-missed). `test_what_a_killed_server_left_unsynced_is_synced_for_the_next`, and that round |
 | 18 | Coordinators logged the webhook's URL, which may be a secret | The HTTP library logs every request | It is silenced. `test_a_night_ends_with_its_bugs_listed_drawn_and_announced` |
+| 19 | A listed bug changed its id, and two could be joined, when coordinators' clocks differed (seed 63) | Variants were filed in the order of their jobs' wall-clock times | They are filed in the ledger's order. `test_a_result_from_a_clock_that_was_behind_neither_joins_nor_renames_bugs`, and `bugs-keep-their-ids` |
 
 The first cure of bug 9 failed its own new test. A worker died with a task, the task was pre-empted for another job before
 anyone had noticed, and so it was no longer counted as lost: that job waited 38 s. The stores' own fault runs found
@@ -76,3 +77,10 @@ ahead", and coordinators that merely boot later than the stores would have done 
 - The first two runs on separate machines were meant to skew clocks, and did not: the script that drew the hours
   read `-24` as an option. The list of faults had " h" with no number, which is how it was noticed.
 - The first timing of a long job's resumption was lost to the hang above.
+- The cure of bug 16 made `farm-recovers` weaker: a worker that never took a task again now counted as there. The check asks once more that none
+  is resting, and a sabotage shows it.
+- The first plot against catch-ups probed only recent traces. On the old code it left a hole in older ones, which only the store's log showed. That hole had been
+  fetched before a *kill*, a round earlier, and following it up gave bug 17.
+- With a coordinator frozen, a job's only reader could hang for 25 s, and the check then did not see that the job was set aside. Seed 74 broke the 30 s so for three
+  jobs, and probably for two more. Each coordinator now has a watcher of its own.
+- The client that splits failures off took two with one shape for twins, though a merge had brought one of them from another target. The farm rightly refused.
