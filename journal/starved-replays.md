@@ -65,3 +65,18 @@ So the old rules got through this time, without a single miss that counted.
 
 This rule turned out to void true hits on one core. [Long turns](long-turns.md) tells how that was mended, and what
 `record` and `fuzz` now say of a violation that starvation may have provoked.
+
+## A test that passed for the wrong reason
+
+`test_a_replay_among_busy_programs_says_that_it_was_starved` put two busy programs on a replay's core. It passed among the other tests, and failed
+alone, as on two cores. Linux shares a core among sessions, and the replay's session was also the one that ran the other tests, so they were what starved it. Alone:
+
+| Busy programs | Winnow's wait, over the whole run's CPU | Of 18 replays (36 with two) |
+|---|---|---|
+| 2 | 0.6 to 0.8 | a third missed, which is the right answer; the rest inconclusive; none starved |
+| 3 | 0.8 to 1.0 | all inconclusive; none starved |
+| 4 | 1.0 to 1.2 | all inconclusive and starved |
+| 6 | 1.4 to 1.6 | the same |
+
+The code from before [the long turns](long-turns.md) called none of 27 starved with two, either. We left the rule: a worker that rested whenever it had a third
+of a core would hardly work on a small machine, and its answers there are right. The test now has a session of its own and six rivals, and another pins both thresholds.

@@ -53,10 +53,12 @@ def test_a_violation_that_comes_while_winnow_keeps_freezing_is_no_hit(
 def test_a_replay_among_busy_programs_says_that_it_was_starved(
     case: Case, pool: ProcessPoolExecutor
 ) -> None:
+    """It needs a session of its own, or its share of the core depends on the other tests."""
     core = {max(os.sched_getaffinity(0))}
+    pool.submit(os.setsid).result()
     os.sched_setaffinity(pool.submit(os.getpid).result(), core)
     command = [sys.executable, "-c", "while True: pass"]
-    rivals = [subprocess.Popen(command, start_new_session=True) for _ in range(2)]
+    rivals = [subprocess.Popen(command, start_new_session=True) for _ in range(6)]
     try:
         for rival in rivals:
             os.sched_setaffinity(rival.pid, core)

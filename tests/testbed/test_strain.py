@@ -4,6 +4,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import pytest
+
 from tests.testbed.toys import RING, toy
 from winnow.cli.summary import doubt_lines
 from winnow.testbed.poller import Stalls
@@ -44,6 +46,22 @@ def test_an_overload_without_a_stall_spoils_only_a_miss() -> None:
     strain = Strain(OVERLOADED, Stalls(), is_controller_starved=False)
     assert strain.shortage
     assert not strain.doubt(was_odd=False)
+
+
+@pytest.mark.parametrize(
+    ("usage", "proves_no_miss", "is_by_others"),
+    [
+        (Usage(own_cpu_s=10, controller_cpu_s=20, waited_s=39), False, False),
+        (Usage(own_cpu_s=10, controller_cpu_s=20, waited_s=41), True, True),
+        (Usage(own_cpu_s=10, controller_cpu_s=50, waited_s=59), True, False),
+        (Usage(own_cpu_s=10, controller_cpu_s=50, waited_s=61), True, True),
+    ],
+)
+def test_a_run_is_starved_once_it_waits_four_times_its_own_cpu_and_longer_than_it_ran(
+    usage: Usage, proves_no_miss: bool, is_by_others: bool
+) -> None:
+    strain = Strain(usage, Stalls(), is_controller_starved=False)
+    assert (bool(strain.shortage), strain.is_by_others) == (proves_no_miss, is_by_others)
 
 
 def _freeze_and_cut_a_link() -> Iterator[Line]:
