@@ -79,4 +79,7 @@ alone, as on two cores. Linux shares a core among sessions, and the replay's ses
 | 6 | 1.4 to 1.6 | the same |
 
 The code from before [the long turns](long-turns.md) called none of 27 starved with two, either. We left the rule: a worker that rested whenever it had a third
-of a core would hardly work on a small machine, and its answers there are right. The test now has a session of its own and six rivals, and another pins both thresholds.
+of a core would hardly work on a small machine. The test now has a session of its own and six rivals, and another pins both thresholds.
+
+An independent review agreed, and named a risk in the rows for two and three. Those replays are inconclusive without being starved, so they count
+towards a search's limits, and a job on such a machine could end uncertified. That has not been seen, nor ruled out.
