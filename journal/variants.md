@@ -53,7 +53,9 @@ of Heron's 19, got no result. Each cell is the groups, and those that mix bugs: 
 
 All 67 results together, with the tuning seeds and planted causes, mixed no bugs in any order. Faucet was not tried.
 
-**That is two groups for each bug, and not one.** It cures the bugs whose groups grew without end. It does nothing for a result that has needless steps on the hurt
+The planted night was run again with fresh seeds (`bench.morning.night -o night --first-seed 52000`): its 200 results of ten bugs make 10 groups, none mixed.
+
+**For the fuzzer's findings that is two groups for each bug, and not one.** It cures the bugs whose groups grew without end. It does nothing for a result that has needless steps on the hurt
 thing itself, nor for a bug that shows as several violations, nor for short causes, which most of Heron's are. Heron's crash prints no stack.
 
 **The large night** could not be sorted again, since only its jobs' records were kept. With gists estimated from those, its 110 groups became 18 to 21 in six orders, and
