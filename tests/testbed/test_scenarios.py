@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tests.testbed.toys import LINK_DOWN, SETTLE, TO_SWITCH_1, all_of, flow_mods, run, toy
 from winnow.testbed.options import Options
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Settle, StateChange
+from winnow.trace.output import output_of
 from winnow.trace.target import TargetFile
 
 LINK_UP = LINK_DOWN | {"do": "link-up"}
@@ -25,6 +26,12 @@ def test_a_run_records_inputs_messages_and_state_changes_with_their_causes(
     assert {each.replica for each in all_of(trace, StateChange) if each.name == "heard"} == {1, 2}
     counted = sum(len(all_of(trace, kind)) for kind in (Message, StateChange, Input))
     assert trace.summary.events == counted
+
+
+def test_each_line_of_output_is_kept_with_its_place_among_the_records(tmp_path: Path) -> None:
+    trace = run(tmp_path, toy(), LINK_DOWN)
+    line = next(each for each in output_of(trace) if each.text == "rerouted 1")
+    assert trace.records[line.before] == all_of(trace, StateChange)[0]
 
 
 def test_a_settle_waits_for_a_controller_that_is_computing(tmp_path: Path) -> None:

@@ -1,8 +1,11 @@
 """Collects a run's records, and streams them to the trace file."""
 
+from collections import deque
+
 from winnow.testbed.errors import FloodError
 from winnow.trace.events import Record
 from winnow.trace.file import TraceWriter
+from winnow.trace.output import LONGEST_LINE, MOST_LINES, OutputLine
 
 _BATCH_RECORDS = 4096
 _MAX_RECORDS_IN_ONE_STEP = 1_000_000
@@ -20,6 +23,7 @@ class Recording:
         self.events = 0
         self.step_bytes = 0
         self.warnings: dict[str, None] = {}
+        self.output: deque[OutputLine] = deque(maxlen=MOST_LINES)
 
     @property
     def next_position(self) -> int:
@@ -28,6 +32,9 @@ class Recording:
     def add(self, record: Record) -> int:
         self.unwritten.append(record)
         return self._written + len(self.unwritten) - 1
+
+    def add_output(self, time_us: int, replica: int, text: str) -> None:
+        self.output.append(OutputLine(self.next_position, time_us, replica, text[:LONGEST_LINE]))
 
     def rewrite(self, position: int, record: Record) -> None:
         self.unwritten[position - self._written] = record

@@ -28,6 +28,7 @@ class Replica:
         addresses: dict[str, str],
         poller: Poller,
         on_state: StateHandler,
+        on_output: Callable[[int, str], None],
     ) -> None:
         self.number = number
         self._target = target
@@ -35,6 +36,7 @@ class Replica:
         self._workspace = workspace
         self._poller = poller
         self._on_state = on_state
+        self._on_output = on_output
         self._patterns = [(state.name, re.compile(state.pattern)) for state in target.states]
         self._values = {
             "python": sys.executable,
@@ -125,6 +127,7 @@ class Replica:
         self._read_line(line)
 
     def _read_line(self, line: str) -> None:
+        self._on_output(self.number, line)
         for name, pattern in self._patterns:
             if found := pattern.search(line):
                 self._on_state(self.number, name, tuple(found.groupdict("").items()))

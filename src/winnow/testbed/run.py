@@ -24,6 +24,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter
 from winnow.trace.lines import SETTLE, Action, Line
+from winnow.trace.output import OUTPUT, pack_output
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation
@@ -154,7 +155,8 @@ class Run:
             doubt = self.stop().doubt(was_odd=violation.after_input is None)
             summary = replace(summary, doubt=doubt)
         if self._writer:
-            self._writer.finish(summary, attachments or {})
+            output = pack_output(self.testbed.recording.output)
+            self._writer.finish(summary, {OUTPUT: output, **(attachments or {})})
         return summary
 
 

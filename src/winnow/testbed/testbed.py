@@ -94,9 +94,21 @@ class Testbed:
                 "peers": self._peers.addresses_for(number),
             }
             on_state = self.exchange.change_state
-            replica = Replica(number, target, options, workspace, addresses, self.poller, on_state)
+            replica = Replica(
+                number,
+                target,
+                options,
+                workspace,
+                addresses,
+                self.poller,
+                on_state,
+                self._note_output,
+            )
             self.replicas.append(resources.enter_context(closing(replica)))
         resources.callback(self.stop)
+
+    def _note_output(self, replica: int, line: str) -> None:
+        self.recording.add_output(self.exchange.now_us, replica, line)
 
     @property
     def now_s(self) -> float:
