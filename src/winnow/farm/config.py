@@ -50,6 +50,14 @@ class Token(Section, frozen=True):
     right: Right
     secret: str
 
+    def __post_init__(self) -> None:
+        # A request with no token at all offers the empty secret.
+        if not self.secret or self.secret != self.secret.strip():
+            raise ValueError(
+                f"the secret of the token {self.name!r} is empty, or has spaces around it "
+                "(`openssl rand -hex 24` makes one; to revoke a token, remove it)"
+            )
+
 
 class StoreConfig(Section, frozen=True):
     access: Access
@@ -86,6 +94,10 @@ class CoordinatorConfig(Section, frozen=True):
     max_trace_bytes: int = 2**30
     webhook: Webhook | None = None
 
+    def __post_init__(self) -> None:
+        if len({token.secret for token in self.tokens}) < len(self.tokens):
+            raise ValueError("two tokens share a secret, so one would get the other's rights")
+
 
 class WorkerConfig(Section, frozen=True):
     access: Access
@@ -110,4 +122,4 @@ def load_config(path: Path, kind: type[Config]) -> Config:
     except OSError as error:
         raise BadInputError(f"{path}: {error.strerror} (`winnow configure` makes it)") from error
     except msgspec.DecodeError as error:
-        raise BadInputError(f"{path}: not the file for this kind of node: {error}") from error
+        raise BadInputError(f"{path}: not a good file for this kind of node: {error}") from error
