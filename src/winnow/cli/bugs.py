@@ -35,8 +35,13 @@ def bugs(
             detail = client.bug(bug)
             finish(_describe_failures(detail), msgspec.structs.asdict(detail), as_json)
         listing = client.bugs(max(time.time() - 3600 * hours, 0))
-    text = "\n".join(map(describe_bug, listing.bugs)) or "Nothing has failed."
-    finish(text, msgspec.structs.asdict(listing), as_json)
+    lines = [*map(describe_bug, listing.bugs)] or ["No bug has been found."]
+    runs = listing.runs
+    lines.append(runs.warning() or f"Runs: {runs.clean:,} clean, {runs.failing:,} failing.")
+    lines += [
+        f"{counted(each.runs, 'run')} of {each.target}: {each.reason}" for each in runs.setbacks
+    ]
+    finish("\n".join(lines), msgspec.structs.asdict(listing), as_json)
 
 
 @app.command(epilog=example("winnow merge 3f9a1c07b2de 81d0c4e6a975"))

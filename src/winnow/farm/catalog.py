@@ -7,7 +7,7 @@ all that anyone has seen, through whichever coordinator. Every change is a compa
 import asyncio
 import sqlite3
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import msgspec
 from msgspec.structs import replace
@@ -24,6 +24,7 @@ from winnow.farm.store.interface import (
 
 SETTLE_TRIES = 3
 PAGE = 2000
+LONGEST_RUN_S = 2 * 86_400  # from its submission; it bounds a look back through the jobs
 MEMORY_KIB = 32 * 1024
 
 _SCHEMA = """
@@ -92,6 +93,16 @@ class Catalog:
         where = " AND ".join(conditions) or "1"
         query = f"SELECT job, record FROM jobs WHERE {where} ORDER BY first DESC LIMIT ?"
         return self._database.execute(query, [*values, limit]).fetchall()
+
+    def runs_since(self, since_unix_s: float) -> Iterator[Job]:
+        """The runs of campaigns that had not ended by then, newest first."""
+        query = "SELECT record FROM jobs WHERE kind = 'campaign' ORDER BY first DESC"
+        for (record,) in self._database.execute(query):
+            run = _decoder.decode(record)
+            if run.is_open or (run.ended_unix_s or run.submitted_unix_s) >= since_unix_s:
+                yield run
+            elif run.submitted_unix_s < since_unix_s - LONGEST_RUN_S:
+                return
 
     def count_by_state(self) -> dict[str, int]:
         return dict(self._database.execute("SELECT state, count(*) FROM jobs GROUP BY state"))

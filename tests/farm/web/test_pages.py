@@ -209,3 +209,23 @@ def test_prometheus_can_read_the_metrics_even_with_no_quorum(farm: Served) -> No
         }
         assert (values["winnow_jobs", "done"], values["winnow_bugs", "new"]) == (4, 2)
         assert {("winnow_reproduction_ratio",), ("winnow_inconclusive_ratio",)} <= values.keys()
+
+
+def test_a_night_that_never_ran_does_not_look_like_a_clean_one() -> None:
+    def night_of(*changes: dict[str, Any]) -> str:
+        contents, now_s = Contents(), time.time()
+        runs = [
+            replace(failure(f"run-{at}", None, now_s), kind="campaign", invariant=None, **change)
+            for at, change in enumerate(changes)
+        ]
+        asyncio.run(save(MemoryStorage(contents).ledger, *runs))
+        with served(contents) as farm:
+            assert Client([farm.url], "r").bugs().runs.clean == changes.count({"state": "done"})
+            return httpx.get(farm.url, headers={"Authorization": "Bearer r"}).text
+
+    broken = {"state": "failed", "reason": "replica 0 exited.\nImportError: no module named <x>"}
+    assert "No fuzzing run has been made" in night_of()
+    assert 'id="unjudged"' not in night_of({"state": "done"})
+    page = night_of(broken, broken, {"state": "done"})
+    assert "2 of 3 fuzzing runs came to no verdict" in page
+    assert page.count("ImportError: no module named &lt;x&gt;") == 1

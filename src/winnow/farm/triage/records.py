@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from winnow.farm.jobs import State
+from winnow.farm.run_tally import RunTally
 
 LOG = "triage"
 MAX_SPLIT_JOBS = 10_000
@@ -64,6 +65,7 @@ class Bug(Struct, frozen=True, kw_only=True):
 class BugListing(Struct, frozen=True):
     since_unix_s: float  # what counts as new and as recent
     bugs: list[Bug]
+    runs: RunTally = RunTally()  # since then
 
 
 class BugDetail(Struct, frozen=True):

@@ -10,6 +10,7 @@ from fastapi import APIRouter, Depends, Query, Request, Response
 from winnow.farm.api.common import Farm
 from winnow.farm.api.reading import Id, IdFilter, send_file, view_of
 from winnow.farm.jobs import CAMPAIGNS, Job, State
+from winnow.farm.run_tally import tally_runs
 from winnow.farm.web.drawings import Drawings
 from winnow.farm.web.html import PageRoute, form_of, page, see
 from winnow.farm.web.session import Guest
@@ -38,11 +39,13 @@ async def night(
 ) -> Response:
     coordinator = farm.coordinator
     await farm.prove(coordinator.triage.refresh())
-    bugs = coordinator.triage.sorter.bugs(time.time() - 3600 * hours)
+    since_unix_s = time.time() - 3600 * hours
+    bugs = coordinator.triage.sorter.bugs(since_unix_s)
     return page(
         "night.html",
         visitor=visitor,
         bugs=bugs,
+        runs=tally_runs(coordinator.catalog.runs_since(since_unix_s)),
         listed=bugs[skip : skip + MOST_BUGS],
         skip=skip,
         hours=hours,
