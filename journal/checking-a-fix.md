@@ -28,6 +28,21 @@ so, and the farm shows such a bug as `came-back`.
 - **Fisher's test alone asks too little of the new build.** Twenty hits of twenty on the old build against two clean replays gives 0.004.
   Five clean replays are now the least.
 
+## The new build must not bring its own judge
+
+`fixed` once ran the new target file as it stood. With `invariants = ["crash"]` in a copy of the buggy target, a `one-master` bug was "fixed", and so it was by
+a wholly different controller. The control could not help: it shows that the trace works, and nothing about what the new side is judged by.
+
+| Option | |
+|---|---|
+| refuse any target whose `[check]` differs | safe, but a team that adds an invariant or a longer `startup` could check none of its old bugs |
+| add the violated invariant alone | `grace = 600`, larger tables or an emptied function of the user's still pass |
+| take all that judges from the trace, and only how to run from the new target | chosen. A new key under `[check]` is taken from the trace unless someone decides otherwise |
+
+Whether two targets are one controller cannot be proved from outside. Equal names are too strict (`faucet-1.9.51`, `faucet-1.9.52`), and too lax, since
+target files are copied. The command and the files' names are the same for any two controllers that follow the guide. Shared source lines tell the targets here apart:
+builds of Faucet share 95% or more, and unlike controllers 15% at most. A compiled controller has only its name.
+
 ## Stepping
 
 `replay --step` could freeze the controller during a stop, or let it run. Its clock goes on either way, so a frozen one would wake

@@ -80,3 +80,19 @@ def test_a_stepped_replay_keeps_its_controller_going_while_it_is_stopped(
 def test_a_stepped_replay_is_never_a_miss(trace: Path) -> None:
     output, _ = stepping(trace, "--target", str(KESTREL)).communicate("")
     assert (json.loads(output)["missed"], json.loads(output)["inconclusive"]) == (0, 1)
+
+
+def test_a_build_is_judged_by_the_recorded_invariants_whatever_its_file_says(
+    trace: Path, tmp_path: Path
+) -> None:
+    lax = build(tmp_path / "lax", BUG) / "target.toml"
+    lax.write_text(lax.read_text().partition("[check]")[0] + '[check]\ninvariants = ["crash"]\n')
+    arguments = ("--target", lax, "--times", "5")
+    assert as_json("fixed", trace, *arguments, "-j", "2", status=1)["verdict"] == "still-there"
+    assert as_json("replay", trace, "--target", lax, "--times", "2", status=1)["reproduced"]
+
+
+def test_another_controller_is_refused(trace: Path) -> None:
+    other = KESTREL.with_name("heron") / "heron.toml"
+    for command in (("fixed", trace, "--target"), ("replay", trace, "--target"), ("bisect", trace)):
+        assert "is not a build of" in as_json(*command, other, status=2)["error"]

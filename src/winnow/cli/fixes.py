@@ -16,6 +16,7 @@ from winnow.cli.output import JsonFlag, Status, example, finish, note, write_fil
 from winnow.cli.runs import EnvOption, install_aloud, load_target_with
 from winnow.fixes.bisecting import Bisection
 from winnow.fixes.checking import Build, Finding, check_fix
+from winnow.fixes.comparable import comparable_build
 from winnow.fixes.counts import Counts
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
@@ -77,6 +78,7 @@ def fixed(
 ) -> None:
     """Check whether a new build fixes a bug, with the build that the trace carries as a control.
 
+    The new build is judged by the trace's invariants and grace, whatever its own file says.
     It exits with 0 for fixed, 1 for still there, and 4 for inconclusive. The replays run here. For
     a bug on the farm, results of its other shapes are replayed too, and the verdict is recorded.
     """
@@ -91,9 +93,15 @@ def fixed(
     if bug_id is not None:
         traces |= _other_shapes_of(bug_id, as_json)
     names, recorded = list(traces), list(traces.values())
+    replayers = [
+        {
+            "old": Replayer(trace),
+            "new": Replayer(trace, comparable_build(trace.header.target, target)),
+        }
+        for trace in recorded
+    ]
     for build in (recorded[0].header.target, target):
         install_aloud(build)
-    replayers = [{"old": Replayer(trace), "new": Replayer(trace, target)} for trace in recorded]
 
     def replay(wanted: Sequence[tuple[int, Build]]) -> list[Attempt]:
         labels = [f"{names[index]}, {build} build" for index, build in wanted]
@@ -130,7 +138,7 @@ def bisect(
     from winnow.trace.target_file import load_target
 
     trace = next(iter(_traces_of(bug, as_json)[0].values()))
-    targets = [load_target(path) for path in builds]
+    targets = [comparable_build(trace.header.target, load_target(path)) for path in builds]
 
     def replay(build: int, times: int) -> list[Attempt]:
         replayers = [Replayer(trace, targets[build])] * times

@@ -11,6 +11,7 @@ import typer
 
 from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
 from winnow.cli.runs import install_aloud
+from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.words import describe_doubt, describe_violation
@@ -66,7 +67,9 @@ def replay(
 
     began_s = time.monotonic()
     trace = read_trace(trace_path)
-    target = load_target(target_path) if target_path else trace.header.target
+    target = trace.header.target
+    if target_path:
+        target = comparable_build(target, load_target(target_path))
     install_aloud(target)
     target = at_speed(target, speed) if speed else target
     replayer = SteppingReplayer(trace, target, StepPrompt()) if step else Replayer(trace, target)

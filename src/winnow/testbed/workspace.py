@@ -15,7 +15,7 @@ import msgspec
 
 from winnow.testbed.installs import installed_folder
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import INVARIANTS, Target
+from winnow.trace.target import INVARIANTS, RECORDED_FILES, Target
 from winnow.trace.target_file import unpack_files
 from winnow.trace.topology import Topology
 
@@ -48,7 +48,9 @@ class Workspace:
 
     def _load_function(self, name: str) -> Callable[[Any], str | None]:
         file, _, function_name = name.rpartition(":")
-        spec = importlib.util.spec_from_file_location("winnow_invariant", self.here / file)
+        recorded = self.here / RECORDED_FILES / file
+        path = recorded if recorded.exists() else self.here / file
+        spec = importlib.util.spec_from_file_location("winnow_invariant", path)
         if spec is None or spec.loader is None:
             raise BadInputError(f"invariant {name}: {file} is not a Python file")
         try:

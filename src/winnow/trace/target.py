@@ -9,6 +9,9 @@ Framing = Literal["lines", "u32", "opaque"]
 # In the order in which they are reported, when several are violated at once.
 INVARIANTS = ("crash", "one-master", "loop", "isolation", "blackhole")
 
+# Under {here}, when another build is replayed: the recorded build's files, for its invariants.
+RECORDED_FILES = ".recorded"
+
 # A drop stays armed until the settle ends. Many of them would eat every retry, and few controllers
 # could mend the damage within their grace.
 DROPS_PER_BURST = 2

@@ -1,0 +1,82 @@
+"""Makes another build's replays comparable with the recorded ones, or refuses the build.
+
+A target file says two things: how to run a controller, and how to judge it. Only the first may
+come from the new build. Otherwise `invariants = ["crash"]`, `grace = 600` or an emptied invariant
+of the user's own would each "fix" any bug, and so would a controller that never had it.
+"""
+
+import re
+
+from msgspec.structs import replace
+
+from winnow.trace.errors import BadInputError
+from winnow.trace.target import INVARIANTS, RECORDED_FILES, Target
+
+# The share of the smaller build's lines that the other must have too. A kindred name lowers it,
+# though not to nothing, since a target file is often begun as a copy of another controller's.
+_SHARED_UNDER_ONE_NAME = 0.2
+_SHARED_UNDER_TWO_NAMES = 0.8
+# Shorter lines, such as "return None", are common to unrelated programs.
+_SHORTEST_TELLING_LINE = 20
+
+
+def comparable_build(recorded: Target, build: Target) -> Target:
+    """`build`, to be judged as `recorded` was. Raises BadInputError if that would prove nothing."""
+    if obstacle := _obstacle(recorded, build):
+        raise BadInputError(f"this target cannot be compared with the trace's: {obstacle}")
+    check = replace(
+        recorded.check,
+        invariants=tuple(dict.fromkeys(recorded.check.invariants + build.check.invariants)),
+        # As many of the controller's own seconds as before, and never fewer real ones.
+        grace_s=recorded.check.grace_s * max(recorded.speed / build.speed, 1.0),
+        # These only say how long the build takes over its work, and excuse no violation.
+        startup_s=build.check.startup_s,
+        warmup_s=build.check.warmup_s,
+        quiet_s=build.check.quiet_s,
+    )
+    files = build.files
+    if set(recorded.check.invariants) - set(INVARIANTS):
+        # Beside the build's files and not over them: an invariant may share its file with the fix.
+        files += tuple(
+            replace(file, path=f"{RECORDED_FILES}/{file.path}") for file in recorded.files
+        )
+    return replace(build, check=check, switches=recorded.switches, files=files)
+
+
+def _obstacle(recorded: Target, build: Target) -> str:
+    if not _is_one_controller(recorded, build):
+        return (
+            f'"{build.name}" is not a build of "{recorded.name}", to judge by its name and its '
+            "files (to try the same inputs on another controller, use `winnow export` and "
+            "`winnow record`)"
+        )
+    if build.replicas != recorded.replicas:
+        return (
+            f"the trace was recorded with {recorded.replicas} replicas, and the target has "
+            f"{build.replicas} (give a target with as many)"
+        )
+    if build.peers.framing != recorded.peers.framing:
+        return (
+            f'its replicas\' framing is "{build.peers.framing}" and was "{recorded.peers.framing}",'
+            " so their messages could not be put in the recorded order"
+        )
+    return ""
+
+
+def _is_one_controller(recorded: Target, build: Target) -> bool:
+    names = [re.findall(r"[^\W\d_]+", each.name.lower()) for each in (recorded, build)]
+    # "faucet-1.9.51", "faucet-1.10.12" and "faucet-mended" are kindred; "faucet-a" and "-b" too.
+    is_kindred = names[0][:1] == names[1][:1]
+    old_lines, new_lines = _source_lines(recorded), _source_lines(build)
+    if not (old_lines and new_lines):
+        return is_kindred or (recorded.command, recorded.files) == (build.command, build.files)
+    shared = len(old_lines & new_lines) / min(len(old_lines), len(new_lines))
+    return shared >= (_SHARED_UNDER_ONE_NAME if is_kindred else _SHARED_UNDER_TWO_NAMES)
+
+
+def _source_lines(target: Target) -> set[bytes]:
+    """Empty for a compiled controller, whose builds need not look alike."""
+    if any(b"\0" in file.content for file in target.files):
+        return set()
+    lines = (line.strip() for file in target.files for line in file.content.splitlines())
+    return {line for line in lines if len(line) >= _SHORTEST_TELLING_LINE}

@@ -1,0 +1,46 @@
+"""Which targets may be compared with a trace's, and what is taken from which."""
+
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from winnow.fixes.comparable import comparable_build
+from winnow.testbed.workspace import Workspace
+from winnow.trace.errors import BadInputError
+from winnow.trace.target import Check, Switches, Target, TargetFile
+from winnow.trace.target_file import load_target
+from winnow.trace.topology_file import load_topology
+
+TARGETS = Path(__file__).parents[2] / "targets"
+KESTREL, HERON = load_target(TARGETS / "kestrel"), load_target(TARGETS / "heron/heron.toml")
+
+
+def test_a_longer_grace_and_larger_tables_fix_nothing() -> None:
+    lax = replace(KESTREL, check=Check((), grace_s=600, startup_s=77), switches=Switches(9, 9**9))
+    build = comparable_build(KESTREL, lax)
+    assert build.check == replace(KESTREL.check, startup_s=77)
+    assert build.switches == KESTREL.switches
+
+
+def test_the_users_invariant_is_judged_as_it_was_written_then() -> None:
+    def with_rule(body: str) -> Target:
+        rules = TargetFile("rules.py", f"def whole(network): return {body}".encode())
+        return replace(KESTREL, check=Check(("rules.py:whole",)), files=(*KESTREL.files, rules))
+
+    for lax in (with_rule("None"), KESTREL):
+        build = comparable_build(with_rule("'broken'"), lax)
+        with closing(Workspace(build, load_topology("ring:3"))) as workspace:
+            assert workspace.custom_invariants()["rules.py:whole"](None) == "broken"
+
+
+def test_a_new_version_or_a_new_name_is_the_same_controller() -> None:
+    comparable_build(*(load_target(TARGETS / f"faucet/{at}.toml") for at in ("1.9.51", "target")))
+    comparable_build(KESTREL, replace(KESTREL, name="mended"))
+
+
+def test_another_controller_is_refused_even_under_the_same_name() -> None:
+    for other in (HERON, replace(KESTREL, files=HERON.files), Target("other", ("/bin/other",), 3)):
+        with pytest.raises(BadInputError, match="is not a build of"):
+            comparable_build(KESTREL, other)
