@@ -1,0 +1,113 @@
+"""Collects failures from the fuzzer as they come, and measures what Winnow makes of them.
+
+    python -m bench.found collect out/found --seeds 1-60
+    python -m bench.found replay out/found --times 3
+    python -m bench.found minimize out/found
+    python -m bench.found tables out/found
+
+Every failure is kept, however hard. Each is given one core, and as many run at once as there are
+cores. Tune on one range of seeds, and report on another. To compare builds, give each its own
+--winnow and --label. To use several machines, give each its --shard, and merge the folders.
+"""
+
+import argparse
+import multiprocessing
+import os
+import shlex
+import sys
+from collections.abc import Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from functools import partial
+from pathlib import Path
+
+from bench.found.records import Fuzzed, failures_in
+from bench.found.steps import Bench, CommandFailedError
+from bench.found.subjects import SUBJECTS
+from bench.found.tables import print_tables, rows_of
+
+
+def main() -> None:
+    arguments = _parse()
+    bench = Bench(arguments.winnow, arguments.folder.resolve(), arguments.label)
+    bench.folder.mkdir(parents=True, exist_ok=True)
+    first, _, last = arguments.seeds.partition("-")
+    seeds = range(int(first), int(last or first) + 1)
+    failures = [
+        each
+        for each in failures_in(bench.folder)
+        if each.subject in arguments.subjects
+        and each.seed in seeds
+        and (not arguments.bugs or each.bug in arguments.bugs)
+    ]
+    work: list[tuple[str, Callable[[], object]]]
+    match arguments.step:
+        case "collect":
+            runs = [(name, seed) for seed in seeds for name in arguments.subjects]
+            work = [(f"{name}-{seed}", partial(bench.fuzz, name, seed)) for name, seed in runs]
+        case "replay":
+            step = partial(bench.replay_whole, arguments.times)
+            work = [(each.name, partial(step, each)) for each in failures]
+        case "minimize":
+            search = partial(_minimize, bench, shlex.split(arguments.options), arguments.audit)
+            work = [(each.name, partial(search, each)) for each in failures]
+        case _:
+            print_tables([row for row in rows_of(bench) if row.failure in failures])
+            return
+    shard, shards = map(int, arguments.shard.split("/"))
+    sys.exit(_run_all(work[shard::shards], arguments.cores_each))
+
+
+def _parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("step", choices=("collect", "replay", "minimize", "tables"))
+    add("folder", type=Path)
+    add("--subjects", nargs="+", choices=SUBJECTS, default=list(SUBJECTS))
+    add("--seeds", default="0-1000000", help="FIRST-LAST")
+    add("--bugs", nargs="+", help="only the failures of these bugs, to look into them")
+    add("--winnow", type=Path, default=Path(sys.executable).with_name("winnow"), help="a command")
+    add("--label", default="new", help="the subfolder for this build's records")
+    add("--times", type=int, default=3, help="replays of each whole trace")
+    add("--options", default="", help="for `winnow minimize`: --options='--max-seconds 600'")
+    add("--audit", action=argparse.BooleanOptionalAction, default=True, help="of each result")
+    add("--cores-each", type=int, default=1, help="cores for each failure")
+    add("--shard", default="0/1", help="I/N: this is machine I of N, counting from 0")
+    arguments = parser.parse_args()
+    if arguments.step == "collect" and arguments.seeds == parser.get_default("seeds"):
+        parser.error("collect needs --seeds")
+    return arguments
+
+
+def _minimize(bench: Bench, options: list[str], should_audit: bool, failure: Fuzzed) -> str:
+    searched = bench.minimize(options, failure)
+    audited = bench.audit(failure) if searched.is_certified and should_audit else ""
+    return f"{failure.bug} {searched} {audited}"
+
+
+def _run_all(work: Sequence[tuple[str, Callable[[], object]]], cores_each: int) -> int:
+    """Gives the exit status: 1 if any command failed. The rest of the work is still done."""
+    cores = sorted(os.sched_getaffinity(0))
+    workers = max(1, len(cores) // cores_each)
+    shares: multiprocessing.Queue[list[int]] = multiprocessing.Queue()
+    for worker in range(workers):
+        shares.put(cores[worker * cores_each : (worker + 1) * cores_each])
+    status = 0
+    with ProcessPoolExecutor(workers, initializer=_take_cores, initargs=(shares,)) as pool:
+        names = {pool.submit(step): name for name, step in work}
+        for done in as_completed(names):
+            try:
+                print(f"{names[done]}: {done.result()}", flush=True)
+            except CommandFailedError as error:
+                print(f"{names[done]}: FAILED: {error}", flush=True)
+                status = 1
+    return status
+
+
+def _take_cores(shares: "multiprocessing.Queue[list[int]]") -> None:
+    os.sched_setaffinity(0, shares.get())
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,150 @@
+"""Each step for one failure. All go through the command line, so any build can be measured."""
+
+import json
+import os
+import resource
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from bench.found.records import Audited, Fuzzed, Replayed, Searched, load, save
+from bench.found.subjects import SUBJECTS, UNKNOWN
+
+FURTHER_REPLAYS = 20
+EXPORT_RUNS = 5
+REPLAYS_WITHOUT_BUG = 3
+# Done, a violation was seen, and not certified. Any other status is a fault of the command.
+_ANSWERS = (0, 1, 4)
+
+
+class CommandFailedError(Exception):
+    pass
+
+
+class Answer(NamedTuple):
+    fields: dict[str, Any]
+    seconds: float
+    core_s: float  # Winnow's and the controller's
+
+
+@dataclass(frozen=True)
+class Bench:
+    winnow: Path  # the command under test
+    folder: Path
+    label: str
+
+    def path(self, failure: Fuzzed, suffix: str) -> Path:
+        return self.folder / self.label / f"{failure.name}.{suffix}"
+
+    def fuzz(self, name: str, seed: int) -> Fuzzed:
+        record, trace = (self.folder / f"{name}-{seed}.{end}" for end in ("json", "trace"))
+        if done := load(record, Fuzzed):
+            return done
+        subject = SUBJECTS[name]
+        with tempfile.TemporaryDirectory() as scratch:
+            target = subject.write_target(Path(scratch) / "target", seed)
+            notes = Path(scratch) / "notes"
+            size = ("--topology", subject.topology, "--events", subject.events)
+            answer = self._ask(
+                "fuzz", target, *size, "--seed", seed, "-o", trace, env=subject.noting(notes)
+            )
+            violation = answer.fields["violation"]
+            invariant = violation and violation["invariant"]
+            bug = subject.culprit(seed, invariant, notes) if invariant else UNKNOWN
+        if not invariant:
+            trace.unlink()
+        events, inputs = answer.fields["events"], answer.fields["inputs"]
+        fuzzed = Fuzzed(name, seed, invariant, bug, events, inputs, answer.core_s)
+        save(record, fuzzed)
+        return fuzzed
+
+    def replay_whole(self, times: int, failure: Fuzzed) -> Replayed:
+        record = self.path(failure, "whole.json")
+        replayed = load(record, Replayed) or self._replay(self._trace_of(failure), times)
+        save(record, replayed)
+        return replayed
+
+    def minimize(self, options: list[str], failure: Fuzzed) -> Searched:
+        record = self.path(failure, "search.json")
+        if done := load(record, Searched):
+            return done
+        record.parent.mkdir(parents=True, exist_ok=True)
+        result, jobs = self.path(failure, "result"), len(os.sched_getaffinity(0))
+        answer = self._ask(
+            "minimize", self._trace_of(failure), "-o", result, "--jobs", jobs, *options
+        )
+        fields = answer.fields
+        searched = Searched(
+            is_certified=fields["certificate"] is not None,
+            reason=fields.get("reason") or "",
+            inputs=fields["inputs"],
+            orderings=fields["orderings"],
+            replays=fields["replays"],
+            seconds=answer.seconds,
+            core_s=answer.core_s,
+            form=fields.get("form"),
+        )
+        save(record, searched)
+        return searched
+
+    def audit(self, failure: Fuzzed) -> Audited:
+        record, result = self.path(failure, "audit.json"), self.path(failure, "result")
+        if done := load(record, Audited):
+            return done
+        subject = SUBJECTS[failure.subject]
+        with tempfile.TemporaryDirectory() as scratch_name:
+            scratch = Path(scratch_name)
+            further = self._replay(result, FURTHER_REPLAYS, env=subject.noting(scratch / "notes"))
+            bug = subject.culprit(failure.seed, failure.invariant or "", scratch / "notes")
+            without_bug = None
+            if bug != UNKNOWN:
+                mended = subject.write_target(scratch / "mended", failure.seed, without=bug)
+                without_bug = self._replay(result, REPLAYS_WITHOUT_BUG, "--target", mended)
+            failing = self._run_export(failure, result, scratch)
+            switches = len(json.loads((scratch / "topology.json").read_text())["switches"])
+        audited = Audited(further, bug, switches, EXPORT_RUNS, failing, without_bug)
+        save(record, audited)
+        return audited
+
+    def _run_export(self, failure: Fuzzed, result: Path, scratch: Path) -> int:
+        target = SUBJECTS[failure.subject].write_target(scratch / "target", failure.seed)
+        scenario, topology = scratch / "scenario.jsonl", scratch / "topology.json"
+        self._ask("export", result, "--format", "scenario", "-o", scenario)
+        self._ask("export", result, "--format", "topology", "-o", topology)
+        failing = 0
+        for _ in range(EXPORT_RUNS):
+            run = self._ask("record", target, "--topology", topology, "--scenario", scenario)
+            violation = run.fields["violation"]
+            failing += violation is not None and violation["invariant"] == failure.invariant
+        return failing
+
+    def _replay(
+        self, trace: Path, times: int, *options: object, env: dict[str, str] | None = None
+    ) -> Replayed:
+        with tempfile.TemporaryDirectory() as logs:
+            answer = self._ask("replay", trace, "--times", times, "--logs", logs, *options, env=env)
+        counts = (answer.fields[key] for key in ("replays", "reproduced", "inconclusive"))
+        replays, reproduced, inconclusive = counts
+        return Replayed(replays, reproduced, inconclusive, answer.core_s)
+
+    def _trace_of(self, failure: Fuzzed) -> Path:
+        return self.folder / f"{failure.name}.trace"
+
+    def _ask(self, *words: object, env: dict[str, str] | None = None) -> Answer:
+        command = [str(word) for word in (self.winnow, *words, "--json")]
+        began_s, began_core_s = time.monotonic(), _children_core_s()
+        run = subprocess.run(
+            command, capture_output=True, text=True, env=os.environ | (env or {}), check=False
+        )
+        if run.returncode not in _ANSWERS or not run.stdout:
+            raise CommandFailedError(f"{' '.join(command)}: {run.returncode}\n{run.stderr[-1500:]}")
+        seconds, core_s = time.monotonic() - began_s, _children_core_s() - began_core_s
+        return Answer(json.loads(run.stdout), round(seconds, 1), round(core_s, 1))
+
+
+def _children_core_s() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime

@@ -1,0 +1,119 @@
+"""The controllers that are fuzzed, and how to tell which of their bugs a failure is."""
+
+import json
+import re
+import shutil
+from collections import Counter
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from bench.corpus.catalogue import BUGS as KESTREL_BUGS
+from bench.second_controller.cases import Case
+
+TARGETS = Path(__file__).parents[2] / "targets"
+UNKNOWN = "unknown"
+
+
+@dataclass(frozen=True)
+class PlantedBug:
+    invariant: str
+    inputs: int  # of its shortest trigger
+    is_random: bool = False  # planted to fire only now and then, whatever the order of events
+
+
+@dataclass(frozen=True)
+class Subject:
+    """A controller with no planted bug, on one topology."""
+
+    family: str  # the column of the tables
+    target_file: str  # under targets/
+    topology: str
+    events: int  # at most, in one run of the fuzzer
+    bugs: dict[str, PlantedBug] = field(default_factory=dict)
+
+    def write_target(self, folder: Path, seed: int, without: str | None = None) -> Path:
+        """The build that this seed is fuzzed on, perhaps with one bug switched off."""
+        return TARGETS / self.target_file
+
+    def noting(self, notes: Path) -> dict[str, str]:
+        """The environment in which the controller notes its bugs in this file."""
+        return {}
+
+    def culprit(self, seed: int, invariant: str, notes: Path) -> str:
+        return UNKNOWN
+
+
+@dataclass(frozen=True)
+class NotingSubject(Subject):
+    """Has all its bugs on at once, in PREFIX_BUGS, and notes in PREFIX_NOTES which fired."""
+
+    prefix: str = ""
+
+    def write_target(self, folder: Path, seed: int, without: str | None = None) -> Path:
+        original = TARGETS / self.target_file
+        if without is None:
+            return original
+        shutil.copytree(original.parent, folder, dirs_exist_ok=True)
+        others = ",".join(bug for bug in self.bugs if bug != without)
+        variable = f"{self.prefix}_BUGS"
+        text = re.sub(f'{variable} = "all"', f'{variable} = "{others}"', original.read_text())
+        (folder / original.name).write_text(text)
+        return folder / original.name
+
+    def noting(self, notes: Path) -> dict[str, str]:
+        return {f"{self.prefix}_NOTES": str(notes)}
+
+    def culprit(self, seed: int, invariant: str, notes: Path) -> str:
+        """The bug that most often did lasting harm to this invariant. Of equals, the latest."""
+        harm: Counter[str] = Counter()
+        lines = notes.read_text().splitlines() if notes.exists() else []
+        for note in map(json.loads, reversed(lines)):
+            if self.bugs[note["bug"]].invariant == invariant:
+                harm[note["bug"]] += 1 if note["what"] == "fired" else -1
+        lasting = +harm
+        return lasting.most_common(1)[0][0] if lasting else UNKNOWN
+
+
+@dataclass(frozen=True)
+class Heron(Subject):
+    """Keeps no notes, so each run has one bug on. The seed chooses it, and Heron's options."""
+
+    def write_target(self, folder: Path, seed: int, without: str | None = None) -> Path:
+        bug = self._bug_of(seed)
+        case = Case(bug, self.topology, noise_inputs=0, seed=seed // len(self.bugs))
+        return case.write_target(folder, [] if bug == without else [bug])
+
+    def culprit(self, seed: int, invariant: str, notes: Path) -> str:
+        bug = self._bug_of(seed)
+        return bug if self.bugs[bug].invariant == invariant else UNKNOWN
+
+    def _bug_of(self, seed: int) -> str:
+        return list(self.bugs)[seed % len(self.bugs)]
+
+
+_KESTREL = {
+    name: PlantedBug(bug.invariant, bug.minimum_inputs, bug.is_flaky)
+    for name, bug in KESTREL_BUGS.items()
+}
+# `spent-guards` needs a reload, which heron.toml does not offer to the fuzzer.
+_HERON = {
+    "cached-trees": PlantedBug("blackhole", 2),
+    "retired-group": PlantedBug("blackhole", 2),
+    "late-sweep": PlantedBug("blackhole", 2),
+    "single-claim": PlantedBug("one-master", 2),
+    "torn-write": PlantedBug("crash", 3),
+    "thin-digest": PlantedBug("blackhole", 2),
+    "early-move": PlantedBug("isolation", 2),
+    "stale-barrier": PlantedBug("blackhole", 4, is_random=True),
+}
+
+SUBJECTS: dict[str, Subject] = {
+    "kestrel16": NotingSubject(
+        "sample", "kestrel/buggy.toml", "fat-tree:16", 200_000, _KESTREL, "KESTREL"
+    ),
+    "kestrel400": NotingSubject(
+        "sample", "kestrel/buggy.toml", "fat-tree:400", 200_000, _KESTREL, "KESTREL"
+    ),
+    "heron": Heron("sample", "heron/heron.toml", "fat-tree:16", 60_000, _HERON),
+    "faucet": Subject("real", "faucet/three-replicas.toml", "leaf-spine:6", 300_000),
+}

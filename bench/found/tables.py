@@ -1,0 +1,125 @@
+"""The figures, from whatever records a folder holds."""
+
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
+
+from bench.found.records import Audited, Fuzzed, Replayed, Searched, failures_in, load
+from bench.found.steps import Bench
+from bench.found.subjects import SUBJECTS, UNKNOWN, PlantedBug
+
+
+class Row(NamedTuple):
+    failure: Fuzzed
+    whole: Replayed | None
+    searched: Searched | None
+    audited: Audited | None
+
+    @property
+    def bug(self) -> str:
+        """What the recording was, or else what the result is."""
+        is_noted = self.failure.bug != UNKNOWN
+        return self.failure.bug if is_noted or not self.audited else self.audited.bug
+
+    @property
+    def planted(self) -> PlantedBug | None:
+        return SUBJECTS[self.failure.subject].bugs.get(self.bug)
+
+
+def rows_of(bench: Bench) -> list[Row]:
+    return [
+        Row(
+            failure,
+            load(bench.path(failure, "whole.json"), Replayed),
+            load(bench.path(failure, "search.json"), Searched),
+            load(bench.path(failure, "audit.json"), Audited),
+        )
+        for failure in failures_in(bench.folder)
+    ]
+
+
+def print_tables(rows: list[Row]) -> None:
+    steady = [row for row in rows if not (row.planted and row.planted.is_random)]
+    print(f"{len(rows)} failures; {len(rows) - len(steady)} are of bugs planted to be random.\n")
+    by_subject = _grouped(steady, lambda row: row.failure.subject)
+    by_family = _grouped(steady, lambda row: f"all {SUBJECTS[row.failure.subject].family}")
+    columns = {name: _figures(group) for name, group in (by_subject | by_family).items()}
+    measures = next(iter(columns.values()), {})
+    _print_table(
+        ["", *columns], [[name, *(each[name] for each in columns.values())] for name in measures]
+    )
+    by_bug = _grouped(rows, lambda row: f"{row.failure.subject} {row.bug}")
+    lines = [[name, *_figures(group).values()] for name, group in by_bug.items()]
+    _print_table(["Bug", *measures], lines)
+
+
+def _figures(rows: list[Row]) -> dict[str, str]:
+    wholes = [row.whole for row in rows if row.whole]
+    searches = [row.searched for row in rows if row.searched]
+    sizes = [(each.inputs or 0, each.orderings or 0) for each in searches if each.is_certified]
+    audits = [row.audited for row in rows if row.audited]
+    mended = [each.without_bug for each in audits if each.without_bug]
+    noted = [(row.failure.bug, row.audited.bug) for row in rows if row.audited]
+    triggers = [
+        (row.searched.inputs, row.planted.inputs)
+        for row in rows
+        if row.planted and row.searched and row.searched.inputs is not None
+    ]
+    return {
+        "Failures": str(len(rows)),
+        "Whole replays that hit": _hits(wholes),
+        "Certified": _share(each.is_certified for each in searches),
+        "Back in 18 of 20": _share(each.further.reproduced >= 18 for each in audits),
+        "Export in 4 of 5": _share(each.exports_failing >= 4 for each in audits),
+        "At most 4 orderings": _share(orderings <= 4 for _, orderings in sizes),
+        "Hits with the bug off": _hits(mended),
+        "The recorded bug": _share(was == now for was, now in noted if UNKNOWN not in (was, now)),
+        "No more inputs than planted": _share(found <= planted for found, planted in triggers),
+        "At most 12 events": _share(sum(size) <= 12 for size in sizes),
+        "Forms for each bug; mixed": _forms(rows),
+        "Switches (median, most)": _spread([each.switches for each in audits]),
+        "Replays": _spread([each.replays for each in searches]),
+        "Seconds": _spread([each.seconds for each in searches]),
+        "CPU seconds": _spread([each.core_s for each in searches]),
+    }
+
+
+def _forms(rows: list[Row]) -> str:
+    bugs_by_form = defaultdict(set)
+    for row in rows:
+        if row.searched and row.searched.form and row.audited and row.audited.bug != UNKNOWN:
+            bugs_by_form[row.searched.form].add(row.audited.bug)
+    bugs = Counter(bug for each in bugs_by_form.values() for bug in each)
+    mixed = sum(len(each) > 1 for each in bugs_by_form.values())
+    return f"{bugs.total() / len(bugs):.2f}; {mixed}" if bugs else "-"
+
+
+def _hits(batches: Sequence[Replayed]) -> str:
+    return _out_of(sum(each.reproduced for each in batches), sum(each.replays for each in batches))
+
+
+def _share(answers: Iterable[bool]) -> str:
+    counts = Counter(answers)
+    return _out_of(counts[True], counts.total())
+
+
+def _out_of(some: int, total: int) -> str:
+    return f"{some}/{total} ({some / total:.0%})" if total else "-"
+
+
+def _spread(values: Sequence[float]) -> str:
+    return f"{statistics.median(values):.0f}, {max(values):.0f}" if values else "-"
+
+
+def _grouped(rows: list[Row], key: Callable[[Row], str]) -> dict[str, list[Row]]:
+    groups = defaultdict(list)
+    for row in rows:
+        groups[key(row)].append(row)
+    return dict(sorted(groups.items()))
+
+
+def _print_table(heads: list[str], lines: list[list[str]]) -> None:
+    for cells in (heads, ["---"] * len(heads), *lines):
+        print(f"| {' | '.join(cells)} |")
+    print()

@@ -1,0 +1,24 @@
+import json
+from pathlib import Path
+
+from bench.found.subjects import SUBJECTS, UNKNOWN
+from winnow.trace.target_file import load_target
+
+
+def test_the_culprit_is_the_bug_whose_harm_to_that_invariant_lasted(tmp_path: Path) -> None:
+    notes = [
+        ("lost-update", "fired"),
+        ("damping-expiry", "fired"),
+        ("damping-expiry", "mended"),
+        ("assumed-master", "fired"),
+    ]
+    path = tmp_path / "notes"
+    path.write_text("".join(json.dumps({"bug": bug, "what": what}) + "\n" for bug, what in notes))
+    assert SUBJECTS["kestrel16"].culprit(1, "blackhole", path) == "lost-update"
+    assert SUBJECTS["kestrel16"].culprit(1, "loop", path) == UNKNOWN
+
+
+def test_a_mended_build_lacks_that_bug_and_no_other(tmp_path: Path) -> None:
+    subject = SUBJECTS["kestrel16"]
+    mended = load_target(subject.write_target(tmp_path, 1, without="tenth-move"))
+    assert set(mended.env["KESTREL_BUGS"].split(",")) == set(subject.bugs) - {"tenth-move"}
