@@ -47,7 +47,7 @@ class _Buffer:
         self.orders = self._queues.orders
         self.parts: Parts | None = None
 
-    def sent(self, position: int, channel: Channel, data: bytes) -> Fate:
+    def sent(self, position: int, channel: Channel, data: bytes, label: str = "") -> Fate:
         source, dest = channel.source, channel.dest
         name, is_chatter, _ = self._sorter.of_message(source, dest, data, self._now_s)
         if is_chatter or self.parts is None:

@@ -9,7 +9,7 @@ from bench.corpus.cast import choose_cast
 from bench.corpus.noise import Noise
 from winnow.trace.events import Input
 from winnow.trace.file import read_trace
-from winnow.trace.lines import RECOVERY_OF
+from winnow.trace.kinds import RECOVERY_OF
 from winnow.trace.topology_file import load_topology
 
 

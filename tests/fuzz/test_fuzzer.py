@@ -9,10 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from winnow.fuzz.fuzzer import Fuzzer
+from winnow.fuzz.mix import DEFAULT_WEIGHTS
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Fate, Input, Message, Record, StateChange
 from winnow.trace.generators import generate
-from winnow.trace.lines import FAULT_KINDS, RECOVERY_OF, Line
+from winnow.trace.kinds import FAULT_KINDS, RECOVERY_OF
+from winnow.trace.lines import Line
 from winnow.trace.openflow_types import TYPE_NUMBERS
 from winnow.trace.scenario import format_line, load_scenario
 from winnow.trace.target import Peers, Target
@@ -116,7 +118,10 @@ def test_a_majority_and_every_channel_are_up_at_each_settle(replicas: int) -> No
 
 def test_every_kind_of_fault_comes_and_most_overlap_with_another() -> None:
     bursts = usual_run("fat-tree:100")
-    assert {line.do for line in lines_of(bursts)} >= {*FAULT_KINDS, *RECOVERY_OF.values()}
+    assert {line.do for line in lines_of(bursts)} >= {
+        *DEFAULT_WEIGHTS,
+        *(RECOVERY_OF.get(kind, kind) for kind in DEFAULT_WEIGHTS),
+    }
     overlaps = [bool(outages) for line, outages in with_outages(bursts) if line.do in FAULT_KINDS]
     assert sum(overlaps) > len(overlaps) / 2
 

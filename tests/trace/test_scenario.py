@@ -40,6 +40,24 @@ IN_WORDS = {
     '{"do": "hold", "switch": 7, "direction": "to-switch", "type": "FLOW_MOD", "replica": 0}': (
         "the next FLOW_MOD from replica 0 to switch 7 is held"
     ),
+    '{"do": "port-down", "switch": 2, "port": 3}': "edge port 2:3 goes down",
+    '{"do": "port-up", "switch": 2, "port": 3}': "edge port 2:3 comes up",
+    '{"do": "controller-wipe", "replica": 1, "process": "etcd"}': (
+        "process etcd of replica 1 restarts with an empty state folder"
+    ),
+    '{"do": "partition", "replica": 0, "peer": "old", "way": "out", "channel": "raft"}': (
+        'replica 0 is cut off from replica "old" (only what it sends on channel "raft")'
+    ),
+    '{"do": "channel-reset", "replica": 0, "peer": 0}': (
+        "replica 0 loses its connections to its own processes"
+    ),
+    '{"do": "channel-slow", "switch": 1, "replica": 0, "delay": 0.2}': (
+        "messages take 0.2 s between replica 0 and switch 1"
+    ),
+    '{"do": "channel-restore", "replica": 0}': (
+        "messages are fast again between replica 0 and its peers"
+    ),
+    '{"do": "hold", "channel": "store"}': "the next store message is held",
     '{"do": "release"}': "any held message is released",
     '{"do": "host-move", "host": "h1", "switch": 2, "port": 4}': "host h1 moves to port 2:4",
     '{"do": "host-send", "host": "h1", "to": "h2"}': "host h1 sends a frame to h2",

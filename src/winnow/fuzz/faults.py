@@ -15,7 +15,8 @@ from msgspec.structs import replace
 
 from winnow.fuzz.mix import REPLICA_FAULTS, Phase, draw_phase, usable_weights
 from winnow.fuzz.terrain import Terrain
-from winnow.trace.lines import RECOVERY_OF, Action, Line, ReplicaName, Selector
+from winnow.trace.kinds import RECOVERY_OF
+from winnow.trace.lines import Action, Line, ReplicaName, Selector
 from winnow.trace.target import Target
 from winnow.trace.topology import EdgePort, Topology
 

@@ -9,7 +9,8 @@ import random
 from dataclasses import dataclass
 
 from winnow.trace.errors import BadInputError
-from winnow.trace.lines import FAULT_KINDS, Action
+from winnow.trace.kinds import FAULT_KINDS
+from winnow.trace.lines import Action
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 
@@ -58,6 +59,7 @@ def usable_weights(target: Target, topology: Topology) -> dict[Action, float]:
     weights = {
         kind: weight
         for kind in FAULT_KINDS
+        if kind in DEFAULT_WEIGHTS
         if (weight := target.fuzz_weights.get(kind, DEFAULT_WEIGHTS[kind])) > 0
         and is_possible.get(kind, True)
     }

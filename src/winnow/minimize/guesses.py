@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from winnow.minimize.history import REPLICAS, Step, link_name
-from winnow.trace.lines import RECOVERY_OF
+from winnow.trace.kinds import RECOVERY_OF
 from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation, Witness
 

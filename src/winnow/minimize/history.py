@@ -3,7 +3,8 @@
 from dataclasses import dataclass
 
 from winnow.trace.events import Caught, Input, Settle, Trace
-from winnow.trace.lines import FAILURE_OF, RECOVERY_OF, Action, Line, Selector
+from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF
+from winnow.trace.lines import Action, Line, Selector
 
 # The replicas count as one thing, since they take over from each other.
 REPLICAS = "replicas"

@@ -95,7 +95,7 @@ class Gate:
 
     # What the testbed tells it.
 
-    def sent(self, position: int, channel: Channel, data: bytes) -> Fate:
+    def sent(self, position: int, channel: Channel, data: bytes, label: str = "") -> Fate:
         if not self._is_listening:
             return self._queues.admit(position, channel)
         source, dest = channel.source, channel.dest

@@ -5,7 +5,8 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from winnow.trace.events import Node
-from winnow.trace.lines import FAILURE_OF, RECOVERY_OF, Action, Line, ReplicaName, Selector
+from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF
+from winnow.trace.lines import Action, Line, ReplicaName, Selector
 from winnow.trace.selecting import renamed_line, renamed_selector
 
 

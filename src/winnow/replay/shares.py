@@ -8,7 +8,8 @@ from collections import Counter
 
 from winnow.replay.fields import openflow_type
 from winnow.trace.events import Input, Message, Node, Settle, Trace
-from winnow.trace.lines import FAILURE_OF, RECOVERY_OF, Action, ReplicaName
+from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF
+from winnow.trace.lines import Action, ReplicaName
 
 _LIONS_SHARE = 0.75
 

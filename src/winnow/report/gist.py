@@ -22,7 +22,8 @@ from msgspec import Meta, Struct
 from winnow.report.shape import effects_of, message_of, shape_of_effects
 from winnow.report.stack import stack_of
 from winnow.trace.events import Caught, Input, Message, Settle, Trace
-from winnow.trace.lines import FAILURE_OF, Action
+from winnow.trace.kinds import FAILURE_OF
+from winnow.trace.lines import Action
 from winnow.trace.openflow_types import type_of
 from winnow.trace.violation import Witness
 

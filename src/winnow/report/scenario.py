@@ -5,7 +5,8 @@ from msgspec.structs import replace
 from winnow.replay.driver import stored_plan
 from winnow.replay.shares import is_shared
 from winnow.trace.events import Caught, Input, Message, Record, Settle, Trace
-from winnow.trace.lines import FAILURE_OF, RECOVERY_OF, SETTLE, Action, Line, ReplicaName, Selector
+from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF
+from winnow.trace.lines import SETTLE, Action, Line, ReplicaName, Selector
 from winnow.trace.selecting import renamed_line, replica_of
 
 # A replay waits for a timer only until it fires, and the next run's may be slower.

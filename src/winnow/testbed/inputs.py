@@ -22,8 +22,10 @@ def act(testbed: Testbed, line: Line) -> bool:
             return testbed.start_replica(replica)
         case Line(do="controller-pause" | "controller-resume", replica=int(replica)):
             return testbed.replicas[replica].set_paused(line.do == "controller-pause")
-        case Line(do="partition" | "heal", replica=int(replica)):
-            return _set_member(testbed.exchange.partitioned, replica, line.do == "partition")
+        case Line(do="partition" | "channel-slow"):
+            return testbed.exchange.conditions.impose(line)
+        case Line(do="heal" | "channel-restore"):
+            return testbed.exchange.conditions.lift(line)
         case Line(do="channel-down" | "channel-up", switch=int(switch), replica=int(replica)):
             return _set_channel(testbed, switch, replica, line.do == "channel-up")
         case Line(do="host-move", host=str(host), switch=int(switch), port=int(port)):

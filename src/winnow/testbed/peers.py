@@ -5,16 +5,17 @@ tells both of its ends. While a replica is down, the ports that lead to it refus
 """
 
 import socket
-from collections.abc import Callable
 from functools import partial
+from itertools import count
 
 from winnow.testbed.dialing import Dial
 from winnow.testbed.exchange import Exchange
-from winnow.testbed.framing import MAX_MESSAGE_BYTES, Splitter
+from winnow.testbed.framing import MAX_MESSAGE_BYTES, SPLITTERS, Splitter
 from winnow.testbed.policy import Channel
 from winnow.testbed.poller import Poller, Wire
 from winnow.testbed.ports import LOOPBACK, Ports
 from winnow.testbed.recording import Recording
+from winnow.trace.events import Route
 
 _MAX_RELAYS = 2000
 
@@ -42,6 +43,7 @@ class PeerProxy:
         }
         self._listeners: dict[tuple[int, int], socket.socket] = {}
         self._relays: list[_Relay] = []
+        self.numbers = count()
 
     def addresses_for(self, caller: int) -> str:
         callees = range(len(self._peer_ports))
@@ -86,12 +88,10 @@ class PeerProxy:
 class _Flow:
     """One direction of a relay."""
 
-    def __init__(
-        self, proxy: PeerProxy, sender: int, receiver: int, write: Callable[[bytes], None]
-    ):
+    def __init__(self, proxy: PeerProxy, channel: Channel):
         self._proxy = proxy
         self._unframed = b""
-        self.channel = Channel(~sender, ~receiver, write)
+        self.channel = channel
         self.sender_is_done = False
         self.receiver_was_told = False
 
@@ -117,7 +117,8 @@ class _Flow:
 
     def pass_on_the_end(self, receiver: Wire) -> None:
         """A replica that sends and hangs up has still sent, so its messages go first."""
-        is_drained = not (self.channel.held or receiver.has_unsent)
+        is_in_transit = self._proxy.exchange.conditions.is_in_transit(self.channel)
+        is_drained = not (self.channel.held or is_in_transit or receiver.has_unsent)
         if self.sender_is_done and is_drained and not self.receiver_was_told:
             receiver.end_writing()
             self.receiver_was_told = True
@@ -136,9 +137,31 @@ class _Relay:
         self.ends = ends
         self.is_open = True
         caller, callee = ends
+        number = next(proxy.numbers)
+        reset = self.close if proxy.split is SPLITTERS["opaque"] else None
         self._flows = (
-            _Flow(proxy, caller, callee, lambda data: self._wires[1].write(data)),
-            _Flow(proxy, callee, caller, lambda data: self._wires[0].write(data)),
+            _Flow(
+                proxy,
+                Channel(
+                    ~caller,
+                    ~callee,
+                    lambda data: self._wires[1].write(data),
+                    0,
+                    Route("peer", "controller", "controller", number, False),
+                    reset,
+                ),
+            ),
+            _Flow(
+                proxy,
+                Channel(
+                    ~callee,
+                    ~caller,
+                    lambda data: self._wires[0].write(data),
+                    0,
+                    Route("peer", "controller", "controller", number, True),
+                    reset,
+                ),
+            ),
         )
 
     def tend(self) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from winnow.trace.events import Fate, Node, StateChange
+from winnow.trace.events import Fate, Node, Route, StateChange
 
 
 @dataclass(eq=False, slots=True)
@@ -15,6 +15,11 @@ class Channel:
     dest: Node
     deliver: Callable[[bytes], None]
     held: int = 0  # how many of its messages are waiting
+    route: Route | None = None  # None for OpenFlow
+    # Of a stream that can lose nothing, like HTTP/2: resets the connection, and closes the channel.
+    # That is what the loss of one of its messages comes to.
+    reset: Callable[[], None] | None = None
+    is_open: bool = True
 
 
 @dataclass(slots=True)
@@ -37,7 +42,7 @@ class Policy(Protocol):
 
     orders: Orders
 
-    def sent(self, position: int, channel: Channel, data: bytes) -> Fate: ...
+    def sent(self, position: int, channel: Channel, data: bytes, label: str = "") -> Fate: ...
 
     def state_changed(self, position: int, change: StateChange) -> None: ...
 

@@ -113,7 +113,8 @@ def is_violated(testbed: Testbed) -> bool:
 
 
 def _is_judged(testbed: Testbed) -> bool:
-    return not testbed.cut_channels and testbed.has_majority()
+    is_hindered = testbed.cut_channels or testbed.exchange.conditions.is_slow
+    return not is_hindered and testbed.has_majority()
 
 
 def _lacks_master(testbed: Testbed) -> bool:

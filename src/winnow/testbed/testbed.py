@@ -53,7 +53,9 @@ class Testbed:
         self.network: Network = make_network(target, topology, options, resources)
         self.poller = resources.enter_context(closing(Poller()))
         self.quiet = Quiet(target.check.grace_s / 2, target.check.quiet_s)
-        self.exchange = Exchange(self.poller, recording, self.network, self.quiet, policy)
+        self.exchange = Exchange(
+            self.poller, recording, self.network, self.quiet, policy, "controller"
+        )
         self._policy = policy
         self._resources = resources
         self._build_replicas(options)
@@ -177,6 +179,7 @@ class Testbed:
         if network.next_expiry_s <= now_s:
             network.expire(now_s)
             self.exchange.send_from_switches(self.recording.next_position - 1)
+        self.exchange.take_arrivals()
         has_acted = self.exchange.follow_orders() or bool(self.poller.unflushed)
         self.poller.flush()
         self._peers.tend()
@@ -268,12 +271,13 @@ class Testbed:
     def is_healthy(self, number: int) -> bool:
         """Whether the replica is running, and can reach both its peers and the switches."""
         is_connected = self.control_ports[number].has_any
-        is_partitioned = number in self.exchange.partitioned and len(self.replicas) > 1
+        is_partitioned = self.exchange.conditions.is_cut_off(number) and len(self.replicas) > 1
         return self.replicas[number].is_running and is_connected and not is_partitioned
 
     def is_whole(self) -> bool:
-        return not self.cut_channels and all(map(self.is_healthy, range(len(self.replicas))))
+        is_clear = not (self.cut_channels or self.exchange.conditions.are_any)
+        return is_clear and all(map(self.is_healthy, range(len(self.replicas))))
 
     def has_majority(self) -> bool:
-        healthy = sum(self.is_healthy(number) for number in range(len(self.replicas)))
-        return 2 * healthy > len(self.replicas)
+        healthy = frozenset(filter(self.is_healthy, range(len(self.replicas))))
+        return 2 * self.exchange.conditions.most_connected(healthy) > len(self.replicas)

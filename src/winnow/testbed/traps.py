@@ -42,15 +42,17 @@ class Traps:
     def disarm(self) -> None:
         self._armed = []
 
-    def sent(self, position: int, channel: Channel, data: bytes) -> Fate:
-        trap = self._spring(position, channel, data) if self._armed else None
+    def sent(self, position: int, channel: Channel, data: bytes, label: str = "") -> Fate:
+        trap = self._spring(position, channel, data, label) if self._armed else None
         if trap and trap.is_drop:
             return Fate.LOST
         return self._queues.admit(position, channel, trap)
 
-    def _spring(self, position: int, channel: Channel, data: bytes) -> _Trap | None:
+    def _spring(self, position: int, channel: Channel, data: bytes, label: str) -> _Trap | None:
         for trap in self._armed:
-            if selects_message(trap.selector, channel.source, channel.dest, data):
+            if selects_message(
+                trap.selector, channel.source, channel.dest, data, channel.route, label
+            ):
                 self._armed.remove(trap)
                 if not trap.is_drop:
                     self._holding.append(trap)

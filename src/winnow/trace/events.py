@@ -2,7 +2,7 @@
 
 A record is known by its position in the trace. The causal order is the order of sends and
 deliveries at each node, joined by the messages; a record's `cause` is the latest thing that had
-reached its sender.
+reached the process that sent it.
 """
 
 from collections.abc import Sequence
@@ -17,6 +17,7 @@ from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation
 
 # A switch is its datapath id, and replica N is ~N, so that one integer names either.
+# A machine that is no replica, such as a chassis, counts on from the last replica.
 Node = int
 
 NO_CAUSE = -1
@@ -28,18 +29,34 @@ class Fate(IntEnum):
     LOST = 2
 
 
+class Route(Struct, array_like=True, gc=False, frozen=True):
+    """Which of the target's own connections a message took. Order holds within one only."""
+
+    channel: str  # the name of the port that was called
+    sender: str  # names of processes. The message's nodes say whose they are
+    receiver: str
+    connection: int  # numbered from 0 in the order in which they were made
+    is_reply: bool  # it goes from the process that was called to the one that called
+
+
 class _Record(Struct, array_like=True, gc=False, frozen=True):
     time_us: int  # since the run began
 
 
-class Message(_Record, tag=0, frozen=True):
-    """An OpenFlow message, or one between replicas, at the moment when Winnow saw it sent."""
+class Message(_Record, tag=0, frozen=True, omit_defaults=True):
+    """An OpenFlow message, or one between processes, at the moment when Winnow saw it sent.
+
+    Between two processes of one replica, such as a controller and its store, `source` is `dest`.
+    """
 
     source: Node
     dest: Node
     data: bytes  # as on the wire, framing included
     cause: int
     fate: Fate
+    route: Route | None = None  # None for OpenFlow
+    # What the framing knows of it and its bytes do not show, as in "DATA /etcdserverpb.KV/Txn".
+    label: str = ""
 
 
 class Outcome(_Record, tag=1, frozen=True):
@@ -54,6 +71,7 @@ class StateChange(_Record, tag=2, frozen=True):
     name: str
     groups: tuple[tuple[str, str], ...]
     cause: int
+    process: str = ""
 
 
 class Input(_Record, tag=3, frozen=True):

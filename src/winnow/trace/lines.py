@@ -1,4 +1,4 @@
-"""The lines of a scenario: inputs, and the settles between them."""
+"""The lines of a scenario: inputs, and the settles between them. kinds.py describes each kind."""
 
 from typing import Literal, get_args
 
@@ -9,14 +9,20 @@ Action = Literal[
     "link-up",
     "switch-down",
     "switch-up",
+    "port-down",
+    "port-up",
     "controller-crash",
     "controller-start",
     "controller-pause",
     "controller-resume",
+    "controller-wipe",
     "partition",
     "heal",
     "channel-down",
     "channel-up",
+    "channel-reset",
+    "channel-slow",
+    "channel-restore",
     "drop",
     "hold",
     "release",
@@ -28,23 +34,11 @@ Action = Literal[
 ACTIONS: tuple[Action, ...] = get_args(Action)
 
 Direction = Literal["to-switch", "to-controller"]
+# Of a one-way fault, as seen from its replica: what it sends, or what it is sent.
+Way = Literal["out", "in"]
 
 # A number, "master", "backup", or a name that an earlier line gave with "as".
 ReplicaName = int | str
-
-RECOVERY_OF: dict[Action, Action] = {
-    "link-down": "link-up",
-    "switch-down": "switch-up",
-    "controller-crash": "controller-start",
-    "controller-pause": "controller-resume",
-    "partition": "heal",
-    "channel-down": "channel-up",
-    "hold": "release",
-}
-
-# What the fuzzer can be given a weight for. A recovery comes with its failure.
-FAULT_KINDS: tuple[Action, ...] = (*RECOVERY_OF, "drop", "host-move", "host-send", "run")
-FAILURE_OF = {recovery: failure for failure, recovery in RECOVERY_OF.items()}
 
 
 class Selector(Struct, frozen=True, omit_defaults=True):
@@ -58,6 +52,7 @@ class Selector(Struct, frozen=True, omit_defaults=True):
     receiver: ReplicaName | None = None  # "to" in a file
     contains: str | None = None
     state: str | None = None
+    channel: str | None = None  # the name of one of the target's ports
 
 
 class Line(Struct, frozen=True, omit_defaults=True):
@@ -76,6 +71,12 @@ class Line(Struct, frozen=True, omit_defaults=True):
     wait_s: float = 0.0
     after: Selector | None = None
     within_s: float | None = None  # how long to wait for `after`, if not the whole grace
+    # These narrow a fault of a replica. Left out, each means "all".
+    process: str | None = None
+    peer: ReplicaName | None = None
+    way: Way | None = None
+    channel: str | None = None  # the name of one of the target's ports
+    delay_s: float | None = None  # of a slow channel; "delay" in a file
 
 
 SETTLE = Line("settle")

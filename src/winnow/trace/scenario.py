@@ -11,37 +11,16 @@ from msgspec import Struct, field, structs
 
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, convert, listing, read_text, suggestion
-from winnow.trace.lines import Action, Direction, Line, ReplicaName, Selector
+from winnow.trace.kinds import KINDS
+from winnow.trace.lines import Action, Direction, Line, ReplicaName, Selector, Way
 from winnow.trace.openflow_types import TYPE_NAMES
 from winnow.trace.placeholders import check_placeholders
 from winnow.trace.topology import Topology
 
 _ROLES = ("master", "backup")
-_SELECTOR_KEYS = ("switch", "direction", "type", "replica", "from", "to", "contains")
+_SELECTOR_KEYS = ("switch", "direction", "type", "replica", "from", "to", "contains", "channel")
 _COMMON_KEYS = ("do", "as", "id", "wait", "after", "within")
-_SELECTING: tuple[Action, ...] = ("drop", "hold", "release")
-
-REQUIRED_KEYS: dict[Action, tuple[str, ...]] = {
-    "link-down": ("a", "b"),
-    "link-up": ("a", "b"),
-    "switch-down": ("switch",),
-    "switch-up": ("switch",),
-    "controller-crash": ("replica",),
-    "controller-start": ("replica",),
-    "controller-pause": ("replica",),
-    "controller-resume": ("replica",),
-    "partition": ("replica",),
-    "heal": ("replica",),
-    "channel-down": ("switch", "replica"),
-    "channel-up": ("switch", "replica"),
-    "drop": (),
-    "hold": (),
-    "release": (),
-    "host-move": ("host", "switch", "port"),
-    "host-send": ("host", "to"),
-    "run": ("replica", "command"),
-    "settle": (),
-}
+_KEY_OF_FIELD = {"delay_s": "delay"}
 
 
 class _WrittenSelector(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -55,6 +34,7 @@ class _WrittenSelector(Struct, forbid_unknown_fields=True, omit_defaults=True):
     receiver: ReplicaName | None = field(default=None, name="to")
     contains: str | None = None
     state: str | None = None
+    channel: str | None = None
 
 
 class _WrittenLine(Struct, omit_defaults=True):
@@ -68,6 +48,11 @@ class _WrittenLine(Struct, omit_defaults=True):
     switch: int | None = None
     port: int | None = None
     replica: ReplicaName | None = None
+    process: str | None = None
+    peer: ReplicaName | None = None
+    way: Way | None = None
+    channel: str | None = None
+    delay_s: float | None = field(default=None, name="delay")
     command: tuple[str, ...] = ()
     alias: str | None = field(default=None, name="as")
     id: str | int | None = None
@@ -111,18 +96,20 @@ def _parse_line(text: str) -> Line:
     action = document.get("do")
     if not isinstance(action, str):
         raise FlawError((), 'the key "do" must name an input, as in {"do": "link-down", ...}')
-    if action not in REQUIRED_KEYS:
-        raise _flaw(f'there is no input "{action}"', suggestion(action, REQUIRED_KEYS))
-    own_keys = _SELECTOR_KEYS if action in _SELECTING else REQUIRED_KEYS[action]
+    if action not in KINDS:
+        raise _flaw(f'there is no input "{action}"', suggestion(action, KINDS))
+    kind = KINDS[action]
+    required = tuple(_KEY_OF_FIELD.get(name, name) for name in kind.required)
+    own_keys = _SELECTOR_KEYS if kind.has_selector else required + kind.optional
     for key in document:
         if key not in own_keys and key not in _COMMON_KEYS:
             raise _flaw(f'{action} takes no "{key}"', suggestion(key, own_keys + _COMMON_KEYS))
-    for key in REQUIRED_KEYS[action]:
+    for key in required:
         if key not in document:
-            needed = listing(f'"{name}"' for name in own_keys)
+            needed = listing(f'"{name}"' for name in required)
             raise _flaw(f'the key "{key}" is missing', f"{action} needs {needed}")
     selector = None
-    if action in _SELECTING:
+    if kind.has_selector:
         picked = {key: document.pop(key) for key in _SELECTOR_KEYS if key in document}
         selector = Selector(*structs.astuple(convert(picked, _WrittenSelector)))
     written = convert(document, _WrittenLine)
@@ -165,7 +152,13 @@ class _Checker:
     def check(self, line: Line) -> None:
         for switch in (line.a, line.switch):
             self._check_switch(switch)
-        self._check_replica(line.replica)
+        for replica in (line.replica, line.peer):
+            self._check_replica(replica)
+        if line.switch is not None and (line.peer, line.process, line.channel) != (None,) * 3:
+            raise _flaw(
+                "this line names both a switch and the traffic between processes",
+                'remove "switch", or else "peer", "process" and "channel"',
+            )
         for host in (line.host, line.to):
             if host is not None and host not in self._hosts:
                 raise _flaw(f'there is no host "{host}"', suggestion(host, self._hosts))
@@ -174,7 +167,7 @@ class _Checker:
                 f"there is no link between switches {line.a} and {line.b}",
                 f"switch {line.a} is linked to {listing(sorted(self._neighbours[line.a]))}",
             )
-        if line.do == "host-move" and (line.switch, line.port) not in self._edge_ports:
+        if line.port is not None and (line.switch, line.port) not in self._edge_ports:
             ports = sorted(port for switch, port in self._edge_ports if switch == line.switch)
             raise _flaw(
                 f"port {line.port} of switch {line.switch} is no edge port",
@@ -184,8 +177,9 @@ class _Checker:
             raise _flaw("the command is empty", "list the program and its arguments")
         for word in line.command:
             check_placeholders(word, ())
-        for key, seconds in (("wait", line.wait_s), ("within", line.within_s or 0)):
-            if not 0 <= seconds < math.inf:
+        times = {"wait": line.wait_s, "within": line.within_s, "delay": line.delay_s}
+        for key, seconds in times.items():
+            if not 0 <= (seconds or 0) < math.inf:
                 raise _flaw(f'"{key}" is {seconds}', "give seconds, 0 or more")
         for selector in (line.selector, line.after):
             if selector:
@@ -225,14 +219,14 @@ class _Checker:
             raise _flaw(f'the target has no [[state]] "{state}"', suggestion(state, self._states))
         groups = [
             (selector.switch, selector.direction, selector.type),
-            (selector.sender, selector.receiver, selector.contains),
+            (selector.sender, selector.receiver, selector.contains, selector.channel),
             (selector.state,),
         ]
         if sum(any(value is not None for value in group) for group in groups) > 1:
             raise _flaw(
                 "this selector can match nothing",
-                'use "switch", "direction" and "type" for OpenFlow, or "from", "to" and '
-                '"contains" between replicas, or "state"',
+                'use "switch", "direction" and "type" for OpenFlow, or "from", "to", '
+                '"channel" and "contains" between replicas, or "state"',
             )
 
     def _learn_alias(self, line: Line, alias: str) -> None:

@@ -4,14 +4,21 @@ from collections.abc import Callable
 
 from msgspec.structs import astuple, replace
 
-from winnow.trace.events import Message, Node, Record, StateChange
+from winnow.trace.events import Message, Node, Record, Route, StateChange
 from winnow.trace.lines import Line, ReplicaName, Selector
 from winnow.trace.openflow_types import type_of
 
 Renaming = Callable[[ReplicaName], ReplicaName]
 
 
-def selects_message(selector: Selector, source: Node, dest: Node, data: bytes) -> bool:
+def selects_message(
+    selector: Selector,
+    source: Node,
+    dest: Node,
+    data: bytes,
+    route: Route | None = None,
+    label: str = "",
+) -> bool:
     if selector.state is not None:
         return False
     if source < 0 and dest < 0:
@@ -19,6 +26,7 @@ def selects_message(selector: Selector, source: Node, dest: Node, data: bytes) -
             not names_openflow(selector)
             and selector.sender in (None, ~source)
             and selector.receiver in (None, ~dest)
+            and selector.channel in (None, route and route.channel)
         )
     else:
         is_to_switch = source < 0
@@ -30,12 +38,15 @@ def selects_message(selector: Selector, source: Node, dest: Node, data: bytes) -
             and (selector.type is None or selector.type == type_of(data))
             and not names_peers(selector)
         )
-    return is_named and (selector.contains is None or selector.contains.encode() in data)
+    text = selector.contains
+    return is_named and (text is None or text.encode() in data or text in label)
 
 
 def selects(selector: Selector, record: Record) -> bool:
     if isinstance(record, Message):
-        return selects_message(selector, record.source, record.dest, record.data)
+        return selects_message(
+            selector, record.source, record.dest, record.data, record.route, record.label
+        )
     return (
         isinstance(record, StateChange)
         and selector.state == record.name
@@ -49,7 +60,7 @@ def names_openflow(selector: Selector) -> bool:
 
 
 def names_peers(selector: Selector) -> bool:
-    if selector.sender is not None or selector.receiver is not None:
+    if (selector.sender, selector.receiver, selector.channel) != (None, None, None):
         return True
     return selector.contains is not None and not names_openflow(selector)
 
@@ -78,6 +89,7 @@ def renamed_line(line: Line, rename: Renaming) -> Line:
     return replace(
         line,
         replica=None if line.replica is None else rename(line.replica),
+        peer=None if line.peer is None else rename(line.peer),
         selector=line.selector and renamed_selector(line.selector, rename),
         after=line.after and renamed_selector(line.after, rename),
     )

@@ -19,7 +19,7 @@ from winnow.trace.events import (
     Summary,
 )
 from winnow.trace.flaws import FlawError
-from winnow.trace.scenario import REQUIRED_KEYS
+from winnow.trace.kinds import KINDS
 from winnow.trace.target_file import check_target
 from winnow.trace.topology_file import check_topology
 
@@ -88,10 +88,9 @@ class RecordChecker:
                 return record.switch in self._switches and record.replica in self._replicas
             case Input(line=line) | Settle(line=line):
                 self._words += len(line.command)
-                is_whole = all(getattr(line, key) is not None for key in REQUIRED_KEYS[line.do])
-                return is_whole and all(
-                    0 <= seconds < math.inf for seconds in (line.wait_s, line.within_s or 0)
-                )
+                is_whole = all(getattr(line, key) is not None for key in KINDS[line.do].required)
+                times = (line.wait_s, line.within_s or 0, line.delay_s or 0)
+                return is_whole and all(0 <= seconds < math.inf for seconds in times)
         return True
 
 

@@ -11,7 +11,7 @@ from msgspec import Struct, field, structs
 
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
-from winnow.trace.lines import FAULT_KINDS
+from winnow.trace.kinds import FAULT_KINDS
 from winnow.trace.placeholders import check_placeholders
 from winnow.trace.positions import toml_line
 from winnow.trace.target import (

@@ -3,30 +3,9 @@
 import shlex
 
 from winnow.trace.events import Node
-from winnow.trace.lines import Action, Line, ReplicaName, Selector
+from winnow.trace.kinds import KINDS
+from winnow.trace.lines import Line, ReplicaName, Selector
 from winnow.trace.violation import Violation, Witness
-
-_PHRASES: dict[Action, str] = {
-    "link-down": "link {a}-{b} goes down",
-    "link-up": "link {a}-{b} comes up",
-    "switch-down": "switch {switch} goes down",
-    "switch-up": "switch {switch} comes up",
-    "controller-crash": "{replica} is killed",
-    "controller-start": "{replica} starts",
-    "controller-pause": "{replica} is paused",
-    "controller-resume": "{replica} resumes",
-    "partition": "{replica} is cut off from its peers",
-    "heal": "{replica} rejoins its peers",
-    "channel-down": "the channel between switch {switch} and {replica} goes down",
-    "channel-up": "the channel between switch {switch} and {replica} comes up",
-    "drop": "the next {selector} is dropped",
-    "hold": "the next {selector} is held",
-    "release": "any held {selector} is released",
-    "host-move": "host {host} moves to port {switch}:{port}",
-    "host-send": "host {host} sends a frame to {to}",
-    "run": "{replica} runs {command}",
-    "settle": "the network settles",
-}
 
 
 def describe_line(line: Line) -> str:
@@ -34,12 +13,16 @@ def describe_line(line: Line) -> str:
     replica = describe_replica(line.replica) if line.replica is not None else ""
     if line.alias and not isinstance(line.replica, int):
         replica += f' ("{line.alias}")'
-    text = _PHRASES[line.do].format(
+    if line.process:
+        replica = f"process {line.process} of {replica}"
+    text = KINDS[line.do].words.format(
         a=line.a,
         b=line.b,
         switch=line.switch,
         port=line.port,
         replica=replica,
+        peers=_other_side(line),
+        delay=f"{line.delay_s or 0:g} s",
         host=line.host,
         to=line.to,
         command=shlex.join(line.command),
@@ -52,6 +35,20 @@ def describe_line(line: Line) -> str:
     return f"{text}, after {' and '.join(conditions)}" if conditions else text
 
 
+def _other_side(line: Line) -> str:
+    """Of a fault on a replica's connections, as in "replica 1 (only what it sends)"."""
+    if line.switch is not None:
+        side = f"switch {line.switch}"
+    elif line.peer is None:
+        side = "all other processes" if line.process else "its peers"
+    else:
+        side = "its own processes" if line.peer == line.replica else describe_replica(line.peer)
+    limits = [{"out": "what it sends", "in": "what it is sent"}[line.way]] if line.way else []
+    if line.channel:
+        limits.append(f'on channel "{line.channel}"')
+    return f"{side} (only {' '.join(limits)})" if limits else side
+
+
 def describe_speed(speed: float) -> str:
     """To end a clause with; nothing for real time."""
     return "" if speed == 1 else f", with the controller's clock at {speed:g}x"
@@ -62,9 +59,9 @@ def describe_selector(selector: Selector) -> str:
     replica = None if selector.replica is None else describe_replica(selector.replica)
     if selector.state is not None:
         return _phrase(f'change of "{selector.state}"', ("at", replica))
-    if (selector.sender, selector.receiver, selector.contains) != (None, None, None):
+    if (selector.sender, selector.receiver, selector.contains, selector.channel) != (None,) * 4:
         return _phrase(
-            "peer message",
+            f"{selector.channel or 'peer'} message",
             ("from", None if selector.sender is None else describe_replica(selector.sender)),
             ("to", None if selector.receiver is None else describe_replica(selector.receiver)),
             ("containing", selector.contains and _quoted(selector.contains)),

@@ -1,0 +1,170 @@
+"""The partitions and slow channels in force, and the messages that they keep on their way. No I/O.
+
+They are the network's doing and not the policy's. A message that they keep is shown to the policy,
+and recorded, only once it has got through. So a replay needs to know nothing of them: it puts the
+same input in, and the same messages come late.
+
+A partition treats two kinds of stream differently:
+
+    partition replica 0;  0 sends A, B;  heal;  0 sends C
+
+    lossy (lines, say)        replica 1 gets C          A and B are recorded as lost
+    reliable (opaque, HTTP)   replica 1 gets A, B, C    as TCP would, by sending A and B again
+"""
+
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from winnow.testbed.policy import Channel
+from winnow.trace.kinds import KINDS, undo_of
+from winnow.trace.lines import Line
+
+# TCP too gives up on a connection that stays stalled, though by the clock.
+_MAX_STALLED_BYTES = 16 << 20
+
+
+class InTransit(NamedTuple):
+    sent_s: float
+    data: bytes
+    cause: int
+    label: str
+
+
+@dataclass
+class _Backlog:
+    messages: deque[InTransit] = field(default_factory=deque)
+    size_bytes: int = 0
+
+
+class Conditions:
+    def __init__(self) -> None:
+        # The lines that are in force, each under the recovery that would end just that one.
+        self._cuts: dict[Line | None, Line] = {}
+        self._delays: dict[Line | None, Line] = {}
+        self._backlogs: dict[Channel, _Backlog] = {}
+
+    @property
+    def are_any(self) -> bool:
+        return bool(self._cuts or self._delays or self._backlogs)
+
+    @property
+    def is_slow(self) -> bool:
+        return bool(self._delays)
+
+    def impose(self, failure: Line) -> bool:
+        """Takes a `partition` or a `channel-slow`. False if it changes nothing."""
+        in_force = self._delays if failure.do == "channel-slow" else self._cuts
+        key = undo_of(replace(failure, alias=None))
+        before, in_force[key] = in_force.get(key), failure
+        return before is None or before.delay_s != failure.delay_s
+
+    def lift(self, recovery: Line) -> bool:
+        """Ends all that the line names: a plain `heal` ends every partition of its replica."""
+        in_force = self._delays if recovery.do == "channel-restore" else self._cuts
+        ended = [key for key, failure in in_force.items() if _ends(recovery, failure)]
+        for key in ended:
+            del in_force[key]
+        return bool(ended)
+
+    def is_cut(self, channel: Channel) -> bool:
+        return any(affects(line, channel) for line in self._cuts.values())
+
+    def is_stalled(self, channel: Channel) -> bool:
+        return channel.reset is not None and self.is_cut(channel)
+
+    def loses(self, channel: Channel) -> bool:
+        return bool(self._cuts) and channel.reset is None and self.is_cut(channel)
+
+    def is_cut_off(self, replica: int) -> bool:
+        """From all of its peers, or from a part of itself."""
+        cuts = self._cuts.values()
+        return any(line.replica == replica and line.peer in (None, replica) for line in cuts)
+
+    def most_connected(self, replicas: frozenset[int]) -> int:
+        """The size of the largest group of these in which no two are cut apart, either way."""
+        for line in self._cuts.values():
+            if line.replica in replicas and line.peer in replicas:
+                ends = (line.replica, line.peer)
+                return max(self.most_connected(replicas - {end}) for end in ends)
+        return len(replicas)
+
+    def detain(self, channel: Channel, message: InTransit) -> bool:
+        """True if the message has to wait, in which case `arrivals` gives it later."""
+        if channel not in self._backlogs:
+            if not (self.is_stalled(channel) or self._delay_s(channel)):
+                return False
+            self._backlogs[channel] = _Backlog()
+        backlog = self._backlogs[channel]
+        backlog.messages.append(message)
+        backlog.size_bytes += len(message.data)
+        if backlog.size_bytes > _MAX_STALLED_BYTES and channel.reset:
+            channel.reset()
+        return True
+
+    def is_in_transit(self, channel: Channel) -> bool:
+        return channel in self._backlogs
+
+    def arrivals(self, now_s: float) -> Iterator[tuple[Channel, InTransit]]:
+        """What gets through now. The caller may send, and close channels, between two of them."""
+        for channel, backlog in list(self._backlogs.items()):
+            if self.is_stalled(channel):
+                continue
+            sent_by_s = now_s - self._delay_s(channel)
+            while backlog.messages and backlog.messages[0].sent_s <= sent_by_s:
+                message = backlog.messages.popleft()
+                backlog.size_bytes -= len(message.data)
+                yield channel, message
+            if not backlog.messages:
+                self._backlogs.pop(channel, None)
+
+    def closed(self, channel: Channel) -> None:
+        if backlog := self._backlogs.pop(channel, None):
+            backlog.messages.clear()
+
+    def _delay_s(self, channel: Channel) -> float:
+        slow = (line for line in self._delays.values() if affects(line, channel))
+        return max((line.delay_s or 0.0 for line in slow), default=0.0)
+
+
+def affects(line: Line, channel: Channel) -> bool:
+    """Whether a fault on a replica's connections takes this one in, in this direction."""
+    route = channel.route
+    if (line.switch is None) == (route is None):
+        return False
+    sender, receiver = (route.sender, route.receiver) if route else ("", "")
+    views = (
+        ("out", channel.source, sender, channel.dest),
+        ("in", channel.dest, receiver, channel.source),
+    )
+    return line.channel in (None, route and route.channel) and any(
+        line.way in (None, way)
+        and line.replica == ~near
+        and line.process in (None, process)
+        and _is_far_end(line, far)
+        for way, near, process, far in views
+    )
+
+
+def _is_far_end(line: Line, node: int) -> bool:
+    if line.switch is not None:
+        return node == line.switch
+    if line.peer is not None:
+        return ~node == line.peer
+    # A replica that is cut off as a whole is still one machine, whose processes reach each other.
+    return ~node != line.replica or (line.process, line.channel) != (None, None)
+
+
+def _ends(recovery: Line, failure: Line) -> bool:
+    names = [(recovery.replica, recovery.peer)]
+    if recovery.peer is not None and (recovery.way, recovery.process) == (None, None):
+        names.append((recovery.peer, recovery.replica))
+    others = (name for name in KINDS[recovery.do].optional if name != "peer")
+    return all(
+        getattr(recovery, name) in (None, getattr(failure, name)) for name in others
+    ) and any(
+        replica == failure.replica and peer in (None, failure.peer) for replica, peer in names
+    )
