@@ -35,10 +35,10 @@ from chaos.history import (
 )
 from chaos.webhook import Webhook
 from winnow.minimize.certificate import log_name, read_certificate
-from winnow.replay.sameness import same_violation
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input
 from winnow.trace.file import Cover, parse_cover, parse_trace
+from winnow.trace.sameness import same_violation
 
 WINNOW = (sys.executable, "-c", "from winnow.cli.main import main; main()")
 

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from winnow.replay.attempt import Subsequence
 from winnow.replay.bursts import Step
 from winnow.replay.parts import Parts
-from winnow.replay.sameness import same_violation
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.traps import Traps
 from winnow.trace.events import Trace
 from winnow.trace.lines import SETTLE, Selector
+from winnow.trace.sameness import same_violation
 from winnow.trace.violation import Violation
 
 

@@ -9,8 +9,8 @@ from typing import NamedTuple
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replay, Replayer
 from winnow.replay.plan import Plan
-from winnow.replay.sameness import same_violation
 from winnow.testbed.strain import Strain
+from winnow.trace.sameness import same_violation
 
 
 class Judgements(NamedTuple):

@@ -16,9 +16,9 @@ from bench.corpus import BUGS, kestrel
 from winnow.fuzz.campaign import fuzz
 from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
-from winnow.replay.sameness import same_violation
 from winnow.testbed.options import Options
 from winnow.trace.file import read_trace
+from winnow.trace.sameness import same_violation
 from winnow.trace.topology_file import load_topology
 
 

@@ -17,10 +17,10 @@ from bench.corpus import BUGS, Case, Note, noting, read_notes, without_bug
 from winnow.minimize.outline import outline_of
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
-from winnow.replay.sameness import same_violation
 from winnow.testbed.options import Options
 from winnow.trace.events import Trace
 from winnow.trace.file import read_trace
+from winnow.trace.sameness import same_violation
 from winnow.trace.violation import Violation
 
 DESIGNS = ("gate", "timing", "total-order", "exact", "loose", "humble")

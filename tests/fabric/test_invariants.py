@@ -31,6 +31,7 @@ def test_a_witness_names_the_hosts_the_path_and_the_entry(rig: Rig) -> None:
             hosts=("red1", "red2"),
             path=(Hop(1, EDGE), Hop(2, 1)),
             entry="table=0 priority=10 match=eth_dst=02:00:00:00:00:02 actions=output:8",
+            addressees=("red2",),
         ),
     )
 

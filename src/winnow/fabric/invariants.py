@@ -14,6 +14,7 @@ from winnow.trace.violation import Violation, Witness
 CustomInvariant = Callable[[NetworkView], str | None]
 
 MAX_WITNESSES = 32
+_MAX_ADDRESSEES = 32
 
 _FATES = {
     "dead-link": "is sent onto {place}, which is down",
@@ -134,4 +135,5 @@ def _witness(endings: dict[Pair, Ending]) -> Witness:
         hosts=pair if ending.host in ("", *pair) else (*pair, ending.host),
         path=ending.trail.hops(),
         entry="" if ending.rule is None else str(ending.rule),
+        addressees=tuple(sorted({addressee for _, addressee in endings})[:_MAX_ADDRESSEES]),
     )

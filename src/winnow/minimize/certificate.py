@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
 from winnow.replay.attempt import ATTEMPT, Attempt
-from winnow.replay.sameness import same_violation
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.sameness import same_violation
 
 CERTIFICATE = "certificate"
 

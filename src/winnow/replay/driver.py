@@ -14,7 +14,6 @@ from winnow.replay.gate import Gate, Go
 from winnow.replay.parts import Parts
 from winnow.replay.plan import PLAN, Ending, Plan
 from winnow.replay.planner import Planner
-from winnow.replay.sameness import same_violation
 from winnow.replay.slowing import slowed
 from winnow.replay.study import UNSETTLING, Study, study_of
 from winnow.testbed.errors import ControllerError
@@ -25,6 +24,7 @@ from winnow.testbed.strain import Strain, Usage
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.lines import SETTLE, Line
+from winnow.trace.sameness import same_violation
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 
@@ -153,6 +153,7 @@ class Replay:
 
     def play(self, run: Run, ample_s: Mapping[int, float]) -> None:
         self._run = run
+        run.sought = self._plan.violation
         testbed, gate = run.testbed, self.gate
         run.start()
         self._last_master = self._master()

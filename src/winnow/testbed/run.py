@@ -25,9 +25,10 @@ from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter
 from winnow.trace.lines import SETTLE, Action, Line
 from winnow.trace.output import OUTPUT, pack_output
+from winnow.trace.sameness import with_followed_first
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
-from winnow.trace.violation import Violation
+from winnow.trace.violation import Violation, fault_made_by
 
 _CUTS_OFF: frozenset[Action] = frozenset(("controller-crash", "controller-pause", "partition"))
 # After one of these, a pause in the controller's work may be a timeout or an election.
@@ -46,8 +47,10 @@ class Run:
         self._burst: list[Line] = []
         self._master_was_cut_off = False
         self._last_burst: list[tuple[int, Line]] = []  # outlasts the settles after it
+        self._makers: dict[tuple[str, str], int] = {}  # by the kind and place of a witness
         self._inputs = 0
         self.startup_s = 0.0
+        self.sought: Violation | None = None  # by a replay
         self._violation: Violation | None = None
         self.violation_seen_s: float | None = None
         self._was_starved = False
@@ -61,9 +64,12 @@ class Run:
         numbers, lines = zip(*self._last_burst, strict=True)
         switches = {line.switch or (line.selector and line.selector.switch) for line in lines}
         suspects = tuple(sorted(f"switch {switch}" for switch in switches if switch))
-        return replace(
-            violation, after_input=numbers[-1], since_input=numbers[0], suspects=suspects
+        witnesses = tuple(
+            replace(each, made_by=self._makers.get((each.kind, each.place)))
+            for each in violation.witnesses
         )
+        violation = Violation(violation.invariant, witnesses, numbers[-1], numbers[0], suspects)
+        return with_followed_first(self.sought, violation) if self.sought else violation
 
     @property
     def is_over(self) -> bool:
@@ -98,6 +104,8 @@ class Run:
         self._inputs += 1
         self._last_burst = [*(self._last_burst if self._burst else ()), (number, line)]
         self._burst.append(line)
+        if changed and (fault := fault_made_by(line)):
+            self._makers[fault] = number
         self._master_was_cut_off |= changed and line.do in _CUTS_OFF and line.replica == master
         inputs.finish(testbed, line)
 

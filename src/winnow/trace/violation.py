@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from winnow.trace.lines import Line
+
 
 class Hop(Struct, frozen=True, array_like=True):
     switch: int
@@ -19,6 +21,9 @@ class Witness(Struct, frozen=True, omit_defaults=True):
     hosts: tuple[str, ...] = ()  # the sender, the addressee, and any other host that was reached
     path: tuple[Hop, ...] = ()
     entry: str = ""  # the offending flow entry
+    addressees: tuple[str, ...] = ()  # all whose frames go wrong in this way, up to a bound
+    # The input that failed the dead link or switch, or that plugged the reached host in.
+    made_by: int | None = None
 
 
 class Violation(Struct, frozen=True, omit_defaults=True):
@@ -28,3 +33,12 @@ class Violation(Struct, frozen=True, omit_defaults=True):
     after_input: int | None = None
     since_input: int | None = None  # the first input of that one's burst
     suspects: tuple[str, ...] = ()  # the switches that the burst's inputs named, as places
+
+
+def fault_made_by(line: Line) -> tuple[str, str] | None:
+    """The kind and place of a witness that can only come about through this input."""
+    if line.do == "link-down" and line.a is not None and line.b is not None:
+        return "dead-link", f"link {min(line.a, line.b)}-{max(line.a, line.b)}"
+    if line.do == "switch-down":
+        return "dead-switch", f"switch {line.switch}"
+    return ("leak", f"port {line.switch}:{line.port}") if line.do == "host-move" else None
