@@ -5,7 +5,22 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
-from playwright.sync_api import Page, sync_playwright
+from playwright.sync_api import Page, ViewportSize, sync_playwright
+
+PHONE = ViewportSize(width=390, height=844)
+
+# A chart or a controller's log may scroll sideways within its own box. Nothing else may.
+_TOO_WIDE = """() => [...document.body.querySelectorAll("*")]
+    .filter(each => !each.closest("svg, pre, select"))
+    .filter(each => each.getBoundingClientRect().right > document.documentElement.clientWidth)
+    .map(each => each.outerHTML.slice(0, 80))"""
+
+
+def too_wide_in(page: Page) -> list[str]:
+    """The elements that reach past the window's edge, with everything unfolded."""
+    page.evaluate("document.querySelectorAll('details').forEach(each => each.open = true)")
+    found: list[str] = page.evaluate(_TOO_WIDE)
+    return found
 
 
 @contextmanager

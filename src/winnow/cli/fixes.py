@@ -1,6 +1,5 @@
 """`winnow fixed` and `winnow bisect`."""
 
-import hashlib
 import os
 import re
 import time
@@ -13,7 +12,7 @@ import typer
 
 from winnow.cli.jobs import at_the_farm
 from winnow.cli.output import JsonFlag, Status, example, finish, note, write_file
-from winnow.cli.runs import EnvOption, install_aloud, load_target_with
+from winnow.cli.runs import BuildOption, EnvOption, install_aloud, load_target_with
 from winnow.fixes.bisecting import Bisection
 from winnow.fixes.checking import Build, Finding, check_fix
 from winnow.fixes.comparable import comparable_build
@@ -66,6 +65,7 @@ def fixed(
         ),
     ] = None,
     env: EnvOption = None,
+    label: BuildOption = None,
     times: Annotated[
         int,
         typer.Option(
@@ -86,7 +86,7 @@ def fixed(
     from winnow.trace.file import read_trace
 
     began_s = time.monotonic()
-    target = load_target_with(target_path, env)
+    target = load_target_with(target_path, env, label)
     traces, bug_id = _traces_of(bug, as_json)
     if original is not None:
         traces["original"] = _failing(read_trace(original), str(original))
@@ -163,7 +163,7 @@ def _traces_of(bug: str, as_json: bool) -> tuple[dict[str, Trace], str | None]:
     from winnow.minimize.certificate import CERTIFICATE
     from winnow.trace.file import parse_trace, read_trace
 
-    if Path(bug).exists() or not re.fullmatch("[0-9a-f]{12,20}", bug):
+    if Path(bug).exists() or not re.fullmatch("[0-9a-f]{4,20}", bug):
         trace = _failing(read_trace(Path(bug)), bug)
         return {"minimal trace" if CERTIFICATE in trace.attachments else "trace": trace}, None
     with at_the_farm(as_json) as client:
@@ -280,9 +280,10 @@ def _tell_the_farm(bug: str, finding: Finding, target: Target) -> None:
     """The verdict stands whether or not this works, as with a token that may only read."""
     from winnow.farm.client import Client, FarmError
     from winnow.farm.triage.records import FixCheck
+    from winnow.trace.build import build_of
 
-    digest = hashlib.sha256(msgspec.msgpack.encode(target)).hexdigest()[:10]
-    check = FixCheck(finding.verdict, f"{target.name[:200]} {digest}", finding.reason[:1000])
+    build = build_of(target)
+    check = FixCheck(finding.verdict, build.label, finding.reason[:1000], build.digest)
     try:
         Client.from_environment().note_check(bug, check)
     except (FarmError, BadInputError) as error:

@@ -13,6 +13,7 @@ import typer
 
 from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
 from winnow.cli.runs import (
+    BuildOption,
     EnvOption,
     TargetArgument,
     TopologyOption,
@@ -58,6 +59,14 @@ def submit(
     trace: Annotated[Path, typer.Argument(metavar="TRACE")],
     key: KeyOption = None,
     minimize: Annotated[bool, typer.Option(help="Whether to give the trace a job.")] = True,
+    build: Annotated[
+        str,
+        typer.Option(
+            metavar="LABEL",
+            show_default=False,
+            help="A name for its build. Default: the one that it was recorded with.",
+        ),
+    ] = "",
     as_json: JsonFlag = False,
 ) -> None:
     """Save a trace on the farm, and have it minimized.
@@ -71,7 +80,7 @@ def submit(
     parse_cover(data, str(trace))
     key = key or uuid.uuid4().hex
     with at_the_farm(as_json, key) as client:
-        receipt = client.submit(data, key, minimize)
+        receipt = client.submit(data, key, minimize, build)
     text = f"Saved as trace {receipt.trace}."
     if receipt.job is not None:
         text += f"\nIts job is {receipt.job}; follow it with `winnow status {receipt.job} --wait`."
@@ -95,6 +104,7 @@ def campaign(
     ] = 1,
     weight: WeightOption = None,
     env: EnvOption = None,
+    build: BuildOption = None,
     key: KeyOption = None,
     as_json: JsonFlag = False,
 ) -> None:
@@ -108,9 +118,10 @@ def campaign(
     key = key or uuid.uuid4().hex
     if seed is None:
         seed = random.Random(key).randrange(10**9)  # the same, when the key is used to try again
-    target = with_weights(load_target_with(target_path, env), weight)
+    target = with_weights(load_target_with(target_path, env, build), weight)
     topology = load_topology(topology_spec)
     with at_the_farm(as_json, key) as client:
+        client.store_build(target, "campaign", key)
         jobs = client.start_campaign(CampaignRequest(target, topology, seed, events, count), key)
     text = f"{counted(count, 'run')} from seed {seed}:\n" + "\n".join(jobs)
     finish(text, {"jobs": jobs, "seed": seed, "key": key}, as_json)
@@ -148,11 +159,13 @@ def status(
 
 @app.command(epilog=example("winnow fetch 5c1e0a7b9d3f42e68a10 -o minimal.trace"))
 def fetch(
-    identifier: Annotated[str, typer.Argument(metavar="ID", help="Of a trace, or of a job.")],
+    identifier: Annotated[
+        str, typer.Argument(metavar="ID", help="Of a trace, a job or a bug, or its start.")
+    ],
     out: Annotated[Path, typer.Option("--output", "-o", metavar="PATH")],
     as_json: JsonFlag = False,
 ) -> None:
-    """Download a trace, or the best result of a job."""
+    """Download a trace, the best result of a job, or the smallest result of a bug."""
     with at_the_farm(as_json) as client:
         data = client.fetch(identifier)
     try:
@@ -177,6 +190,8 @@ def describe(job: Job) -> str:
     if job.campaign is not None:
         what = f"campaign on {job.target}, seed {job.campaign.seed}"
         found = f"; see job {job.found_job}" if job.found_job else ""
+    elif job.replaying is not None:
+        what, found = f"{counted(job.replaying.times, 'replay')} on {job.build or job.target}", ""
     else:
         best = "no result" if job.inputs is None else f"{job.inputs:,}"
         what = f"{job.invariant} in {job.target}, {counted(job.original_inputs or 0, 'input')}"

@@ -40,6 +40,12 @@ EnvOption = Annotated[
     ),
 ]
 
+BuildOption = Annotated[
+    str | None,
+    typer.Option(
+        "--build", metavar="LABEL", help="A name for this build. Default: the target's git commit."
+    ),
+]
 WeightOption = Annotated[
     list[str] | None,
     typer.Option(
@@ -60,6 +66,7 @@ def record(
     ],
     out: OutOption = None,
     env: EnvOption = None,
+    build: BuildOption = None,
     switch_processes: SwitchProcessesOption = "shared",
     as_json: JsonFlag = False,
 ) -> None:
@@ -72,7 +79,7 @@ def record(
     from winnow.trace.scenario import load_scenario
     from winnow.trace.topology_file import load_topology
 
-    target = load_target_with(target_path, env)
+    target = load_target_with(target_path, env, build)
     topology = load_topology(topology_spec)
     states = [state.name for state in target.states]
     lines = load_scenario(scenario, topology, target.replicas, states)
@@ -101,6 +108,7 @@ def fuzz(
     out: OutOption = None,
     weight: WeightOption = None,
     env: EnvOption = None,
+    build: BuildOption = None,
     switch_processes: SwitchProcessesOption = "shared",
     as_json: JsonFlag = False,
 ) -> None:
@@ -115,7 +123,7 @@ def fuzz(
     from winnow.testbed.options import Options
     from winnow.trace.topology_file import load_topology
 
-    target = with_weights(load_target_with(target_path, env), weight)
+    target = with_weights(load_target_with(target_path, env, build), weight)
     topology = load_topology(topology_spec)
     if seed is None:
         seed = secrets.randbelow(10**9)
@@ -144,11 +152,12 @@ def with_weights(target: Target, settings: list[str] | None) -> Target:
     return replace(target, fuzz_weights=target.fuzz_weights | weights)
 
 
-def load_target_with(path: Path, settings: list[str] | None) -> Target:
+def load_target_with(path: Path, settings: list[str] | None, build: str | None = None) -> Target:
+    from winnow.trace.build import labelled
     from winnow.trace.flaws import FlawError
     from winnow.trace.target_file import check_target, load_target
 
-    target = load_target(path)
+    target = labelled(load_target(path), path, build)
     for setting in settings or ():
         name, equals, value = setting.partition("=")
         if not equals:

@@ -8,10 +8,12 @@ import asyncio
 import sqlite3
 import uuid
 from collections.abc import Callable, Iterator
+from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
+from winnow.farm import ids
 from winnow.farm.jobs import Job
 from winnow.farm.shared_read import SharedRead
 from winnow.farm.store.interface import (
@@ -80,6 +82,18 @@ class Catalog:
 
     def get(self, job_id: str) -> Job | None:
         return self._look_up(job_id)[0]
+
+    def starting_with(self, short: str, column: Literal["job", "trace"]) -> list[str]:
+        """A few of the ids of jobs, or of their traces."""
+        query = f"SELECT DISTINCT {column} FROM jobs WHERE {column} BETWEEN ? AND ? LIMIT 5"
+        rows = self._database.execute(query, [short, f"{short}~"])
+        return ids.starting_with(short, (each for (each,) in rows))
+
+    def find(self, short: str) -> Job | None:
+        """By its id, or by the start of that."""
+        return self.get(short) or self.get(
+            ids.the_only(short, self.starting_with(short, "job")) or short
+        )
 
     def records(
         self, filters: dict[str, str], before: str | None, limit: int

@@ -14,19 +14,37 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
-from winnow.farm.api.shapes import CampaignReceipt, CampaignRequest, FarmView, JobPage, Problem
+from winnow.farm.api.shapes import (
+    AttemptList,
+    BuildListing,
+    BuildUse,
+    CampaignReceipt,
+    CampaignRequest,
+    FarmView,
+    FileName,
+    JobPage,
+    Problem,
+)
 from winnow.farm.history import History
 from winnow.farm.jobs import Job, Receipt
 from winnow.farm.store import pieces
 from winnow.farm.triage.records import (
     Bug,
     BugDetail,
+    BugEdit,
+    BugFilter,
     BugListing,
     FixCheck,
     MergeRequest,
+    ReplayRequest,
     SplitRequest,
+    StoredBuild,
+    Suspects,
 )
+from winnow.replay.attempt import Attempt
+from winnow.trace.build import Build
 from winnow.trace.errors import BadInputError
+from winnow.trace.target import Target
 
 PATIENCE_S = 60.0
 CHOOSE_WITHIN_S = 3.6
@@ -90,13 +108,32 @@ class Client:
         token = os.environ.get("WINNOW_TOKEN", "").strip()
         return cls(urls, token, os.environ.get("WINNOW_CA_FILE") or None)
 
-    def submit(self, trace: bytes, key: str | None = None, minimize: bool = True) -> Receipt:
-        query = {"key": key or uuid.uuid4().hex, "minimize": str(minimize).lower()}
+    def submit(
+        self, trace: bytes, key: str | None = None, minimize: bool = True, build: str = ""
+    ) -> Receipt:
+        """`build` is a label, in place of the one that the trace has."""
+        query = {"key": key or uuid.uuid4().hex, "minimize": str(minimize).lower(), "build": build}
         return _decode(self._request("POST", "/v1/traces", query, trace), Receipt)
 
     def start_campaign(self, request: CampaignRequest, key: str | None = None) -> list[str]:
         query, body = {"key": key or uuid.uuid4().hex}, msgspec.json.encode(request)
         return _decode(self._request("POST", "/v1/campaigns", query, body), CampaignReceipt).jobs
+
+    def store_build(self, target: Target, use: BuildUse, key: str | None = None) -> StoredBuild:
+        query, body = {"key": key or uuid.uuid4().hex, "use": use}, msgspec.json.encode(target)
+        return _decode(self._request("POST", "/v1/builds", query, body), StoredBuild)
+
+    def builds(self) -> list[StoredBuild]:
+        """Of every night and campaign, oldest first."""
+        return _decode(self._request("GET", "/v1/builds"), BuildListing).builds
+
+    def start_replays(self, request: ReplayRequest, key: str | None = None) -> Job:
+        query, body = {"key": key or uuid.uuid4().hex}, msgspec.json.encode(request)
+        return _decode(self._request("POST", "/v1/replays", query, body), Job)
+
+    def attempts(self, job: str) -> list[Attempt]:
+        path = f"/v1/jobs/{_segment(job)}/attempts"
+        return _decode(self._request("GET", path), AttemptList).attempts
 
     def status(self, job: str) -> Job:
         return _decode(self._request("GET", f"/v1/jobs/{_segment(job)}"), Job)
@@ -120,8 +157,11 @@ class Client:
     def farm(self) -> FarmView:
         return _decode(self._request("GET", "/v1/farm"), FarmView)
 
-    def bugs(self, since_unix_s: float | None = None) -> BugListing:
-        query = {} if since_unix_s is None else {"since_unix_s": str(since_unix_s)}
+    def bugs(
+        self, since_unix_s: float | None = None, wanted: BugFilter | None = None
+    ) -> BugListing:
+        fields = {"since_unix_s": since_unix_s, **msgspec.structs.asdict(wanted or BugFilter())}
+        query = {name: str(value) for name, value in fields.items() if value not in (None, "")}
         return _decode(self._request("GET", "/v1/bugs", query), BugListing)
 
     def bug(self, bug: str) -> BugDetail:
@@ -136,9 +176,17 @@ class Client:
     def note_check(self, bug: str, check: FixCheck, key: str | None = None) -> Bug:
         return self._decide(bug, "checks", check, key)
 
+    def edit(self, bug: str, edit: BugEdit, key: str | None = None) -> Bug:
+        return self._decide(bug, "edit", edit, key)
+
+    def note_suspects(self, bug: str, builds: Sequence[Build], key: str | None = None) -> Bug:
+        return self._decide(bug, "suspects", Suspects(tuple(builds)), key)
+
     def fetch(self, identifier: str) -> bytes:
-        """A trace's id gives that trace, and a job's gives its result."""
-        blob = identifier if pieces.is_blob_id(identifier) else self.status(identifier).file()
+        """A trace's id gives that trace, a job's its result, and a bug's its smallest result."""
+        blob = identifier
+        if not pieces.is_blob_id(blob):
+            blob = _decode(self._request("GET", f"/v1/files/{_segment(blob)}"), FileName).trace
         data = self._request("GET", f"/v1/traces/{blob}")
         if pieces.blob_id(data) != blob:
             raise RefusedError(f"{blob} was damaged on its way here (fetch it again)")

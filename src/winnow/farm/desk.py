@@ -16,19 +16,32 @@ from winnow.farm import history
 from winnow.farm.catalog import Catalog
 from winnow.farm.jobs import (
     CAMPAIGNS,
+    REPLAYS,
     Campaign,
     CampaignPlan,
     Job,
     NotFoundError,
     Receipt,
+    Replaying,
     group_of,
     job_id_for,
 )
 from winnow.farm.shelf import Saved, Shelf
 from winnow.farm.store import pieces
-from winnow.farm.store.interface import Storage, StoreError, UnavailableError, UnknownOutcomeError
+from winnow.farm.store.interface import (
+    NoSuchBlobError,
+    Storage,
+    StoreError,
+    UnavailableError,
+    UnknownOutcomeError,
+)
+from winnow.farm.triage.records import ReplayRequest, StoredBuild
+from winnow.minimize.entries import Ended
+from winnow.replay.attempt import Attempt
+from winnow.trace.build import Build, build_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, parse_cover
+from winnow.trace.target import Target
 
 CREATE_AT_ONCE = 32
 EXAMINE_AT_ONCE = 2
@@ -47,10 +60,13 @@ class Desk:
         self._catalog = catalog
         self._examining = asyncio.Semaphore(EXAMINE_AT_ONCE)
 
-    async def submit(self, data: bytes, key: str, minimize: bool, by: str) -> Receipt:
-        """The caller has seen to it that storage is writable."""
-        cover, trace = await self._examine(data)
-        job = _minimization(cover, trace, job_id_for(key), by) if minimize else None
+    async def submit(
+        self, data: bytes, key: str, minimize: bool, by: str, label: str = ""
+    ) -> Receipt:
+        """The caller has seen to it that storage is writable. `label` replaces the trace's own."""
+        cover, trace, build = await self._examine(data)
+        build = replace(build, label=label or build.label)
+        job = _minimization(cover, trace, build, job_id_for(key), by) if minimize else None
         if job is not None:
             await self._catalog.refresh()
             _require_same(self._catalog.get(job.job) or job, job)
@@ -60,10 +76,10 @@ class Desk:
     async def take_finding(self, campaign: str, trace: str) -> Receipt:
         await self._storage.require_writable()
         data = await self._storage.blobs.get(trace)
-        cover, _ = await self._examine(data)
+        cover, _, build = await self._examine(data)
         by = f"campaign {campaign}"
         # No client's key holds a line break.
-        job = _minimization(cover, trace, job_id_for(f"found\n{trace}"), by)
+        job = _minimization(cover, trace, build, job_id_for(f"found\n{trace}"), by)
         return await self._acknowledge(data, cover, trace, job, by)
 
     async def start_campaign(
@@ -71,11 +87,13 @@ class Desk:
     ) -> list[str]:
         """The caller has seen to it that storage is writable."""
         blob = await self._put(msgspec.msgpack.encode(plan))
+        build = await asyncio.to_thread(build_of, plan.target)
         jobs = [
             Job(
                 job=job_id_for(key, run),
                 kind="campaign",
                 target=plan.target.name[:MAX_NAME_LENGTH],
+                build=build,
                 group=CAMPAIGNS,
                 campaign=Campaign(blob, seed, events),
                 submitted_by=by,
@@ -89,9 +107,44 @@ class Desk:
                 await asyncio.gather(*map(self._create, jobs[start : start + CREATE_AT_ONCE]))
         return [job.job for job in jobs]
 
+    async def store_build(self, target: Target) -> StoredBuild:
+        """The caller has seen to it that storage is writable."""
+        blob = await self._put(msgspec.msgpack.encode(target))
+        build = await asyncio.to_thread(build_of, target)
+        return StoredBuild(target.name[:MAX_NAME_LENGTH], build, blob)
+
+    async def start_replays(self, wanted: ReplayRequest, key: str, by: str) -> Job:
+        """The caller has seen to it that storage is writable."""
+        stored = wanted.build
+        # A job waits for ever for a blob that is not there, since a store may bring it back.
+        for blob in (wanted.trace, *([stored.blob] if stored else [])):
+            try:
+                await self._storage.blobs.size_bytes(blob)
+            except NoSuchBlobError:
+                raise NotFoundError(f"the farm has no trace or build {blob}") from None
+        job = Job(
+            job=job_id_for(key),
+            kind="replay",
+            target=stored.target if stored else "the build that it carries",
+            build=stored.build if stored else None,
+            group=REPLAYS,
+            trace=wanted.trace,
+            replaying=Replaying(wanted.times, stored.blob if stored else None),
+            submitted_by=by,
+            submitted_unix_s=time.time(),
+        )
+        await self._create(job)
+        return job
+
+    async def attempts(self, job: Job) -> list[Attempt]:
+        page = await self._storage.ledger.read(history.log_name(job.job))
+        entries = await asyncio.to_thread(lambda: [*map(history.decode, page.entries)])
+        return [each.entry.attempt for each in entries if isinstance(each.entry, Ended)]
+
     async def status(self, job_id: str) -> Job:
+        """The id may be cut short."""
         await self._catalog.refresh()
-        job = self._catalog.get(job_id)
+        job = self._catalog.find(job_id)
         if job is None:
             raise NotFoundError(f"there is no job {job_id} (`winnow status` lists them)")
         return job
@@ -107,14 +160,13 @@ class Desk:
                 job, state="cancelled", reason=reason, owner=None, ended_unix_s=time.time()
             )
 
-        await self.status(job_id)
-        return await self._catalog.update(job_id, change)
+        return await self._catalog.update((await self.status(job_id)).job, change)
 
     async def history(self, job: Job) -> history.History:
         page = await self._storage.ledger.read(history.log_name(job.job))
         return await asyncio.to_thread(history.history_of, job.job, page.entries)
 
-    async def _examine(self, data: bytes) -> tuple[Cover, str]:
+    async def _examine(self, data: bytes) -> tuple[Cover, str, Build]:
         async with self._examining:
             return await asyncio.to_thread(_examine, data)
 
@@ -140,14 +192,14 @@ class Desk:
         _require_same(await self._catalog.create(job), job)
 
 
-def _examine(data: bytes) -> tuple[Cover, str]:
+def _examine(data: bytes) -> tuple[Cover, str, Build]:
     cover = parse_cover(data)
     # A small file may unpack to large ones, and these are not needed here.
     header = replace(cover.header, target=replace(cover.header.target, files=()))
-    return Cover(header, cover.summary, {}), pieces.blob_id(data)
+    return Cover(header, cover.summary, {}), pieces.blob_id(data), build_of(cover.header.target)
 
 
-def _minimization(cover: Cover, trace: str, job_id: str, by: str) -> Job:
+def _minimization(cover: Cover, trace: str, build: Build, job_id: str, by: str) -> Job:
     violation, target = cover.summary.violation, cover.header.target.name
     if violation is None:
         raise BadInputError(
@@ -158,6 +210,8 @@ def _minimization(cover: Cover, trace: str, job_id: str, by: str) -> Job:
         job=job_id,
         kind="minimize",
         target=target[:MAX_NAME_LENGTH],
+        build=build,
+        recorded_unix_s=min(cover.header.started_unix_s, time.time()),
         group=group_of(target, violation),
         invariant=violation.invariant[:MAX_NAME_LENGTH],
         symptom=violation.witnesses[0].text[:MAX_NAME_LENGTH],
@@ -169,7 +223,7 @@ def _minimization(cover: Cover, trace: str, job_id: str, by: str) -> Job:
 
 
 def _require_same(existing: Job, wanted: Job) -> None:
-    is_same = existing.campaign == wanted.campaign and (
+    is_same = (existing.campaign, existing.replaying) == (wanted.campaign, wanted.replaying) and (
         wanted.kind == "campaign" or existing.trace == wanted.trace
     )
     if not is_same:

@@ -7,12 +7,13 @@ from msgspec import Struct
 
 from winnow.minimize.causes import Cause
 from winnow.report.gist import Gist
+from winnow.trace.build import Build
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation
 
-Kind = Literal["minimize", "campaign"]
+Kind = Literal["minimize", "campaign", "replay"]
 State = Literal["queued", "running", "done", "not-certified", "failed", "cancelled"]
 # A group's share is divided among its lanes. All its jobs are ordinary unless some have to wait.
 Lane = Literal["ordinary", "probing", "front"]
@@ -22,6 +23,8 @@ OPEN_STATES = ("queued", "running")
 
 # Campaigns take their turns together, whatever their targets.
 CAMPAIGNS = "campaigns"
+# So do the jobs that only replay, such as those that check a fix.
+REPLAYS = "replays"
 
 _WAITS: dict[Line, str] = {
     "unprobed": "it waits for a place among the active jobs",
@@ -50,6 +53,13 @@ class Campaign(Struct, frozen=True):
     events: int
 
 
+class Replaying(Struct, frozen=True):
+    """What a job of the kind `replay` does with its trace."""
+
+    times: int
+    build: str | None = None  # the blob of a Target, in place of the one that the trace carries
+
+
 class Ranking(Struct, frozen=True):
     """Why a job waits where it does. It bears on the order of work, and on no result."""
 
@@ -60,7 +70,7 @@ class Ranking(Struct, frozen=True):
 
 
 class Job(Struct, frozen=True, kw_only=True):
-    """A minimization, or one run of a campaign. Each change gets the next `version`."""
+    """A minimization, one run of a campaign, or some replays. Each change gets a new `version`."""
 
     job: str
     kind: Kind
@@ -68,6 +78,8 @@ class Job(Struct, frozen=True, kw_only=True):
     version: int = 1
     reason: str = ""  # why it ended as it did; while it is open, why it cannot go on
     target: str
+    build: Build | None = None
+    recorded_unix_s: float | None = None  # when the trace that it minimizes was
     group: str  # of look-alike failures, which share one turn
     invariant: str | None = None
     symptom: str = ""  # the violation, in a sentence
@@ -84,6 +96,7 @@ class Job(Struct, frozen=True, kw_only=True):
     replays: int = 0
     worker_s: float = 0.0
     campaign: Campaign | None = None
+    replaying: Replaying | None = None
     found_job: str | None = None  # the minimization of what a campaign found
     submitted_by: str
     submitted_unix_s: float
@@ -106,7 +119,7 @@ class Job(Struct, frozen=True, kw_only=True):
     def standing(self) -> str:
         """Why it waits, or has been moved up; empty if there is nothing to tell."""
         why = f": {self.ranking.why}" if self.ranking else ""
-        if not self.is_open or self.kind == "campaign":
+        if not self.is_open or self.kind != "minimize":
             return ""
         if self.owner is None:
             return _WAITS[self.ranking.line if self.ranking else "unprobed"] + why

@@ -75,3 +75,4 @@ class Target(Struct, frozen=True):
     install: tuple[str, ...] = ()  # fills {installed}, once for each machine
     logs: tuple[str, ...] = ()  # files whose lines count as the controller's output
     speed: float = 1.0  # of the controller's and the switches' clocks. Winnow's own stays real
+    label: str = ""  # of this build, for people: `--build`, or else the git commit

@@ -17,7 +17,7 @@ from winnow.farm.catalog import Catalog
 from winnow.farm.config import Webhook
 from winnow.farm.store.interface import StoreError
 from winnow.farm.store.memory import Contents, Faults, MemoryStorage
-from winnow.farm.triage.records import LOG
+from winnow.farm.triage.records import LOG, FixCheck
 from winnow.farm.triage.service import Triage
 from winnow.farm.triage.sorting import pile_of
 from winnow.farm.triage.webhook import keep_announcing
@@ -149,6 +149,31 @@ def test_each_new_bug_is_announced_once_and_signed_although_the_receiver_was_dow
     assert request.headers["X-Winnow-Signature"] == f"sha256={signature}"
     news = json.loads(request.content)
     assert news["url"] == f"http://farm.test/bugs/{news['bug']['bug']}"
+
+
+def test_the_webhook_tells_of_a_fix_and_a_return_in_order_though_it_was_down(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, receiver = World(1), Receiver(monkeypatch)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=0)
+        for node in world.coordinators:
+            announcing(node)
+        await save(MemoryStorage(world.contents).ledger, JOBS[0])
+        await asyncio.sleep(20)
+        receiver.is_up = False
+        for check in (FixCheck("fixed", "v2", "", "2"), FixCheck("still-there", "v3", "", "3")):
+            await new_triage(world.contents).note_check(BUGS[0], check, check.build, "test")
+            await asyncio.sleep(20)
+        receiver.is_up = True
+        await asyncio.sleep(200)
+
+    world.run(story())
+    news = [json.loads(request.content) for request in receiver.heard]
+    assert [each["event"] for each in news] == ["new-bug", "fixed", "came-back"]
+    assert news[2]["text"].startswith("Came back in build v3")
+    assert len(receiver.bugs) == 3
 
 
 @pytest.mark.parametrize("seed", range(5))

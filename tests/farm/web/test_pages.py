@@ -5,6 +5,7 @@ import json
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +17,7 @@ from playwright.sync_api import Page, expect
 from prometheus_client.parser import text_string_to_metric_families
 from typer.testing import CliRunner
 
-from tests.browsing import browsing
+from tests.browsing import PHONE, browsing, too_wide_in
 from tests.farm.api.served import Served, served
 from tests.farm.triage.failures import failure, save
 from tests.report.examples import HOSTILE, result_of, trace_of
@@ -164,13 +165,86 @@ def test_a_split_and_a_merge_on_one_coordinator_show_on_another(
         expect(page.locator("#failures h2")).to_contain_text("1 failure ")
 
 
-def test_the_commands_merge_and_split_too(farm: Served) -> None:
-    def winnow(*arguments: str, status: int = 0) -> Any:
-        env = {"WINNOW_URL": farm.url, "WINNOW_TOKEN": "s"}
-        done = CliRunner().invoke(app, [*arguments, "--json"], env=env)
-        assert done.exit_code == status, done.output
-        return json.loads(done.stdout)
+def test_a_bug_is_renamed_linked_muted_and_found_again_from_the_page(
+    farm: Served, contents: Contents
+) -> None:
+    with served(contents) as second, browsing(farm.url) as page:
+        sign_in(page, f"{farm.url}/bugs/{CRASH[:6]}")
+        page.click("#triage summary")
+        page.fill("[name=title]", "Takeover forgets a link")
+        page.fill("[name=ticket]", "https://tracker.test/NET-7")
+        page.click("[value=edit]")
+        expect(page.locator("h1")).to_have_text("Takeover forgets a link")
+        expect(page.locator("#ticket a")).to_have_attribute("href", "https://tracker.test/NET-7")
+        page.click("#triage summary")
+        page.fill("[name=ticket]", "javascript:alert(1)")
+        page.click("[value=edit]")
+        expect(page.locator("#ticket")).to_contain_text("javascript:")
+        assert page.locator("#ticket a").count() == 0
+        page.click("#triage summary")
+        page.fill("[name=muted]", "waits for the rewrite")
+        page.click("[value=mute]")
+        expect(page.locator("#muted")).to_contain_text("waits for the rewrite")
+        assert Client([second.url], "r").bug(CRASH).bug.state == "muted"
 
+        page.goto(farm.url)
+        page.fill("[name=search]", "FORGETS takeover")
+        page.click("#filter button")
+        expect(page.locator(".bugs td > a")).to_have_text(["Takeover forgets a link"])
+        page.select_option("[name=state]", "new")
+        page.click("#filter button")
+        expect(page.locator("main")).to_contain_text("No bug is like that")
+
+
+def test_no_page_is_wider_than_a_phone(farm: Served) -> None:
+    with browsing(farm.url) as page:
+        page.set_viewport_size(PHONE)
+        sign_in(page, farm.url)
+        for path in ("/", f"/bugs/{OLD}", "/jobs", "/jobs/d", "/jobs/a/story", "/farm", "/login"):
+            page.goto(farm.url + path)
+            assert too_wide_in(page) == [], path
+
+
+def command_at(farm: Served, *arguments: str, status: int = 0) -> Any:
+    env = {"WINNOW_URL": farm.url, "WINNOW_TOKEN": "s"}
+    done = CliRunner().invoke(app, [*arguments, "--json"], env=env)
+    assert done.exit_code == status, done.output
+    return json.loads(done.stdout)
+
+
+def test_the_commands_rename_link_mute_and_filter_too(farm: Served) -> None:
+    winnow = partial(command_at, farm)
+    winnow("rename", FLAP, "Lost flap")
+    winnow("link", FLAP, "NET-8")
+    muted = winnow("mute", FLAP, "--reason", "later")
+    assert (muted["title"], muted["ticket"], muted["state"]) == ("Lost flap", "NET-8", "muted")
+    for wanted in (("--search", "net-8"), ("--state", "muted")):
+        assert [each["bug"] for each in winnow("bugs", *wanted)["bugs"]] == [FLAP]
+    assert winnow("unmute", FLAP)["state"] == "new"
+    assert "may be several bugs" in winnow("mute", "dead-link", "--reason", "x", status=2)["error"]
+
+
+def test_the_start_of_an_id_will_do_and_a_bug_can_be_fetched(
+    farm: Served, contents: Contents, tmp_path: Path
+) -> None:
+    winnow, out = partial(command_at, farm), tmp_path / "bug.trace"
+    result = winnow("status", "a")["result"]
+    twins = (failure("5c1e0a", "flap", result=result), failure("5c1e0b-open", None))
+    asyncio.run(save(MemoryStorage(contents).ledger, *twins, failure("77d3a9", "flap")))
+    for short in (CRASH, CRASH[:5], "5c1e0a"):
+        winnow("fetch", short, "-o", str(out))
+        assert out.read_bytes() == RESULT
+        out.unlink()
+    assert "may be any of" in winnow("status", "5c1e", status=2)["error"]
+    assert winnow("status", "5c1e0b", "--history")["job"] == "5c1e0b-open"
+    assert winnow("cancel", "5c1e0b")["state"] == "cancelled"
+    assert winnow("bugs", "77d3")["bug"]["bug"] == FLAP
+    assert winnow("split", FLAP[:4], "77d3")["job"] == "77d3a9"
+    assert winnow("merge", FLAP[:4], CRASH[:4])["bug"] == CRASH
+
+
+def test_the_commands_merge_and_split_too(farm: Served) -> None:
+    winnow = partial(command_at, farm)
     assert winnow("merge", FLAP, OLD, CRASH)["failures"] == 4
     made = winnow("split", CRASH, "b", "c", "--key", "once")
     assert winnow("split", CRASH, "b", "c", "--key", "once")["bug"] == made["bug"]

@@ -10,7 +10,7 @@ from fastapi.exceptions import RequestValidationError
 from fastapi.openapi.utils import get_openapi
 from starlette.exceptions import HTTPException
 
-from winnow.farm.api import bugs, ingest, metrics, reading
+from winnow.farm.api import bugs, builds, ingest, metrics, reading
 from winnow.farm.api.common import (
     DESCRIBED,
     STATUS_OF,
@@ -31,7 +31,15 @@ from winnow.farm.web import pages, session
 from winnow.farm.web.drawings import Drawings
 from winnow.trace.errors import BadInputError
 
-ROUTERS = (ingest.router, reading.router, bugs.router, metrics.router, pages.router, session.router)
+ROUTERS = (
+    ingest.router,
+    reading.router,
+    bugs.router,
+    builds.router,
+    metrics.router,
+    pages.router,
+    session.router,
+)
 
 
 def make_app(coordinator: Coordinator, tokens: Iterable[Token], max_trace_bytes: int) -> FastAPI:

@@ -5,7 +5,7 @@ import uuid
 from typing import Annotated, TypeVar
 
 import msgspec
-from fastapi import APIRouter, Query, Request, Response
+from fastapi import APIRouter, Depends, Query, Request, Response
 
 from winnow.farm.api.common import Context, Farm, Reader, Submitter, answer, gives, takes
 from winnow.farm.api.ingest import Intake, Key
@@ -14,10 +14,14 @@ from winnow.farm.run_tally import tally_runs
 from winnow.farm.triage.records import (
     Bug,
     BugDetail,
+    BugEdit,
+    BugFilter,
     BugListing,
+    BugState,
     FixCheck,
     MergeRequest,
     SplitRequest,
+    Suspects,
 )
 from winnow.farm.triage.service import RECENT_S
 from winnow.trace.errors import BadInputError
@@ -29,10 +33,21 @@ router = APIRouter(prefix="/v1/bugs")
 Wanted = TypeVar("Wanted")
 
 
+async def _filter(
+    search: Annotated[str, Query(description="Words, each of which the bug must hold.")] = "",
+    state: BugState | None = None,
+    target: str = "",
+    invariant: str = "",
+    build: Annotated[str, Query(description="A label, or the start of a digest.")] = "",
+) -> BugFilter:
+    return BugFilter(search, state, target, invariant, build)
+
+
 @router.get("", responses=gives(BugListing))
 async def list_bugs(
     farm: Farm,
     token: Reader,
+    wanted: Annotated[BugFilter, Depends(_filter)],
     since_unix_s: Annotated[
         float | None, Query(ge=0, le=1e11, description="What counts as new. By default, a day.")
     ] = None,
@@ -42,7 +57,7 @@ async def list_bugs(
     await farm.prove(triage.refresh())
     since_unix_s = time.time() - RECENT_S if since_unix_s is None else since_unix_s
     runs = tally_runs(farm.coordinator.catalog.runs_since(since_unix_s))
-    return answer(BugListing(since_unix_s, triage.sorter.bugs(since_unix_s), runs))
+    return answer(BugListing(since_unix_s, triage.bugs(since_unix_s, wanted), runs))
 
 
 @router.get("/{bug}", responses=gives(BugDetail))
@@ -50,7 +65,8 @@ async def show_bug(farm: Farm, token: Reader, bug: Id) -> Response:
     """A bug and its failures. The id of a bug that was merged gives the one that it is now in."""
     triage = farm.coordinator.triage
     await farm.prove(triage.refresh())
-    return answer(BugDetail(triage.bug(bug), triage.sorter.failures(bug)))
+    found = triage.bug(bug)
+    return answer(BugDetail(found, triage.sorter.failures(found.bug)))
 
 
 @router.post("/{bug}/merge", responses=gives(Bug), openapi_extra=takes(MergeRequest))
@@ -58,7 +74,7 @@ async def merge(
     request: Request, farm: Farm, token: Submitter, bug: Id, key: Key = None
 ) -> Response:
     """Make this bug part of another, with the failures that it has and those that it will have."""
-    into = (await _body(request, farm, MergeRequest)).into
+    into = (await body_of(request, farm, MergeRequest)).into
     return answer(await farm.coordinator.triage.merge(bug, into, _or_new(key), token.name))
 
 
@@ -67,7 +83,7 @@ async def split(
     request: Request, farm: Farm, token: Submitter, bug: Id, key: Key = None
 ) -> Response:
     """Make a new bug of some of its failures; or, with no jobs, undo the merges into it."""
-    jobs = (await _body(request, farm, SplitRequest)).jobs
+    jobs = (await body_of(request, farm, SplitRequest)).jobs
     return answer(await farm.coordinator.triage.split(bug, jobs, _or_new(key), token.name))
 
 
@@ -75,16 +91,35 @@ async def split(
 async def note_check(
     request: Request, farm: Farm, token: Submitter, bug: Id, key: Key = None
 ) -> Response:
-    """Record the verdict of `winnow fixed`. Nothing else marks a bug as fixed."""
-    check = await _body(request, farm, FixCheck)
+    """Record the verdict of `winnow fixed`, or of a night. Nothing else marks a bug as fixed."""
+    check = await body_of(request, farm, FixCheck)
     return answer(await farm.coordinator.triage.note_check(bug, check, _or_new(key), token.name))
+
+
+@router.post("/{bug}/edit", responses=gives(Bug), openapi_extra=takes(BugEdit))
+async def edit(
+    request: Request, farm: Farm, token: Submitter, bug: Id, key: Key = None
+) -> Response:
+    """Rename a bug, link its ticket, or mute it with a reason."""
+    wanted = await body_of(request, farm, BugEdit)
+    return answer(await farm.coordinator.triage.edit(bug, wanted, _or_new(key), token.name))
+
+
+@router.post("/{bug}/suspects", responses=gives(Bug), openapi_extra=takes(Suspects))
+async def note_suspects(
+    request: Request, farm: Farm, token: Submitter, bug: Id, key: Key = None
+) -> Response:
+    """Record which build brought the bug in, as a bisection found."""
+    builds = (await body_of(request, farm, Suspects)).builds
+    triage = farm.coordinator.triage
+    return answer(await triage.note_suspects(bug, builds, _or_new(key), token.name))
 
 
 def _or_new(key: str | None) -> str:
     return key or uuid.uuid4().hex
 
 
-async def _body(request: Request, farm: Context, shape: type[Wanted]) -> Wanted:
+async def body_of(request: Request, farm: Context, shape: type[Wanted]) -> Wanted:
     intake: Intake = request.app.state.intake
     async with intake.body(request, MAX_REQUEST_BYTES) as data:
         try:

@@ -14,6 +14,7 @@ from winnow.farm.api.common import ApiError, Farm, Submitter, answer, gives, tak
 from winnow.farm.api.shapes import KEY_PATTERN, MAX_KEY_LENGTH, CampaignReceipt, CampaignRequest
 from winnow.farm.jobs import CampaignPlan, Receipt
 from winnow.trace.blocks import MAX_FILE_BYTES
+from winnow.trace.build import MAX_LABEL_LENGTH
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
 from winnow.trace.target_file import check_target
@@ -101,14 +102,22 @@ async def _receive(request: Request, most_bytes: int) -> bytes:
 
 @router.post("/traces", responses=gives(Receipt), openapi_extra=takes(bytes))
 async def submit(
-    request: Request, farm: Farm, token: Submitter, key: Key = None, minimize: bool = True
+    request: Request,
+    farm: Farm,
+    token: Submitter,
+    key: Key = None,
+    minimize: bool = True,
+    build: Annotated[
+        str, Query(max_length=MAX_LABEL_LENGTH, description="A label for its build.")
+    ] = "",
 ) -> Response:
     """Save a trace, and give it a job. The answer comes only once three stores have it on disk."""
     intake: Intake = request.app.state.intake
     await farm.prove(farm.coordinator.storage.require_writable())
     async with intake.body(request, intake.max_trace_bytes) as data:
         desk = farm.coordinator.desk
-        return answer(await desk.submit(data, key or uuid.uuid4().hex, minimize, token.name))
+        key = key or uuid.uuid4().hex
+        return answer(await desk.submit(data, key, minimize, token.name, build))
 
 
 @router.post("/campaigns", responses=gives(CampaignReceipt), openapi_extra=takes(CampaignRequest))

@@ -7,7 +7,7 @@ from fastapi import APIRouter, Path, Query, Response
 from fastapi.responses import StreamingResponse
 
 from winnow.farm.api.common import ApiError, Context, Farm, Reader, Submitter, answer, gives
-from winnow.farm.api.shapes import MAX_PAGE, FarmView, JobPage, Ready, Share
+from winnow.farm.api.shapes import MAX_PAGE, FarmView, FileName, JobPage, Ready, Share
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.history import History
 from winnow.farm.jobs import Job, Kind, NotFoundError, State
@@ -82,6 +82,14 @@ async def result(farm: Farm, token: Reader, job: Id) -> Response:
 async def download(farm: Farm, token: Reader, trace: Id) -> Response:
     """A trace, a result or the log of a replay, byte for byte as it was saved."""
     return await send_file(farm, trace)
+
+
+@router.get("/files/{short}", responses=gives(FileName))
+async def name_file(farm: Farm, token: Reader, short: Id) -> Response:
+    """The whole id of a job's result, of a bug's smallest one, or of a trace, from any short id."""
+    triage = farm.coordinator.triage
+    await farm.prove(triage.refresh())
+    return answer(FileName(triage.file_of(short)))
 
 
 @router.get("/farm", responses=gives(FarmView))

@@ -6,6 +6,8 @@ from msgspec import Meta, Struct
 
 from winnow.farm.jobs import Job
 from winnow.farm.store.interface import StoreHealth
+from winnow.farm.triage.records import StoredBuild
+from winnow.replay.attempt import Attempt
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 
@@ -13,6 +15,8 @@ MAX_KEY_LENGTH = 200
 KEY_PATTERN = r"^[^\x00-\x1f]+$"
 MAX_RUNS = 10_000
 MAX_PAGE = 10_000
+
+BuildUse = Literal["replays", "campaign", "night"]
 
 Code = Literal[
     "bad-input",
@@ -47,6 +51,18 @@ class CampaignRequest(Struct, frozen=True, forbid_unknown_fields=True):
 
 class CampaignReceipt(Struct, frozen=True):
     jobs: list[str]
+
+
+class BuildListing(Struct, frozen=True):
+    builds: list[StoredBuild]
+
+
+class AttemptList(Struct, frozen=True):
+    attempts: list[Attempt]
+
+
+class FileName(Struct, frozen=True):
+    trace: str
 
 
 class JobPage(Struct, frozen=True):

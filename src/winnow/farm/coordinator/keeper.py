@@ -17,6 +17,7 @@ from winnow.farm.coordinator.backlog import Backlog
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.minimize_run import MinimizeRun
 from winnow.farm.coordinator.probe_run import ProbeRun
+from winnow.farm.coordinator.replay_run import ReplayRun
 from winnow.farm.coordinator.runs import CampaignRun, LoggedRun, Progress, Run
 from winnow.farm.jobs import OPEN_STATES, Job, Lane, Ranking
 from winnow.farm.messages import PERMIT_S
@@ -120,10 +121,7 @@ class Keeper:
     async def _resume(self, job: Job, limits: Limits) -> LoggedRun:
         entries = await self._take_lease(history.log_name(job.job))
         taken_s = asyncio.get_running_loop().time()
-        is_probe = job.lane == "probing"
-        run = (
-            ProbeRun(job, self._backlog.known(job.group)) if is_probe else MinimizeRun(job, limits)
-        )
+        run = self._new_run(job, limits)
         try:
             for start in range(0, len(entries), 200):
                 run.restore(entries[start : start + 200])
@@ -138,6 +136,13 @@ class Keeper:
                 await asyncio.sleep(0.1)
             run.write_off(orphans)
         return run
+
+    def _new_run(self, job: Job, limits: Limits) -> LoggedRun:
+        if job.kind == "replay":
+            return ReplayRun(job)
+        if job.lane == "probing":
+            return ProbeRun(job, self._backlog.known(job.group))
+        return MinimizeRun(job, limits)
 
     async def _take_lease(self, log: str) -> list[history.Entry]:
         claim = history.encode(history.Claimed(self._session, self._tenure), time.time())

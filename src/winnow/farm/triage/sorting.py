@@ -26,14 +26,14 @@ from winnow.farm.triage.records import (
     Announced,
     Bug,
     BugState,
-    Checked,
     Entry,
     Failure,
-    FixCheck,
     Merged,
+    News,
     Split,
     Unmerged,
 )
+from winnow.farm.triage.states import BugStates
 from winnow.farm.triage.variants import Variants
 
 _STATE_ORDER = get_args(BugState)
@@ -63,6 +63,7 @@ class _Summary:
 
     bug: Bug
     failures: list[Failure]  # oldest first
+    news: list[News]  # of its fixes and returns
 
 
 class Sorter:
@@ -75,18 +76,27 @@ class Sorter:
         self._filed: dict[str, set[str]] = defaultdict(set)  # the piles under each
         # No variant is merged, unless by an older version or before a salvage. Then the merge wins.
         self._ever_merged: set[str] = set()
-        self._checks: dict[str, tuple[FixCheck, float]] = {}
+        self.states = BugStates()
         self._announced: set[str] = set()
         self._summaries: dict[str, _Summary] = {}
 
     def take_job(self, job: Job) -> None:
+        if self.states.take_job(job):
+            self._summaries.clear()
         if job.kind != "minimize":
             return
         # Thousands of failures have the same words, which are kept once.
         shape = intern(job.shape) if job.shape and job.state == "done" else None
         words = map(intern, (pile_of(job.group, shape), job.group, job.target, job.invariant or ""))
         failure = Failure(
-            job.job, job.state, job.submitted_unix_s, job.inputs, job.orderings, shape
+            job.job,
+            job.state,
+            job.submitted_unix_s,
+            job.inputs,
+            job.orderings,
+            shape,
+            job.build,
+            job.recorded_unix_s or job.submitted_unix_s,
         )
         member = _Member(failure, job.symptom, *words)
         if shape:
@@ -99,32 +109,32 @@ class Sorter:
 
     def take_entry(self, entry: Entry) -> None:
         self._summaries.clear()
+        self.states.take_entry(entry)
         match entry.decision:
             case Merged(bug, into):
                 self._ever_merged |= {bug, into}
                 source, dest = self._after_merges(bug), self._after_merges(into)
                 if source != dest:
                     self._merged_into[source] = dest
-                    # The check was of one of the two, and says nothing of the other.
-                    self._checks.pop(dest, None)
             case Unmerged(bug):
                 for pile in [each for each, into in self._merged_into.items() if into == bug]:
                     del self._merged_into[pile]
-                self._checks.pop(bug, None)
             case Split(bug, jobs):
                 self._announced.add(bug)  # whoever made it knows of it
                 for job in jobs:
                     self._lift(job)
                     self._split_to[job] = bug
                     self._put_down(job)
-            case Checked(bug, check):
-                self._checks[bug] = (check, entry.unix_s)
-            case Announced(bug):
+            case Announced(bug, ""):
                 self._announced.add(bug)
 
     def resolve(self, bug: str) -> str:
         """An id stays good after a merge, and leads to the bug that it was merged into."""
         return self._after_merges(self._under(bug))
+
+    def ids(self) -> set[str]:
+        """Every id that leads to a bug."""
+        return {*self._piles, *self._merged_into}
 
     def bug_of(self, job: str) -> str | None:
         return self.resolve(self._pile_of(job)) if job in self._members else None
@@ -163,6 +173,13 @@ class Sorter:
         told = set(map(self.resolve, self._announced))
         bugs = sorted(set(map(self.resolve, self._piles)) - told)
         return [each for each in bugs if self._summary(each).bug.shape]
+
+    def news(self) -> list[News]:
+        """All that the webhook has yet to hear, in order for each bug. Of a muted one, nothing."""
+        news = [News(bug, "new-bug") for bug in self.unannounced()]
+        for bug in sorted(set(map(self.resolve, self._piles))):
+            news += [each for each in self._summary(bug).news if each.key not in self.states.told]
+        return [each for each in news if not self._summary(each.bug).bug.muted]
 
     def _under(self, pile: str) -> str:
         return pile if pile in self._ever_merged else self._variants.under(pile)
@@ -205,10 +222,7 @@ class Sorter:
         members.sort(key=lambda each: (each.failure.submitted_unix_s, each.failure.job))
         failures = [each.failure for each in members]
         best = min(members, key=lambda each: _size_of(each.failure))
-        check, checked_unix_s = self._checks.get(bug, (None, None))
         state: BugState = "unsorted" if bug == best.group else "ongoing"
-        if check and checked_unix_s is not None and check.verdict == "fixed":
-            state = "came-back" if failures[-1].submitted_unix_s > checked_unix_s else "fixed"
         summary = Bug(
             bug=bug,
             state=state,
@@ -227,10 +241,9 @@ class Sorter:
             inputs=best.failure.inputs,
             orderings=best.failure.orderings,
             merged=tuple(merged),
-            check=check,
-            checked_unix_s=checked_unix_s,
         )
-        return _Summary(summary, failures)
+        summary, news = self.states.complete(summary, failures)
+        return _Summary(summary, failures, news)
 
 
 def _size_of(failure: Failure) -> tuple[bool, float, int]:

@@ -1,4 +1,4 @@
-"""Posts the news of each new bug, once it has a result.
+"""Posts the news of each new bug once it has a result, of each fix, and of each bug that is back.
 
 The news is sent first and noted in the ledger after, so a crash between the two sends it twice and
 never loses it. Each bug has one coordinator that speaks for it, so otherwise it is sent once.
@@ -16,7 +16,7 @@ from winnow.farm.config import Webhook
 from winnow.farm.coordinator.admission import home_of
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.store.interface import StoreError
-from winnow.farm.triage.records import Bug
+from winnow.farm.triage.records import Bug, News
 
 logger = logging.getLogger(__name__)
 
@@ -51,35 +51,37 @@ class _Announcer:
         self._accepted: set[str] = set()
 
     async def announce(self) -> bool:
-        triage, went_well = self._coordinator.triage, True
-        for bug in self._due():
+        triage = self._coordinator.triage
+        await triage.refresh()  # another coordinator may have recorded a check
+        held_up: set[str] = set()  # a bug's later news must not overtake its earlier
+        for news in self._due():
             await triage.refresh()
-            if bug not in self._due():
+            if news.bug in held_up or news not in self._due():
                 continue
-            if bug in self._accepted or await self._post(triage.bug(bug)):
-                self._accepted.add(bug)
-                await triage.note_announced(bug, self._coordinator.session)
+            if news.key in self._accepted or await self._post(news, triage.bug(news.bug)):
+                self._accepted.add(news.key)
+                await triage.note_announced(news, self._coordinator.session)
             else:
-                went_well = False
-        return went_well
+                held_up.add(news.bug)
+        return not held_up
 
-    def _due(self) -> list[str]:
+    def _due(self) -> list[News]:
         coordinator = self._coordinator
         if not coordinator.peers.has_settled(asyncio.get_running_loop().time()):
             return []
         present = coordinator.present()
-        bugs = coordinator.triage.sorter.unannounced()
-        return [bug for bug in bugs if present and home_of(bug, present) == coordinator.session]
+        news = coordinator.triage.sorter.news() if present else []
+        return [each for each in news if home_of(each.bug, present) == coordinator.session]
 
-    async def _post(self, bug: Bug) -> bool:
+    async def _post(self, news: News, bug: Bug) -> bool:
         url = f"{self._address}/bugs/{bug.bug}"
-        text = f"New bug in {bug.target}, {bug.invariant}: {bug.shape}. {bug.symptom}"
+        text = _in_words(news, bug)
         # A chat service would take "<!channel>" from a controller's log for markup.
         text = text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;")
         body = msgspec.json.encode(
-            {"event": "new-bug", "text": f"{text} {url}", "url": url, "bug": bug}
+            {"event": news.event, "text": f"{text} {url}", "url": url, "bug": bug}
         )
-        headers = {"Content-Type": "application/json", "Idempotency-Key": bug.bug}
+        headers = {"Content-Type": "application/json", "Idempotency-Key": news.key}
         if secret := self._webhook.secret:
             signature = hmac.new(secret.encode(), body, hashlib.sha256).hexdigest()
             headers["X-Winnow-Signature"] = f"sha256={signature}"
@@ -96,3 +98,11 @@ class _Announcer:
         if complaint:
             logger.warning("the webhook did not take bug %s: %s", bug.bug, complaint)
         return not complaint
+
+
+def _in_words(news: News, bug: Bug) -> str:
+    what = f"{bug.target}, {bug.invariant}: {bug.name}."
+    if news.event == "new-bug":
+        return f"New bug in {what} {bug.symptom}"
+    where = f" in build {news.build}" if news.build else ""
+    return f"{'Fixed' if news.event == 'fixed' else 'Came back'}{where} of {what}"

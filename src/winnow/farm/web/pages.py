@@ -2,7 +2,7 @@
 
 import time
 import uuid
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from fastapi import APIRouter, Depends, Query, Request, Response
@@ -11,6 +11,7 @@ from winnow.farm.api.common import Farm
 from winnow.farm.api.reading import Id, IdFilter, send_file, view_of
 from winnow.farm.jobs import CAMPAIGNS, Job, State
 from winnow.farm.run_tally import tally_runs
+from winnow.farm.triage.records import BugEdit, BugFilter, BugState
 from winnow.farm.web.drawings import Drawings
 from winnow.farm.web.html import PageRoute, form_of, page, see
 from winnow.farm.web.session import Guest
@@ -35,19 +36,32 @@ Skip = Annotated[int, Query(ge=0, le=10**9)]
 
 @router.get("/")
 async def night(
-    farm: Farm, visitor: Guest, hours: Annotated[int, Query(ge=1, le=10**5)] = 24, skip: Skip = 0
+    request: Request,
+    farm: Farm,
+    visitor: Guest,
+    hours: Annotated[int, Query(ge=1, le=10**5)] = 24,
+    skip: Skip = 0,
+    search: str = "",
+    state: BugState | Literal[""] = "",
+    target: str = "",
+    invariant: str = "",
+    build: str = "",
 ) -> Response:
     coordinator = farm.coordinator
     await farm.prove(coordinator.triage.refresh())
     since_unix_s = time.time() - 3600 * hours
     bugs = coordinator.triage.sorter.bugs(since_unix_s)
+    wanted = BugFilter(search, state or None, target, invariant, build)
+    passing = bugs if wanted == BugFilter() else coordinator.triage.bugs(since_unix_s, wanted)
     return page(
         "night.html",
         visitor=visitor,
         bugs=bugs,
         runs=tally_runs(coordinator.catalog.runs_since(since_unix_s)),
-        listed=bugs[skip : skip + MOST_BUGS],
-        skip=skip,
+        wanted=wanted,
+        listed=passing[skip : skip + MOST_BUGS],
+        next_skip=skip + MOST_BUGS if passing[skip + MOST_BUGS :] else 0,
+        here_with=lambda **changes: f"/?{request.url.include_query_params(**changes).query}",
         hours=hours,
     )
 
@@ -59,7 +73,7 @@ async def bug_page(
     coordinator, triage = farm.coordinator, farm.coordinator.triage
     await farm.prove(triage.refresh())
     found = triage.bug(bug)
-    failures = triage.sorter.failures(bug)[skip : skip + LISTED]
+    failures = triage.sorter.failures(found.bug)[skip : skip + LISTED]
     others = [
         each
         for each in triage.sorter.bugs(0)
@@ -83,7 +97,7 @@ async def bug_page(
 
 
 @router.post("/bugs/{bug}")
-async def regroup(request: Request, farm: Farm, visitor: Guest, bug: Id) -> Response:
+async def change_bug(request: Request, farm: Farm, visitor: Guest, bug: Id) -> Response:
     form = await form_of(request)
     visitor.check(form)
     await farm.prove(farm.coordinator.storage.require_writable())
@@ -95,9 +109,25 @@ async def regroup(request: Request, farm: Farm, visitor: Guest, bug: Id) -> Resp
             changed = await triage.split(bug, tuple(jobs), key, visitor.name)
         case {"action": ["unmerge"]}:
             changed = await triage.split(bug, (), key, visitor.name)
+        case {"action": ["edit"]}:
+            changed = await triage.edit(bug, _edit_of(form, "title", "ticket"), key, visitor.name)
+        case {"action": ["mute"], "muted": [reason]} if reason.strip():
+            changed = await triage.edit(bug, _edit_of(form, "muted"), key, visitor.name)
+        case {"action": ["mute"]}:
+            raise BadInputError("say why the bug is muted, for whoever finds it so")
+        case {"action": ["unmute"]}:
+            changed = await triage.edit(bug, BugEdit(muted=""), key, visitor.name)
         case _:
             raise BadInputError("choose the failures to split off, or the bug to merge into")
     return see(f"/bugs/{changed.bug}")
+
+
+def _edit_of(form: dict[str, list[str]], *names: str) -> BugEdit:
+    """A field that was left empty is not in the form."""
+    try:
+        return msgspec.convert({name: form.get(name, [""])[0].strip() for name in names}, BugEdit)
+    except msgspec.ValidationError as error:
+        raise BadInputError(f"the form is not valid: {error}") from error
 
 
 @router.get("/jobs")
@@ -122,7 +152,7 @@ async def job_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Resp
     coordinator = farm.coordinator
     await farm.prove(coordinator.triage.refresh())
     found = coordinator.catalog.get(job) or await farm.prove(coordinator.desk.status(job))
-    bug = coordinator.triage.sorter.bug_of(job)
+    bug = coordinator.triage.sorter.bug_of(found.job)
     has_search = found.kind == "minimize" and found.state != "queued"
     return page(
         "job.html",
@@ -139,7 +169,7 @@ async def job_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Resp
 async def story_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Response:
     """Any job's result, told as its bug's is: for seeing whether two failures are one bug."""
     found = await farm.prove(farm.coordinator.desk.status(job))
-    bug = farm.coordinator.triage.sorter.bug_of(job) or job
+    bug = farm.coordinator.triage.sorter.bug_of(found.job) or found.job
     explanation = await drawings.explanation(found, bug)
     return page("story.html", visitor=visitor, job=found, explanation=explanation)
 

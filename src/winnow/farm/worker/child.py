@@ -80,10 +80,10 @@ class Child:
 
     def _do(self, chore: Chore) -> Answer:
         match chore:
-            case chores.Load(data, packed):
+            case chores.Load(data, packed, target):
                 study = unpack_study(packed) if packed else None
                 self._trace = skim_trace(data) if study else parse_trace(data)
-                self._replayer = Replayer(self._trace, study=study)
+                self._replayer = Replayer(self._trace, target, study=study)
             case chores.Survey():
                 assert self._trace is not None and self._replayer is not None
                 study = self._replayer.study

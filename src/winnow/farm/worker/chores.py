@@ -15,6 +15,7 @@ from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.report.gist import Gist
 from winnow.trace.blocks import MAX_FILE_BYTES
+from winnow.trace.target import Target
 
 LENGTH = struct.Struct(">I")
 MAX_ANSWER_BYTES = MAX_FILE_BYTES + 2**20
@@ -33,6 +34,7 @@ class Load(_Tagged, frozen=True):
 
     trace: bytes
     study: bytes | None
+    target: Target | None = None  # in place of the one that the trace carries
 
 
 class Survey(_Tagged, frozen=True):
@@ -40,7 +42,7 @@ class Survey(_Tagged, frozen=True):
 
 
 class RunAttempt(_Tagged, frozen=True):
-    subsequence: Subsequence
+    subsequence: Subsequence | None  # None for the whole trace
     keep_log: bool
     ample_s: dict[int, float]
     start_by_s: float  # on the monotonic clock

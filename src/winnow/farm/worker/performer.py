@@ -33,7 +33,9 @@ from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.node import Permit
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.farm.worker.spare import Spare
+from winnow.fixes.comparable import comparable_build
 from winnow.report.shape import MAX_SHAPE_LENGTH
+from winnow.trace.build import decode_build
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
 
@@ -114,7 +116,7 @@ class SandboxedPerformer:
         return Surveyed(packed, study=study)
 
     async def _replay(self, task: Task, replay: Replay, permit: Permit) -> Outcome:
-        await self._load(task, replay.trace, replay.study)
+        await self._load(task, replay.trace, replay.study, replay.build)
         while True:
             start_by_s = await permit()
             # In this order, a pause between the lines can neither start nor log a replay late.
@@ -124,9 +126,8 @@ class SandboxedPerformer:
         self._log.write("start", task.job, replay, unix_s)
         ending = "lost"
         try:
-            chore = chores.RunAttempt(
-                replay.subsequence, replay.keep_log, replay.ample_s, start_by_s
-            )
+            subsequence = None if replay.is_whole else replay.subsequence
+            chore = chores.RunAttempt(subsequence, replay.keep_log, replay.ample_s, start_by_s)
             answer = await self._ask(task, chore)
             attempt = answer.attempt
             if attempt is None:
@@ -188,7 +189,9 @@ class SandboxedPerformer:
             self._booth = await self._spare.take()
             self._spare.prepare()
 
-    async def _load(self, task: Task, trace: str, study: str | None) -> None:
+    async def _load(
+        self, task: Task, trace: str, study: str | None, build: str | None = None
+    ) -> None:
         await self._enter(task)
         if self._is_loaded:
             return
@@ -196,8 +199,11 @@ class SandboxedPerformer:
             data, packed = await asyncio.gather(self._cache.get(trace), self._fetch_study(study))
         with self._meter.during("load"):
             cover = await asyncio.to_thread(parse_cover, data)
-            await self._installer.provide(cover.header.target)
-            await self._ask(task, chores.Load(data, packed))
+            recorded, target = cover.header.target, None
+            if build is not None:
+                target = comparable_build(recorded, decode_build(await self._cache.get(build)))
+            await self._installer.provide(target or recorded)
+            await self._ask(task, chores.Load(data, packed, target))
             self._is_loaded = True
 
     async def _fetch_study(self, study: str | None) -> bytes | None:

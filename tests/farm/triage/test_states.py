@@ -1,0 +1,113 @@
+"""When a bug is fixed, and what brings it back. The check is at the time 500."""
+
+import random
+
+import pytest
+
+from tests.farm.triage.failures import failure
+from tests.farm.triage.test_sorting import FLAP
+from winnow.farm.jobs import Job
+from winnow.farm.triage.records import (
+    Announced,
+    BugEdit,
+    Checked,
+    Decision,
+    Edited,
+    Entry,
+    FixCheck,
+    FixVerdict,
+    Stored,
+    StoredBuild,
+)
+from winnow.farm.triage.sorting import Sorter
+from winnow.trace.build import Build
+
+V0, V1, V2, V3, V4 = (Build(str(number) * 64, f"v{number}") for number in range(5))
+
+
+def seen(build: Build, recorded_s: float, submitted_s: float | None = None) -> Job:
+    name = f"{build.label}-{recorded_s}"
+    return failure(name, "flap", submitted_s or recorded_s, build=build, recorded_unix_s=recorded_s)
+
+
+def at(unix_s: float, decision: Decision) -> Entry:
+    return Entry("key", "test", unix_s, decision)
+
+
+def checked(verdict: FixVerdict, build: Build, unix_s: float) -> Entry:
+    return at(unix_s, Checked(FLAP, FixCheck(verdict, build.label, "", build.digest)))
+
+
+def begun(build: Build, unix_s: float, is_night: bool) -> Entry:
+    return at(unix_s, Stored(StoredBuild("sample", build, "0" * 64), is_night))
+
+
+def after(*steps: Job | Entry) -> Sorter:
+    sorter = Sorter()
+    for step in (seen(V1, 100), checked("fixed", V2, 500), *steps):
+        sorter.take_job(step) if isinstance(step, Job) else sorter.take_entry(step)
+        sorter.bugs(0)  # so that whatever is cached must be kept right
+    return sorter
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [seen(V1, 200, submitted_s=600)],
+        [seen(V1, 600)],
+        [begun(V1, 550, is_night=False), seen(V1, 600)],
+        [seen(V0, 50, submitted_s=600)],
+        [seen(V0, 600), seen(V0, 50, submitted_s=700)],
+        [seen(Build(V1.digest, "relabelled"), 200, submitted_s=600)],
+        [begun(V1, 550, is_night=True), seen(V1, 200, submitted_s=600)],
+        [checked("still-there", V1, 600)],
+        [checked("inconclusive", V3, 600)],
+        [checked("fixed", V3, 600)],
+    ],
+)
+def test_an_old_trace_or_an_old_build_cannot_reopen_a_fixed_bug(steps: list[Job | Entry]) -> None:
+    bug = after(*steps).bug(FLAP, 0)
+    assert (bug.state, bug.fixed_build, bug.back_build) == ("fixed", V2, None)
+
+
+@pytest.mark.parametrize(
+    ("steps", "build"),
+    [
+        ([seen(V3, 600)], V3),
+        ([checked("still-there", V3, 600)], V3),
+        ([seen(V2, 400, submitted_s=600)], V2),
+        ([seen(V2, 400)], V2),  # whose minimization ended after the check
+        ([begun(V1, 550, is_night=True), checked("still-there", V1, 600)], V1),
+        ([seen(Build(V1.digest, "reverted"), 600)], Build(V1.digest, "reverted")),
+    ],
+)
+def test_a_later_build_brings_it_back_and_so_does_the_one_that_was_called_fixed(
+    steps: list[Job | Entry], build: Build
+) -> None:
+    bug = after(*steps).bug(FLAP, 0)
+    assert (bug.state, bug.fixed_build, bug.back_build) == ("came-back", V2, build)
+
+
+def test_first_and_last_go_by_the_age_of_builds_and_not_by_the_order_of_submission() -> None:
+    bug = after(seen(V3, 600), seen(V0, 50, submitted_s=700)).bug(FLAP, 0)
+    assert (bug.first_build, bug.last_build) == (V0, V3)
+
+
+def test_each_fix_and_return_is_news_once_in_whatever_order_jobs_are_read() -> None:
+    entries = [checked("fixed", V4, 700), checked("fixed", V4, 900)]
+    for seed in range(20):
+        steps: list[Job | Entry] = list(entries)
+        for job in (seen(V3, 600), seen(V3, 650), seen(V3, 800)):
+            steps.insert(random.Random(f"{seed} {job.job}").randint(0, len(steps)), job)
+        sorter = after(*steps)
+        told = [(news.event, news.build) for news in sorter.news()]
+        assert told == [("new-bug", None), ("fixed", V2), ("came-back", V3), ("fixed", V4)]
+    sorter.take_entry(at(1000, Announced(FLAP, sorter.news()[1].key)))
+    assert [news.event for news in sorter.news()] == ["new-bug", "came-back", "fixed"]
+
+
+def test_a_muted_bug_makes_no_news_until_it_is_unmuted() -> None:
+    sorter = after(at(550, Edited(FLAP, BugEdit(muted="known"))), seen(V3, 600))
+    assert (sorter.bug(FLAP, 0).state, sorter.news()) == ("muted", [])
+    sorter.take_entry(at(700, Edited(FLAP, BugEdit(muted=""))))
+    assert (sorter.bug(FLAP, 0).state, sorter.news()[-1].event) == ("came-back", "came-back")
