@@ -3,8 +3,11 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.testbed.toys import LINK_DOWN, SETTLE, flow_mods, run, toy
+from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
+from winnow.replay.driver import Replayer
 from winnow.testbed.errors import FloodError, StartError
+from winnow.trace.events import Connection, Settle
+from winnow.trace.target import Check
 
 
 def test_one_that_fails_to_start_is_shown_with_its_log(tmp_path: Path) -> None:
@@ -51,5 +54,39 @@ def test_one_that_hangs_does_not_hang_the_run(tmp_path: Path) -> None:
 
 def test_one_that_is_never_idle_still_settles(tmp_path: Path) -> None:
     trace = run(tmp_path, toy(MODE="spin", grace_s=1), LINK_DOWN)
-    assert trace.summary.violation is None
+    assert (trace.summary.violation, trace.summary.unjudged) == (None, "")
     assert flow_mods(trace, 1)
+
+
+@pytest.mark.parametrize("mode", ["toil", "tick"])
+def test_a_settle_waits_for_work_that_outlasts_grace(mode: str, tmp_path: Path) -> None:
+    violation = run(tmp_path, toy(MODE=mode, SECONDS="1", grace_s=0.5), LINK_DOWN).summary.violation
+    assert violation
+    assert violation.invariant == "one-master"
+
+
+def test_one_that_never_catches_up_gets_no_verdict_nor_does_its_replay(tmp_path: Path) -> None:
+    trace = run(tmp_path, toy(MODE="toil", SECONDS="600", grace_s=0.3), LINK_DOWN)
+    assert trace.summary.violation is None
+    assert trace.summary.unjudged.startswith("after input 0, the controller was")
+    assert Replayer(trace).attempt().outcome == "inconclusive"
+
+
+def test_one_that_keeps_up_and_never_stops_writing_is_judged(tmp_path: Path) -> None:
+    summary = run(tmp_path, toy(MODE="tick", SECONDS="600", grace_s=0.5), LINK_DOWN).summary
+    assert (summary.violation, summary.unjudged) == (None, "")
+    assert any("never stops" in warning for warning in summary.warnings)
+
+
+@pytest.mark.parametrize("mode", ["rude", "mute"])
+def test_one_that_serves_no_switch_gets_no_verdict(mode: str, tmp_path: Path) -> None:
+    target = replace(toy(MODE=mode), check=Check(("crash", "loop"), grace_s=0.3, startup_s=2))
+    assert run(tmp_path, target, LINK_DOWN).summary.unjudged.startswith("at the start")
+
+
+def test_a_run_does_not_end_while_a_switch_is_warming_up_again(tmp_path: Path) -> None:
+    target = replace(toy(), check=Check(("crash",), warmup_s=0.5))
+    reboot = [{"do": do, "switch": 1} for do in ("switch-down", "switch-up")]
+    trace = run(tmp_path, target, *reboot)
+    opened_us = max(each.time_us for each in all_of(trace, Connection) if each.is_open)
+    assert all_of(trace, Settle)[-1].time_us - opened_us >= 499_000

@@ -5,6 +5,7 @@ after DELAY seconds. The replicas tell each other of it. MODE picks a way to mis
 """
 
 import asyncio
+import itertools
 import os
 import struct
 import subprocess
@@ -13,7 +14,7 @@ import time
 from pathlib import Path
 
 HELLO, ECHO_REQUEST, PORT_STATUS, FLOW_MOD, ROLE_REQUEST = 0, 2, 12, 14, 24
-MASTER = 2
+MASTER, SLAVE = 2, 3
 
 replica, port, peer_port = map(int, sys.argv[1:4])
 peers = sys.argv[4].split(",")
@@ -31,6 +32,12 @@ def flow_mod(priority: int) -> bytes:
 
 
 async def serve_switch(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    if mode == "rude":
+        writer.close()
+        return
+    if mode == "mute":
+        await reader.read()
+        return
     writer.write(message(HELLO))
     if mode == "garbage":
         writer.write(os.urandom(64) + bytes(1 << 17))
@@ -58,6 +65,8 @@ async def react(writer: asyncio.StreamWriter, changes: int) -> None:
         os._exit(3)
     if mode == "hang":
         time.sleep(3600)
+    if mode in ("toil", "tick"):
+        await labour(writer, float(os.environ["SECONDS"]))
     until = time.process_time() + float(os.environ.get("WORK", 0))
     while time.process_time() < until:
         pass
@@ -66,6 +75,18 @@ async def react(writer: asyncio.StreamWriter, changes: int) -> None:
     print(f"rerouted {changes}")
     for peer in peer_writers:
         peer.write(b"news %d\n" % changes)
+
+
+async def labour(writer: asyncio.StreamWriter, seconds: float) -> None:
+    """Writes harmless entries for so long, busily or on a timer, and then breaks an invariant."""
+    until = time.monotonic() + seconds
+    for step in itertools.takewhile(lambda _: time.monotonic() < until, itertools.count()):
+        writer.write(flow_mod(100 + step))
+        next_at = time.monotonic() + 0.01
+        while mode == "toil" and time.monotonic() < next_at:
+            pass
+        await asyncio.sleep(next_at - time.monotonic())
+    writer.write(message(ROLE_REQUEST, struct.pack("!I4xQ", SLAVE, 1)))
 
 
 async def serve_peer(reader: asyncio.StreamReader, _: asyncio.StreamWriter) -> None:

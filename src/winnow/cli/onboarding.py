@@ -9,7 +9,14 @@ import typer
 from msgspec.structs import asdict
 
 from winnow.cli.output import JsonFlag, Status, example, finish, note, printable
-from winnow.cli.runs import EnvOption, TargetArgument, install_aloud, load_target_with
+from winnow.cli.runs import (
+    EnvOption,
+    SpeedOption,
+    TargetArgument,
+    install_aloud,
+    load_target_with,
+    with_speed,
+)
 from winnow.cli.topology import TOPOLOGY_HELP
 from winnow.trace.errors import BadInputError
 
@@ -80,19 +87,21 @@ def check(
         str, typer.Option("--topology", "-t", help=TOPOLOGY_HELP)
     ] = "leaf-spine:3",
     env: EnvOption = None,
+    speed: SpeedOption = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Start a controller, and say what works and what is missing.
 
     It exits with 0 if the target is fit to be fuzzed, with 1 if an invariant is violated with no
-    faults, and with 2 if the controller does not start or speaks no OpenFlow 1.3.
+    faults, with 2 if the controller does not start or speaks no OpenFlow 1.3, and with 4 if it
+    never finishes its work.
     """
     from winnow.onboarding.advice import remarks_on
     from winnow.onboarding.checkup import check_up
     from winnow.trace.topology_file import load_topology
 
     try:
-        target = load_target_with(target_path, env)
+        target = with_speed(load_target_with(target_path, env), speed)
         topology = load_topology(topology_spec)
         install_aloud(target)
         note(f"Checking {target.name} on {topology_spec}.")
@@ -107,7 +116,8 @@ def check(
     else:
         has_spoken = all(replica.switches for replica in checkup.replicas)
         verdict = "Not ready: mend what is marked FAIL."
-        status = Status.VIOLATION if has_spoken else Status.BAD_INPUT
+        status = Status.VIOLATION if checkup.violation else Status.NOT_CERTIFIED
+        status = status if has_spoken else Status.BAD_INPUT
     result = {"ok": checkup.is_ok, **asdict(checkup), "remarks": remarks}
     finish("\n".join([*map(_laid_out, remarks), verdict]), result, as_json, status)
 

@@ -55,7 +55,8 @@ def replay(
 ) -> None:
     """Replay a trace on a fresh controller, and see whether its violation comes back.
 
-    Each replay is reproduced, missed or inconclusive. It exits with 1 if any saw a violation.
+    Each replay is reproduced, missed or inconclusive. It exits with 1 if any saw a violation, and
+    with 4 if all were inconclusive.
     A trace carries its controller, so replaying one runs its author's code.
     """
     from winnow.cli.step_prompt import StepPrompt
@@ -106,7 +107,8 @@ def replay(
     text = f"Reproduced in {outcomes['reproduced']} of {counted(times, 'replay')}"
     text += f"; {outcomes['inconclusive']} inconclusive." if outcomes["inconclusive"] else "."
     saw_violation = any(attempt.violation for attempt in attempts)
-    finish(text, result, as_json, Status.VIOLATION if saw_violation else Status.DONE)
+    status = Status.NOT_CERTIFIED if outcomes["inconclusive"] == times else Status.DONE
+    finish(text, result, as_json, Status.VIOLATION if saw_violation else status)
 
 
 def _describe(attempt: Attempt) -> str:

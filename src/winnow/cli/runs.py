@@ -12,7 +12,7 @@ import typer
 from msgspec.structs import replace
 
 from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
-from winnow.cli.summary import doubt_lines, summary_fields, violation_lines, warning_lines
+from winnow.cli.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
 from winnow.cli.topology import TOPOLOGY_HELP
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
@@ -46,6 +46,10 @@ BuildOption = Annotated[
         "--build", metavar="LABEL", help="A name for this build. Default: the target's git commit."
     ),
 ]
+SpeedOption = Annotated[
+    float | None,
+    typer.Option(min=1, max=100, metavar="X", help="Of the controller's clock; 1 is real time."),
+]
 WeightOption = Annotated[
     list[str] | None,
     typer.Option(
@@ -67,19 +71,20 @@ def record(
     out: OutOption = None,
     env: EnvOption = None,
     build: BuildOption = None,
+    speed: SpeedOption = None,
     switch_processes: SwitchProcessesOption = "shared",
     as_json: JsonFlag = False,
 ) -> None:
     """Run a scenario against a controller, and record what happens.
 
-    It stops at the first violation, and then exits with 1.
+    It stops at the first violation, and then exits with 1. If it could not tell, it exits with 4.
     """
     from winnow.testbed import recorder
     from winnow.testbed.options import Options
     from winnow.trace.scenario import load_scenario
     from winnow.trace.topology_file import load_topology
 
-    target = load_target_with(target_path, env, build)
+    target = with_speed(load_target_with(target_path, env, build), speed)
     topology = load_topology(topology_spec)
     states = [state.name for state in target.states]
     lines = load_scenario(scenario, topology, target.replicas, states)
@@ -109,12 +114,13 @@ def fuzz(
     weight: WeightOption = None,
     env: EnvOption = None,
     build: BuildOption = None,
+    speed: SpeedOption = None,
     switch_processes: SwitchProcessesOption = "shared",
     as_json: JsonFlag = False,
 ) -> None:
     """Throw bursts of faults at a controller, and record what happens.
 
-    It stops at the first violation, and then exits with 1.
+    It stops at the first violation, and then exits with 1. If it could not tell, it exits with 4.
 
     The kinds of fault are link-down, switch-down, controller-crash, controller-pause, partition,
     channel-down, hold, drop, host-move, host-send and run.
@@ -123,7 +129,7 @@ def fuzz(
     from winnow.testbed.options import Options
     from winnow.trace.topology_file import load_topology
 
-    target = with_weights(load_target_with(target_path, env, build), weight)
+    target = with_weights(with_speed(load_target_with(target_path, env, build), speed), weight)
     topology = load_topology(topology_spec)
     if seed is None:
         seed = secrets.randbelow(10**9)
@@ -133,6 +139,12 @@ def fuzz(
         options = Options(switch_processes)
         summary = campaign.fuzz(target, topology, seed, events, out, options, on_burst)
     _finish_run(summary, out, as_json, seed=seed)
+
+
+def with_speed(target: Target, speed: float | None) -> Target:
+    from winnow.replay.slowing import at_speed
+
+    return at_speed(target, speed) if speed else target
 
 
 def with_weights(target: Target, settings: list[str] | None) -> Target:
@@ -212,12 +224,11 @@ def _finish_run(summary: Summary, out: Path | None, as_json: bool, **more: objec
         note(warning)
     saved = f"The trace is in {out}." if out else "No trace was kept (-o names a file for it)."
     lines = [
-        *violation_lines(summary.violation),
+        *verdict_lines(summary),
         *doubt_lines(summary),
         f"{counted(summary.events, 'event')} and {counted(summary.inputs, 'input')} "
         f"in {summary.seconds:.1f} s. {saved}",
     ]
     result = {**summary_fields(summary), "trace": out and str(out), **more}
-    finish(
-        "\n".join(lines), result, as_json, Status.VIOLATION if summary.violation else Status.DONE
-    )
+    status = Status.NOT_CERTIFIED if summary.unjudged else Status.DONE
+    finish("\n".join(lines), result, as_json, Status.VIOLATION if summary.violation else status)

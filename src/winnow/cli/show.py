@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from winnow.cli.output import JsonFlag, counted, example, finish, say
-from winnow.cli.summary import doubt_lines, summary_fields, violation_lines, warning_lines
+from winnow.cli.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.flaws import listing, suggestion
@@ -170,7 +170,7 @@ def _summary_lines(trace: Trace, path: Path) -> list[str]:
         is_cut = len(inputs) > _INPUTS_IN_SUMMARY
         lines += ["", "The last inputs (--kind input lists all):" if is_cut else "The inputs:"]
         lines += map(_format_row, inputs[-_INPUTS_IN_SUMMARY:])
-    verdict = [*violation_lines(summary.violation), *doubt_lines(summary)]
+    verdict = [*verdict_lines(summary), *doubt_lines(summary)]
     return [*lines, "", *warning_lines(summary), *verdict]
 
 

@@ -5,7 +5,7 @@ import select
 import sys
 
 from winnow.cli.output import note
-from winnow.cli.summary import violation_lines
+from winnow.cli.summary import verdict_lines
 from winnow.fabric.view import Flow, NetworkView
 from winnow.replay.stepping import Stop, Stride
 from winnow.testbed.testbed import Testbed
@@ -67,7 +67,7 @@ def _heading(stop: Stop) -> list[str]:
         return [
             "",
             "The run is over, and the controller is still up.",
-            *violation_lines(stop.run.violation),
+            *verdict_lines(stop.run.summary()),
         ]
     first, *racing = (
         f"input {stage.number}: {describe_line(stage.line)}"

@@ -23,13 +23,19 @@ def summary_fields(summary: Summary) -> dict[str, object]:
             "witnesses": violation.witnesses,
             "doubt": summary.doubt or None,
         },
+        "unjudged": summary.unjudged or None,
         "warnings": summary.warnings,
     }
 
 
-def violation_lines(violation: Violation | None) -> list[str]:
-    if violation is None:
-        return ["No violation."]
+def verdict_lines(summary: Summary) -> list[str]:
+    if summary.violation is None:
+        return [f"No verdict: {summary.unjudged}." if summary.unjudged else "No violation."]
+    earlier = [f"Before that, {summary.unjudged}."] if summary.unjudged else []
+    return violation_lines(summary.violation) + earlier
+
+
+def violation_lines(violation: Violation) -> list[str]:
     first, *others = violation.witnesses
     lines = [f"Violation: {describe_violation(violation)}"]
     lines += [f"  {part}" for part in describe_evidence(first)]

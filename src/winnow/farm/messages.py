@@ -137,6 +137,7 @@ class Fuzzed(_Tagged, frozen=True):
     events: int
     invariant: str | None = None
     receipt: Receipt | None = None
+    unjudged: str = ""  # why the lack of a violation proves nothing, if it does not
 
 
 class Failed(_Tagged, frozen=True):

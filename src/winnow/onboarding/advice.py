@@ -48,9 +48,8 @@ def remarks_on(checkup: Checkup, target: Target, topology: Topology) -> list[Rem
 def _start_up(checkup: Checkup, target: Target) -> Iterator[Remark]:
     listening_s = max(replica.listening_seconds or 0.0 for replica in checkup.replicas)
     text = f"listening after {listening_s:.2f} s"
-    if checkup.startup_seconds and not (
-        checkup.violation and checkup.violation.after_input is None
-    ):
+    is_broken = checkup.violation and checkup.violation.after_input is None
+    if checkup.startup_seconds and not (is_broken or checkup.unjudged):
         text += f", settled after {checkup.startup_seconds:.2f} s"
         if checkup.startup_seconds - listening_s > _SLOW_START_S and target.speed == 1:
             advice = "Every replay pays for that. If it waits on timers, try `speed = 10`."
@@ -114,6 +113,10 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
         remedy = _REMEDIES.get(checkup.violation.invariant, "")
         text = f"with no faults, {_described(checkup.violation)}\n{remedy}"
         yield Remark("FAIL", "invariants", text.strip())
+        return
+    if checkup.unjudged or not any(replica.switches for replica in checkup.replicas):
+        why = checkup.unjudged or "no switch was taken on"
+        yield Remark("FAIL", "invariants", f"they could not be judged: {why}")
         return
     yield Remark("ok", "invariants", f"{_listing(list(names))}: all hold with no faults")
     if checkup.has_master and "one-master" not in names:

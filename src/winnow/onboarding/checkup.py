@@ -45,12 +45,14 @@ class Checkup(Struct, frozen=True):
     warnings: tuple[str, ...]  # unsupported messages, above all
     violation: Violation | None  # with no faults
     violation_after_faults: Violation | None
+    unjudged: str  # why a settle came to no verdict, if one did
     volatile: list[str]
     periodic: list[str]
 
     @property
     def is_ok(self) -> bool:
-        return self.violation is None and all(replica.switches for replica in self.replicas)
+        has_spoken = all(replica.switches for replica in self.replicas)
+        return has_spoken and not (self.violation or self.unjudged)
 
 
 def check_up(target: Target, topology: Topology) -> Checkup:
@@ -80,6 +82,7 @@ def check_up(target: Target, topology: Topology) -> Checkup:
         warnings=summary.warnings,
         violation=None if had_faults else summary.violation,
         violation_after_faults=summary.violation if had_faults else None,
+        unjudged=summary.unjudged,
         volatile=sorted(lore.volatile),
         periodic=sorted(lore.periodic),
     )

@@ -46,7 +46,8 @@ def pcapng_of(trace: Trace) -> Iterator[bytes]:
     """The file, block by block."""
     header, summary = trace.header, trace.summary
     wire = _Wire(trace)
-    verdict = describe_violation(summary.violation) if summary.violation else "no violation"
+    verdict = "no verdict" if summary.unjudged else "no violation"
+    verdict = describe_violation(summary.violation) if summary.violation else verdict
     title = _option(_COMMENT, f"A run of {header.target.name} under Winnow: {verdict}")
     yield _block(_SECTION, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1) + title + _END_OF_OPTIONS)
     yield _block(_INTERFACE, struct.pack("<HHI", _ETHERNET, 0, 0))

@@ -4,6 +4,7 @@ from collections import deque
 from socket import socket
 
 from winnow.fabric.network import Network
+from winnow.fabric.wire import VERSION
 from winnow.testbed.dialing import Dial
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.framing import split_openflow
@@ -43,6 +44,8 @@ class ControlPort:
         self._hung_up: deque[tuple[float, int]] = deque()
         self._wanted: set[int] = set()
         self._has_answered = False
+        self.last_opened_s = 0.0
+        self.has_spoken = False  # in OpenFlow 1.3, at any time in the run
 
     @property
     def has_any(self) -> bool:
@@ -92,6 +95,7 @@ class ControlPort:
     def _open(self, switch: int, connection: socket) -> None:
         del self._waiting[switch]
         self._has_answered = True
+        self.last_opened_s = self.poller.now_s
         self._connections[switch] = _Connection(self, switch, connection)
         position = self.recording.add(Connection(self.exchange.now_us, switch, self.replica, True))
         self._quiet.worked()
@@ -122,6 +126,7 @@ class _Connection:
         port = self._port
         messages, rest = split_openflow(self._unframed + data)
         for message in messages:
+            port.has_spoken |= message[0] == VERSION
             port.exchange.send(self._to_switch, message)
         if rest is None:
             port.recording.warn(

@@ -52,7 +52,9 @@ class Quiet:
         self._chatter: set[Hashable] = set()
         self._round = 0
         self._worked_at_s = 0.0
+        self._stirred_at_s = 0.0
         self.idle_clock_s = 0.0
+        self.is_restless = False  # it has been found to write to the switches all the time
         self.delay_s = min(PATIENT_S, longest_s) if known_s is None else known_s
 
     @property
@@ -60,7 +62,13 @@ class Quiet:
         """How long the controller has been idle since its last piece of work."""
         return self.idle_clock_s - self._worked_at_s
 
+    @property
+    def rest_s(self) -> float:
+        """The same, if what the replicas say to each other and to their logs is no work."""
+        return self.idle_clock_s - self._stirred_at_s
+
     def worked(self) -> None:
+        self._stirred_at_s = self.idle_clock_s
         self._round += 1
         self._end_pause(None)
 

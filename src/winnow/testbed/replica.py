@@ -53,7 +53,6 @@ class Replica:
         ]
         preloaded = (target.env | options.env).get("LD_PRELOAD")
         self._clock = FastClock(target.speed, preloaded) if target.speed != 1 else None
-        self._busy_since_s: float | None = None
         self.process: Process | None = None  # the latest, which may have ended
         self.is_alive = False
         self.is_paused = False
@@ -112,14 +111,8 @@ class Replica:
         self.is_paused = paused
         return True
 
-    def is_idle(self, now_s: float, heard: int) -> bool:
-        """A replica that spins tells nothing by being busy, so after `grace` it counts as idle."""
-        if not (self.process and self.is_running) or self.process.is_idle(heard):
-            self._busy_since_s = None
-            return True
-        if self._busy_since_s is None:
-            self._busy_since_s = now_s
-        return now_s - self._busy_since_s > self._target.check.grace_s
+    def is_idle(self, heard: int) -> bool:
+        return not (self.process and self.is_running) or self.process.is_idle(heard)
 
     def _read_logged_line(self, line: str) -> None:
         if self.process:

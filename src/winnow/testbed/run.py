@@ -17,7 +17,7 @@ from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.quiet import PATIENT_S
 from winnow.testbed.recording import Recording
-from winnow.testbed.settling import Settled, settle, start_up
+from winnow.testbed.settling import LONGEST_IN_GRACES, Settled, settle, start_up
 from winnow.testbed.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
@@ -48,12 +48,12 @@ class Run:
         self._master_was_cut_off = False
         self._last_burst: list[tuple[int, Line]] = []  # outlasts the settles after it
         self._makers: dict[tuple[str, str], int] = {}  # by the kind and place of a witness
-        self._inputs = 0
         self.startup_s = 0.0
         self.sought: Violation | None = None  # by a replay
         self._violation: Violation | None = None
         self.violation_seen_s: float | None = None
         self._was_starved = False
+        self._unjudged = ""
         self._usage_before = Usage.so_far()
 
     @property
@@ -101,7 +101,7 @@ class Run:
         testbed.quiet.restart()
         testbed.tend()
         testbed.is_still = False
-        self._inputs += 1
+        testbed.inputs += 1
         self._last_burst = [*(self._last_burst if self._burst else ()), (number, line)]
         self._burst.append(line)
         if changed and (fault := fault_made_by(line)):
@@ -112,11 +112,15 @@ class Run:
     def settle(self, line: Line, *, is_last: bool = False) -> None:
         """The last settle is patient, since nothing comes after it to find what it missed."""
         testbed = self.testbed
-        began_us = testbed.exchange.now_us
+        began_us, grace_s = testbed.exchange.now_us, testbed.target.check.grace_s
+        patience_s = LONGEST_IN_GRACES * grace_s + testbed.target.check.warmup_s
         settled = settle(
             testbed,
             self._patient_s() if is_last else self.quiet_s,
-            grace_s=testbed.target.check.grace_s,
+            grace_s=grace_s,
+            # Once a run can no longer be called clean, more waiting would only make it slow.
+            patience_s=grace_s if self._unjudged else patience_s,
+            awaits_warmup=is_last,
             awaits_takeover=self._master_was_cut_off,
         )
         was_plain = all(each.do not in _UPSETTING for each in self._burst)
@@ -134,6 +138,9 @@ class Run:
         testbed.recording.begin_step()
         self._violation, self.violation_seen_s = settled.violation, settled.seen_s
         self._was_starved |= settled.was_starved
+        if settled.unjudged and not (self._unjudged or settled.violation):
+            when = f"after input {self._last_burst[-1][0]}" if self._last_burst else "at the start"
+            self._unjudged = f"{when}, {settled.unjudged}"
         self._burst = []
         self._master_was_cut_off = False
 
@@ -141,17 +148,19 @@ class Run:
         """Ends the controller, since only then is its CPU time known."""
         stalls = self.testbed.upsetting_stalls
         self.testbed.stop()
-        return Strain(Usage.so_far().since(self._usage_before), stalls, self._was_starved)
+        usage = Usage.so_far().since(self._usage_before)
+        return Strain(usage, stalls, self._was_starved, self._unjudged)
 
     def summary(self) -> Summary:
         testbed = self.testbed
         return Summary(
             events=testbed.events,
-            inputs=self._inputs,
+            inputs=testbed.inputs,
             seconds=testbed.poller.tick(),
             startup_s=self.startup_s,
             quiet_s=self.quiet_s,
             violation=self.violation,
+            unjudged=self._unjudged,
             warnings=(*testbed.recording.warnings, *testbed.network.warnings),
             log_tails=tuple(replica.log_tail for replica in testbed.replicas),
         )

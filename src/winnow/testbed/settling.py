@@ -1,9 +1,13 @@
-"""Waits for the network to settle, and judges the invariants.
+"""Waits for the network to settle, and judges the invariants. There are three ways to end.
 
-A settle ends without a violation as soon as the network is quiet and the invariants hold. It ends
-with one if that is still there after `grace`. Two things can lengthen `grace`, and both only keep
-a sound controller from being blamed: time in which the machine gave it no core, and a violation
-that appeared so late that it has not had half of `grace` to mend it.
+- *Sound*, as soon as the invariants hold and the controller has finished its work.
+- *Violated*, if a violation is still there after `grace`. Time in which the machine gave the
+  controller no core does not count, and a late violation gets half of `grace` to be mended.
+- *Unjudged*, if the invariants hold only for now, or were never looked at, when patience runs out.
+
+Say that a controller needs 5 s of CPU for a link failure, `grace` is 2 s, and its last flow-mod
+makes a loop. The invariants hold at 2 s, but that says nothing, so the settle goes on and finds the
+loop. If the controller needed a minute, the settle would end unjudged after 8 s.
 """
 
 import os
@@ -14,8 +18,11 @@ from winnow.testbed.idleness import cpu_waits_s
 from winnow.testbed.testbed import Testbed
 from winnow.trace.violation import Violation
 
-# Even on a starved machine, a verdict comes within this many times `grace`.
-_LONGEST_IN_GRACES = 4
+# How many times `grace` to wait for a controller that is still at work, or that has had no core.
+LONGEST_IN_GRACES = 4
+# A controller that is idle for more of its time than this has no backlog of work.
+_KEEPS_UP_IDLE_SHARE = 0.2
+_STARVED = "the controller was starved of CPU"
 
 
 @dataclass(frozen=True)
@@ -23,6 +30,7 @@ class Settled:
     violation: Violation | None
     was_starved: bool = False  # so badly that even the lengthened grace was not a fair one
     seen_s: float | None = None  # when a violation that outlasted `grace` was first seen as it is
+    unjudged: str = ""  # why the lack of a violation proves nothing, if it does not
 
 
 def start_up(testbed: Testbed, quiet_s: float) -> Settled:
@@ -42,7 +50,7 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     _require_listening(testbed)
     testbed.turn_until(lambda: False, testbed.target.check.warmup_s)
     left_s = max(deadline_s - testbed.now_s, testbed.target.check.grace_s)
-    settled = settle(testbed, quiet_s, grace_s=left_s)
+    settled = settle(testbed, quiet_s, grace_s=left_s, patience_s=left_s, awaits_warmup=True)
     if not settled.violation:
         _require_alive(testbed)
     return settled
@@ -69,18 +77,30 @@ def _require_listening(testbed: Testbed) -> None:
 
 
 def settle(
-    testbed: Testbed, quiet_s: float, *, grace_s: float, awaits_takeover: bool = False
+    testbed: Testbed,
+    quiet_s: float,
+    *,
+    grace_s: float,
+    patience_s: float,
+    awaits_takeover: bool = False,
+    awaits_warmup: bool = False,
 ) -> Settled:
-    """With `awaits_takeover`, the master has just been cut off, and an election is to come."""
+    """`patience_s` is how long to wait for a controller that is still at work.
+
+    With `awaits_takeover`, the master has just been cut off, and an election is to come. With
+    `awaits_warmup`, a switch that has connected again gets the target's `warmup` again.
+    """
     for replica in testbed.replicas:
         testbed.await_listening(replica.number)
-    clock = _GraceClock(testbed, grace_s)
+    clock = _GraceClock(testbed, max(LONGEST_IN_GRACES * grace_s, 2 * patience_s))
+    work = _WorkWatch(testbed, quiet_s)
     violation: Violation | None = None
     looked_at = None
     violated_since_s = sound_since_s = seen_s = 0.0
     while not testbed.crash:
         testbed.turn()
         elapsed_s = clock.elapsed_s()
+        work.look()
         is_still = testbed.is_still and not testbed.exchange.holds_any
         is_quiet = is_still and testbed.quiet.pause_s >= quiet_s
         if not (is_quiet or elapsed_s >= min(grace_s, testbed.target.check.grace_s) / 2):
@@ -96,14 +116,17 @@ def settle(
             is_overdue = elapsed_s - sound_since_s >= testbed.target.check.grace_s
             is_finished = is_quiet and not (awaits_takeover and _lacks_master(testbed))
             if is_finished or is_overdue or elapsed_s >= grace_s:
-                return Settled(None)
+                unjudged = _why_unconnected(testbed) or work.why_unfinished(elapsed_s)
+                unjudged = unjudged or (_why_cold(testbed) if awaits_warmup else "")
+                if not unjudged or elapsed_s >= patience_s:
+                    return Settled(None, unjudged=unjudged)
         else:
             sound_since_s = elapsed_s
             fair_s = testbed.target.check.grace_s / 2
             if elapsed_s >= max(grace_s, violated_since_s + fair_s):
                 return Settled(violation, seen_s=seen_s)
         if clock.is_exhausted():
-            return Settled(violation, was_starved=True)
+            return Settled(violation, was_starved=True, unjudged=_STARVED)
     return Settled(testbed.crash)
 
 
@@ -122,12 +145,64 @@ def _lacks_master(testbed: Testbed) -> bool:
     return testbed.has_majority() and (master is None or not testbed.is_healthy(master))
 
 
+def _why_unconnected(testbed: Testbed) -> str:
+    """An input may rightly leave nothing to judge. A controller that shuns its switches may not."""
+    if testbed.is_majority(testbed.is_reachable) and not testbed.has_majority():
+        return "the switches could not stay connected to a majority of the replicas"
+    if not any(port.has_spoken for port in testbed.control_ports):
+        return "the controller has said nothing in OpenFlow 1.3"
+    return ""
+
+
+def _why_cold(testbed: Testbed) -> str:
+    opened_s = max(port.last_opened_s for port in testbed.control_ports)
+    is_cold = testbed.now_s - opened_s < testbed.target.check.warmup_s
+    return "switches kept connecting anew, so its `warmup` never ended" if is_cold else ""
+
+
+class _WorkWatch:
+    """Tells a controller that is in the middle of its work from one that is merely never quiet.
+
+    Traffic between replicas may never stop, and be too irregular to be known for heartbeats. So
+    this looks only at what can still change a verdict: writes to the switches, and a lack of rest.
+    """
+
+    def __init__(self, testbed: Testbed, quiet_s: float) -> None:
+        self._testbed = testbed
+        self._quiet_s = quiet_s
+        self._window_s = testbed.target.check.grace_s / 2
+        self._mark = (testbed.now_s, testbed.quiet.idle_clock_s)
+        self._idle_share = 1.0  # in the latest whole window
+
+    def look(self) -> None:
+        now_s, idle_s = self._testbed.now_s, self._testbed.quiet.idle_clock_s
+        marked_s, idle_then_s = self._mark
+        if now_s - marked_s >= self._window_s:
+            self._idle_share = (idle_s - idle_then_s) / (now_s - marked_s)
+            self._mark = (now_s, idle_s)
+
+    def why_unfinished(self, elapsed_s: float) -> str:
+        testbed = self._testbed
+        if testbed.is_still and testbed.quiet.rest_s >= self._quiet_s:
+            return ""
+        target = testbed.target
+        if self._idle_share > _KEEPS_UP_IDLE_SHARE:
+            # It writes on a timer. If that goes on and on and breaks nothing, it is a habit.
+            if elapsed_s >= (LONGEST_IN_GRACES - 1) * target.check.grace_s:
+                testbed.quiet.is_restless = True
+                testbed.recording.warn("the controller never stops changing the switches' tables")
+            if testbed.quiet.is_restless:
+                return ""
+        remedy = "raise `startup` or `grace`" if target.speed == 1 else "try a lower --speed"
+        return f"the controller was still at work after {elapsed_s:.0f} s ({remedy})"
+
+
 class _GraceClock:
     """Time since the settle began, less the time in which the run was kept from running."""
 
-    def __init__(self, testbed: Testbed, grace_s: float) -> None:
+    def __init__(self, testbed: Testbed, longest_s: float) -> None:
         self._testbed = testbed
-        self._grace_s = grace_s
+        self._longest_s = longest_s
         self._began_s = testbed.poller.tick()
         self._stalls_before = testbed.poller.stalls
         self._waits: dict[str, float] = {}
@@ -143,7 +218,7 @@ class _GraceClock:
         return self._unfrozen_s() - self._starved_s
 
     def is_exhausted(self) -> bool:
-        return self._unfrozen_s() > _LONGEST_IN_GRACES * self._grace_s
+        return self._unfrozen_s() > self._longest_s
 
     def _unfrozen_s(self) -> float:
         stalled_s = self._testbed.poller.stalls.since(self._stalls_before).lagged_s

@@ -49,10 +49,15 @@ class Strain:
     usage: Usage
     stalls: Stalls
     is_controller_starved: bool  # so badly that a settle could not give it a fair `grace`
+    unjudged: str = ""  # why some settle ended with no verdict, if one did
 
     @property
     def shortage(self) -> str:
-        """Why the lack of a violation proves nothing, if the machine is the reason."""
+        """Why the lack of a violation proves nothing, if it does not."""
+        return self._lack_of_cpu or self.unjudged
+
+    @property
+    def _lack_of_cpu(self) -> str:
         waited_s = self.usage.waited_s
         if waited_s > _OVERLOADED_RATIO * self.usage.own_cpu_s:
             return f"the machine is overloaded: Winnow waited {waited_s:.1f} s for a core"
@@ -66,12 +71,12 @@ class Strain:
         if self._upset or not was_odd:
             return self._upset
         lag = f"Winnow lagged for {self.stalls.lagged_s:.1f} s" if self.stalls.lagged_s else ""
-        return self.shortage or lag
+        return self._lack_of_cpu or lag
 
     @property
     def is_by_others(self) -> bool:
         """Whether it lacked CPU, and not just because its own controller used it all."""
-        return bool(self.shortage) and self.usage.is_crowded
+        return bool(self._lack_of_cpu) and self.usage.is_crowded
 
     @property
     def _upset(self) -> str:

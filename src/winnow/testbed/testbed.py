@@ -20,6 +20,7 @@ from winnow.testbed.process import Process
 from winnow.testbed.quiet import Quiet
 from winnow.testbed.recording import Recording
 from winnow.testbed.replica import Replica
+from winnow.testbed.spinning import SpinWatch
 from winnow.testbed.switch_processes import make_network
 from winnow.testbed.workspace import Workspace
 from winnow.trace.target import Target
@@ -69,6 +70,8 @@ class Testbed:
         self.has_started = False
         self._wait_s = _FIRST_LOOK_S
         self._changes = 0
+        self.inputs = 0
+        self._spin_watch = SpinWatch(target.check.grace_s, recording.warn)
 
     def _build_replicas(self, options: Options) -> None:
         target, resources, numbers = self.target, self._resources, range(self.target.replicas)
@@ -165,7 +168,12 @@ class Testbed:
 
     def _is_idle(self) -> bool:
         heard = self.exchange.latest_at
-        return all(each.is_idle(self.now_s, heard(each.number)) for each in self.replicas)
+        return self._spin_watch.are_idle(
+            range(len(self.replicas)),
+            lambda number: self.replicas[number].is_idle(heard(number)),
+            (self.network.changes, self.inputs),
+            self.now_s,
+        )
 
     def tend(self) -> bool:
         """Does what is due, and sends what has been written. True if anything was sent."""
@@ -270,14 +278,21 @@ class Testbed:
 
     def is_healthy(self, number: int) -> bool:
         """Whether the replica is running, and can reach both its peers and the switches."""
-        is_connected = self.control_ports[number].has_any
+        return self.is_reachable(number) and self.control_ports[number].has_any
+
+    def is_reachable(self, number: int) -> bool:
+        """Whether no input keeps the replica from being healthy."""
         is_partitioned = self.exchange.conditions.is_cut_off(number) and len(self.replicas) > 1
-        return self.replicas[number].is_running and is_connected and not is_partitioned
+        return self.replicas[number].is_running and not is_partitioned
 
     def is_whole(self) -> bool:
         is_clear = not (self.cut_channels or self.exchange.conditions.are_any)
         return is_clear and all(map(self.is_healthy, range(len(self.replicas))))
 
     def has_majority(self) -> bool:
-        healthy = frozenset(filter(self.is_healthy, range(len(self.replicas))))
-        return 2 * self.exchange.conditions.most_connected(healthy) > len(self.replicas)
+        return self.is_majority(self.is_healthy)
+
+    def is_majority(self, counts: Callable[[int], bool]) -> bool:
+        """Whether most replicas count, and can reach each other."""
+        counted = frozenset(filter(counts, range(len(self.replicas))))
+        return 2 * self.exchange.conditions.most_connected(counted) > len(self.replicas)

@@ -126,6 +126,7 @@ class Summary(Struct, frozen=True):
     warnings: tuple[str, ...] = ()
     log_tails: tuple[str, ...] = ()  # the end of each replica's output
     doubt: str = ""  # why the violation may be the work of a starved machine, if it may
+    unjudged: str = ""  # why a settle came to no verdict, so that "no violation" proves nothing
 
 
 class Trace(Struct, frozen=True):

@@ -320,6 +320,8 @@ class CampaignRun(Run):
         outcome = self._outcome
         if outcome is None:
             return Progress(self._open_state())
+        if outcome.receipt is None and outcome.unjudged:
+            return Progress("failed", f"no verdict: {outcome.unjudged}")
         if outcome.receipt is None:
             return Progress("done", f"no violation in {outcome.events} events")
         return Progress(

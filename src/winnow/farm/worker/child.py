@@ -98,7 +98,7 @@ class Child:
                 summary = fuzz(target, topology, seed, events, self._file, on_burst=_expect_a_burst)
                 faulthandler.cancel_dump_traceback_later()
                 trace = self._file.read_bytes() if summary.violation else None
-                return Answer(file=trace, events=summary.events)
+                return Answer(file=trace, events=summary.events, unjudged=summary.unjudged)
         return Answer()
 
     def _attempt(self, chore: chores.RunAttempt) -> Answer:

@@ -74,6 +74,7 @@ class Answer(Struct, frozen=True, omit_defaults=True):
     gist: Gist | None = None
     explanation: bytes = b""
     events: int = 0
+    unjudged: str = ""
     complaint: str | None = None  # of the trace, the target or the controller
     was_cut_short: bool = False
 

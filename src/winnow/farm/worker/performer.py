@@ -163,7 +163,7 @@ class SandboxedPerformer:
         await self._installer.provide(plan.target)
         answer = await self._ask(task, chores.RunFuzzer(plan, campaign.seed, campaign.events))
         if answer.file is None:
-            return Fuzzed(answer.events)
+            return Fuzzed(answer.events, unjudged=answer.unjudged[:MAX_REASON_LENGTH])
         violation = (await asyncio.to_thread(parse_cover, answer.file)).summary.violation
         if violation is None:
             raise ChildFailedError("its failing trace has no violation")

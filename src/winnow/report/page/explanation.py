@@ -72,6 +72,7 @@ class Explanation(Struct, frozen=True):
     shape: str
     proof: Proof | None  # if it is a certified result
     doubt: str = ""  # why the violation may be the work of a starved machine
+    unjudged: str = ""  # why the lack of a violation proves nothing
 
 
 def explain(trace: Trace) -> Explanation:
@@ -113,6 +114,7 @@ def _explanation_of(trace: Trace, proof: Proof | None) -> Explanation:
         inputs=len(inputs),
         events=summary.events,
         violation=violation,
+        unjudged=summary.unjudged,
         steps=_steps_from(trace, start),
         orderings=orderings,
         timeline=timeline_of(trace, start, switches, lore, plan.stages if plan else ()),
