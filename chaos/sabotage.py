@@ -30,7 +30,7 @@ _ANSWER_BEFORE_SAVING = (
     Edit(
         "farm/desk.py",
         "blob = await self._put(msgspec.msgpack.encode(plan))",
-        "data = msgspec.msgpack.encode(plan); blob = pieces.blob_id(data)",
+        "data = msgspec.msgpack.encode(plan); blob = hashing.blob_id(data)",
     ),
     Edit(
         "farm/desk.py",

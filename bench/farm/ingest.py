@@ -21,7 +21,7 @@ from bench.farm.rig import Rig, local_farm, machine, memory_mib, percentile, run
 from bench.farm.standin import Planted, standin_trace
 from tests.minimize.planted import Bug
 from winnow.farm.operate.local import LocalFarm
-from winnow.farm.store.pieces import blob_id
+from winnow.trace.hashing import blob_id
 
 MEDIAN_BYTES = 3 * 10**6
 SENDERS = 64

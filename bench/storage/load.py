@@ -6,7 +6,6 @@ import random
 import time
 from dataclasses import dataclass, field
 
-from winnow.farm.store import pieces
 from winnow.farm.store.interface import (
     EMPTY,
     ConflictError,
@@ -17,6 +16,7 @@ from winnow.farm.store.interface import (
     UnavailableError,
     UnknownOutcomeError,
 )
+from winnow.trace import hashing
 
 
 @dataclass
@@ -108,7 +108,7 @@ async def keep_getting(storage: Storage, history: History, chance: random.Random
 
 async def check_blob(storage: Storage, blob_id: str, history: History) -> None:
     try:
-        if pieces.blob_id(await storage.blobs.get(blob_id)) != blob_id:
+        if hashing.blob_id(await storage.blobs.get(blob_id)) != blob_id:
             history.broken.append(f"blob {blob_id} came back changed")
     except (NoSuchBlobError, DamagedError) as error:
         history.broken.append(str(error))

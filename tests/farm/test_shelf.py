@@ -55,27 +55,47 @@ def test_a_result_that_is_submitted_as_a_trace_is_never_deleted() -> None:
     asyncio.run(story())
 
 
-def test_a_trace_is_not_acknowledged_while_its_deletion_may_still_land(
+def test_a_deletion_that_lands_late_spares_a_trace_that_was_submitted_again(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     async def story() -> None:
         desk, storage = _desk()
         has_begun, may_go_on, delete = asyncio.Event(), asyncio.Event(), storage.blobs.delete
 
-        async def slow_delete(blob_id: str) -> None:
+        async def slow_delete(blob_id: str, generation: int) -> None:
             has_begun.set()
             await may_go_on.wait()
-            await delete(blob_id)
+            await delete(blob_id, generation)
 
         monkeypatch.setattr(storage.blobs, "delete", slow_delete)
         await desk.submit(TRACE, "first", False, "me")
         sweep = asyncio.create_task(desk.shelf.sweep(time.time() + 1))
         await has_begun.wait()
-        with pytest.raises(UnavailableError):
-            await desk.submit(TRACE, "second", False, "me")
+        receipt = await desk.submit(TRACE, "second", False, "me")
         may_go_on.set()
         await sweep
-        receipt = await desk.submit(TRACE, "second", False, "me")
         assert storage.contents.blobs[receipt.trace] == TRACE
+        assert await desk.shelf.sweep(time.time() + 1) == 1
+        assert receipt.trace not in storage.contents.blobs
+
+    asyncio.run(story())
+
+
+def test_a_deletion_whose_coordinator_died_is_finished_by_another(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def story() -> None:
+        desk, storage = _desk()
+
+        async def die(blob_id: str, generation: int) -> None:
+            raise UnavailableError("cut off")
+
+        monkeypatch.setattr(storage.blobs, "delete", die)
+        receipt = await desk.submit(TRACE, "first", False, "me")
+        with pytest.raises(UnavailableError):
+            await desk.shelf.sweep(time.time() + 1)
+        others = MemoryStorage(storage.contents)
+        assert await Desk(others, Catalog(others.ledger)).shelf.sweep(time.time() + 1) == 1
+        assert receipt.trace not in storage.contents.blobs
 
     asyncio.run(story())

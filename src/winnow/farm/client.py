@@ -27,7 +27,6 @@ from winnow.farm.api.shapes import (
 )
 from winnow.farm.history import History
 from winnow.farm.jobs import Job, Receipt
-from winnow.farm.store import pieces
 from winnow.farm.triage.records import (
     Bug,
     BugDetail,
@@ -42,6 +41,7 @@ from winnow.farm.triage.records import (
     Suspects,
 )
 from winnow.replay.attempt import Attempt
+from winnow.trace import hashing
 from winnow.trace.build import Build
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import Target
@@ -185,10 +185,10 @@ class Client:
     def fetch(self, identifier: str) -> bytes:
         """A trace's id gives that trace, a job's its result, and a bug's its smallest result."""
         blob = identifier
-        if not pieces.is_blob_id(blob):
+        if not hashing.is_blob_id(blob):
             blob = _decode(self._request("GET", f"/v1/files/{_segment(blob)}"), FileName).trace
         data = self._request("GET", f"/v1/traces/{blob}")
-        if pieces.blob_id(data) != blob:
+        if hashing.blob_id(data) != blob:
             raise RefusedError(f"{blob} was damaged on its way here (fetch it again)")
         return data
 

@@ -10,6 +10,7 @@ from winnow.trace.errors import BadInputError
 
 REPLICAS = 5
 QUORUM = 3
+COPIES = 3  # of each blob
 
 Right = Literal["read", "submit", "admin"]  # each includes those before it
 
@@ -25,6 +26,7 @@ class StoreAddress(Section, frozen=True):
     client_port: int
     route_port: int
     roll_call_port: int
+    blob_port: int
 
 
 class Identity(Section, frozen=True):
@@ -43,6 +45,17 @@ class Access(Section, frozen=True):
     password: str
     roll_call_secret: str = ""  # workers have none
     authority: str | None = None  # as PEM; turns TLS on
+    has_bucket: bool = False  # the stores pass blobs on to it, and keep no copies
+
+
+class Bucket(Section, frozen=True):
+    """An S3 bucket for the blobs. What is left empty comes from the usual AWS_ variables."""
+
+    url: Annotated[str, Meta(pattern="^s3://[^/]+")]  # s3://NAME, or s3://NAME/PREFIX
+    endpoint: str = ""
+    region: str = ""
+    access_key: str = ""
+    secret_key: str = ""
 
 
 class Token(Section, frozen=True):
@@ -68,6 +81,7 @@ class StoreConfig(Section, frozen=True):
     nats_server: str | None = None  # the operator's own binary
     # With less than this free, new campaigns and traces are refused, so that open jobs can end.
     reserve_bytes: int = 2 * 2**30
+    bucket: Bucket | None = None
 
 
 class CoordinatorAddress(Section, frozen=True):

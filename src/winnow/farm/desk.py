@@ -27,7 +27,6 @@ from winnow.farm.jobs import (
     job_id_for,
 )
 from winnow.farm.shelf import Saved, Shelf
-from winnow.farm.store import pieces
 from winnow.farm.store.interface import (
     NoSuchBlobError,
     Storage,
@@ -38,6 +37,7 @@ from winnow.farm.store.interface import (
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.minimize.entries import Ended
 from winnow.replay.attempt import Attempt
+from winnow.trace import hashing
 from winnow.trace.build import Build, build_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, parse_cover
@@ -196,7 +196,7 @@ def _examine(data: bytes) -> tuple[Cover, str, Build]:
     cover = parse_cover(data)
     # A small file may unpack to large ones, and these are not needed here.
     header = replace(cover.header, target=replace(cover.header.target, files=()))
-    return Cover(header, cover.summary, {}), pieces.blob_id(data), build_of(cover.header.target)
+    return Cover(header, cover.summary, {}), hashing.blob_id(data), build_of(cover.header.target)
 
 
 def _minimization(cover: Cover, trace: str, build: Build, job_id: str, by: str) -> Job:

@@ -11,10 +11,10 @@ import pytest
 
 from bench.storage.rig import STORES, Rig, patiently, until
 from winnow.farm.launcher.watch import NEWEST_BLOCKS_EVERY_S
-from winnow.farm.store import pieces
 from winnow.farm.store.blobs import good_copy, shelf_of
 from winnow.farm.store.interface import EMPTY, DamagedError, NoSuchBlobError, Storage
 from winnow.farm.store.links import NoAnswerError
+from winnow.trace import hashing
 
 pytestmark = pytest.mark.anyio
 
@@ -56,8 +56,8 @@ async def test_a_verdict_damaged_everywhere_is_never_read_as_no_verdict_yet(rig:
 
 
 async def test_a_blob_with_a_different_chunk_damaged_on_every_store_is_mended(rig: Rig) -> None:
-    data = random.Random(1).randbytes(5 * pieces.CHUNK_BYTES)
-    markers = [data[index * pieces.CHUNK_BYTES :][:32] for index in range(5)]
+    data = random.Random(1).randbytes(5 * hashing.CHUNK_BYTES)
+    markers = [data[index * hashing.CHUNK_BYTES :][:32] for index in range(5)]
     async with rig.client() as storage:
         blob_id = await storage.blobs.put(data)
         await stop_once_all_hold(rig, *markers)
@@ -69,7 +69,7 @@ async def test_a_blob_with_a_different_chunk_damaged_on_every_store_is_mended(ri
         await until(lambda: all(map(rig.holds, STORES, markers)))
 
         shelf = shelf_of(storage.groups[0], blob_id)
-        for link, name in itertools.product(shelf.links, pieces.manifest_of(data).chunks):
+        for link, name in itertools.product(shelf.links, hashing.manifest_of(data).chunks):
             while True:
                 with contextlib.suppress(NoAnswerError):
                     if await good_copy(shelf, link, f"{shelf.name}.{blob_id}.{name}"):

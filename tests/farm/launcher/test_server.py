@@ -13,11 +13,11 @@ from msgspec import structs
 
 from bench.storage.rig import Rig, running_stores
 from winnow.farm.operate.configure import new_farm
-from winnow.farm.store import pieces
 from winnow.farm.store.blobs import shelf_of, write_piece
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import EMPTY
 from winnow.farm.store.links import Account, Link, NotDeliveredError, dial
+from winnow.trace import hashing
 
 pytestmark = pytest.mark.anyio
 
@@ -56,7 +56,7 @@ async def test_raft_traffic_has_one_place_to_go(rig: Rig) -> None:
 
 
 async def test_blobs_are_written_whole_chunks_at_a_time_and_only_once(rig: Rig) -> None:
-    data = random.Random(1).randbytes(3 * pieces.CHUNK_BYTES)
+    data = random.Random(1).randbytes(3 * hashing.CHUNK_BYTES)
     async with rig.client() as storage:
         blob_id = await storage.blobs.put(data)
         await storage.blobs.put(data)
@@ -76,7 +76,7 @@ async def test_blobs_are_replicated_on_the_system_s_route_and_read_off_every_rou
         ]
         return sum(route["in_bytes"] for route in routes if route.get("account") in accounts)
 
-    data = random.Random(2).randbytes(8 * pieces.CHUNK_BYTES)
+    data = random.Random(2).randbytes(8 * hashing.CHUNK_BYTES)
     async with rig.client() as storage:
         blob_id = await storage.blobs.put(data)
         assert await routed_bytes("ledger") < len(data) < await routed_bytes("system")
@@ -138,11 +138,11 @@ async def test_a_worker_can_neither_touch_the_ledger_nor_delete(rig: Rig) -> Non
 
 
 async def test_rubbish_under_a_blob_s_name_does_not_hide_it(rig: Rig) -> None:
-    blob_id = pieces.blob_id(b"honest")
+    blob_id = hashing.blob_id(b"honest")
     async with rig.client() as storage:
         shelf = shelf_of(storage.groups[0], blob_id)
         subjects = [
-            f"{shelf.name}.{blob_id}.{name}" for name in (blob_id, pieces.digest(b"honest"))
+            f"{shelf.name}.{blob_id}.{name}" for name in (blob_id, hashing.digest(b"honest"))
         ]
         for _ in range(2):
             for subject in subjects:

@@ -9,8 +9,8 @@ import pytest
 
 from bench.storage.rig import STORES, running_stores
 from winnow.farm.operate.salvage import survey
-from winnow.farm.store import pieces
 from winnow.farm.store.interface import EMPTY, NoSuchBlobError
+from winnow.trace import hashing
 from winnow.trace.errors import BadInputError
 
 WINNOW = Path(sys.executable).with_name("winnow")
@@ -27,7 +27,7 @@ def run_salvage(*arguments: object) -> dict[str, Any]:
 @pytest.mark.anyio
 async def test_two_damaged_disks_give_a_new_farm_and_an_honest_report(tmp_path: Path) -> None:
     chance = random.Random(1)
-    shared, broken = chance.randbytes(2 * pieces.CHUNK_BYTES), chance.randbytes(5000)
+    shared, broken = chance.randbytes(2 * hashing.CHUNK_BYTES), chance.randbytes(5000)
     async with running_stores(tmp_path / "old") as old:
         async with old.client() as storage:
             for log in ("whole", "cut"):

@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 
 from bench.storage.rig import running_stores
-from winnow.farm.store import pieces
 from winnow.farm.store.interface import (
     EMPTY,
     MAX_APPEND_BYTES,
@@ -19,6 +18,7 @@ from winnow.farm.store.interface import (
 )
 from winnow.farm.store.lease import DeposedError, Lease
 from winnow.farm.store.memory import Contents, MemoryStorage
+from winnow.trace import hashing
 
 pytestmark = pytest.mark.anyio
 
@@ -123,20 +123,20 @@ async def test_a_deposed_holder_can_write_nothing(clients: Clients, log: str) ->
     assert (await clients[0].ledger.read(log)).entries == [b"sleeper", b"heir", b"work"]
 
 
-@pytest.mark.parametrize("size_bytes", [0, 1, pieces.CHUNK_BYTES, 5 * pieces.CHUNK_BYTES + 3])
+@pytest.mark.parametrize("size_bytes", [0, 1, hashing.CHUNK_BYTES, 5 * hashing.CHUNK_BYTES + 3])
 async def test_a_blob_comes_back_byte_for_byte(
     clients: Clients, tmp_path: Path, size_bytes: int
 ) -> None:
     data = random.Random(size_bytes).randbytes(size_bytes)
     (tmp_path / "file").write_bytes(data)
     blob_id = await clients[0].blobs.put(tmp_path / "file")
-    assert blob_id == pieces.blob_id(data) == await clients[1].blobs.put(data)
+    assert blob_id == hashing.blob_id(data) == await clients[1].blobs.put(data)
     assert await clients[1].blobs.get(blob_id) == data
     assert await clients[1].blobs.size_bytes(blob_id) == size_bytes
 
 
 async def test_deleting_a_blob_spares_another_with_the_same_chunks(clients: Clients) -> None:
-    blobs, shared = clients[0].blobs, bytes(3 * pieces.CHUNK_BYTES)
+    blobs, shared = clients[0].blobs, bytes(3 * hashing.CHUNK_BYTES)
     doomed, spared = await blobs.put(shared + b"doomed"), await blobs.put(shared + b"spared")
     await blobs.delete(doomed)
     assert await blobs.get(spared) == shared + b"spared"

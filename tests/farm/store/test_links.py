@@ -52,7 +52,7 @@ async def test_a_link_knows_when_it_has_half_of_an_answer() -> None:
         writer.close()
 
     async with await asyncio.start_server(serve, "127.0.0.1", 0) as server:
-        store = StoreAddress("store1", 0, "127.0.0.1", server.sockets[0].getsockname()[1], 0, 0)
+        store = StoreAddress("store1", 0, "127.0.0.1", server.sockets[0].getsockname()[1], 0, 0, 0)
         link = Link(Access("farm", (store,), "worker", "secret"), store, "blobs")
         asking = asyncio.create_task(link.ask("question", b"", timeout_s=60))
         await until(lambda: link.is_receiving(within_s=60))

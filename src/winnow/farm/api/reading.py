@@ -12,8 +12,8 @@ from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.history import History
 from winnow.farm.jobs import Job, Kind, NotFoundError, State
 from winnow.farm.shelf import Deleted, Deleting
-from winnow.farm.store.interface import NoSuchBlobError
-from winnow.farm.store.pieces import is_blob_id
+from winnow.farm.store.interface import NoSuchBlobError, UnavailableError
+from winnow.trace.hashing import is_blob_id
 
 _ID = r"^[A-Za-z0-9_-]{1,128}$"
 
@@ -136,10 +136,12 @@ async def send_file(farm: Context, blob: str) -> Response:
     blobs = farm.coordinator.storage.blobs
     try:
         size_bytes = await blobs.size_bytes(blob)
-    except NoSuchBlobError:
-        mark, _ = await farm.coordinator.desk.shelf.latest_mark(blob)
+    except (NoSuchBlobError, UnavailableError) as error:
+        mark, _ = await farm.prove(farm.coordinator.desk.shelf.latest_mark(blob))
         if isinstance(mark, Deleting | Deleted):
             raise NotFoundError(f"trace {blob} was deleted, being past the retention") from None
+        if isinstance(error, UnavailableError):
+            raise
         if mark is None:
             raise NotFoundError(f"there is no trace {blob}") from None
         raise ApiError("refused", f"trace {blob} was saved, but no store has it now") from None

@@ -14,6 +14,7 @@ from msgspec import Struct, structs
 from winnow.farm.config import (
     REPLICAS,
     Access,
+    Bucket,
     CoordinatorAddress,
     CoordinatorConfig,
     Identity,
@@ -97,6 +98,12 @@ def new_farm(
     return _with_certificates(farm) if tls else farm
 
 
+def with_bucket(farm: Farm, bucket: Bucket) -> Farm:
+    """For a new farm. Only the stores get the bucket's keys."""
+    farm = _with_access(farm, has_bucket=True)
+    return structs.replace(farm, store=structs.replace(farm.store, bucket=bucket))
+
+
 def with_more_stores(farm: Farm, hosts: Sequence[str]) -> Farm:
     """Adds groups of five. The stores that there are keep their addresses."""
     before = farm.store.access.stores
@@ -150,9 +157,9 @@ def _store_addresses(hosts: Sequence[str], first_port: int) -> tuple[StoreAddres
         raise BadInputError(f"stores come in groups of {REPLICAS}, and {len(hosts)} were named")
     addresses = []
     for index, host in enumerate(hosts):
-        port = first_port + 3 * hosts[:index].count(host)
+        port = first_port + 4 * hosts[:index].count(host)
         name = f"store{index + 1}"
-        addresses.append(StoreAddress(name, index // REPLICAS, host, port, port + 1, port + 2))
+        addresses.append(StoreAddress(name, index // REPLICAS, host, *range(port, port + 4)))
     return tuple(addresses)
 
 

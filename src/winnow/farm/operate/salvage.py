@@ -20,9 +20,9 @@ from winnow.farm.launcher.disk import identify
 from winnow.farm.store.client import ReplicatedStorage
 from winnow.farm.store.interface import EMPTY, ConflictError, UnavailableError, UnknownOutcomeError
 from winnow.farm.store.ledger import LOG_PREFIX, Record
-from winnow.farm.store.pieces import Manifest
 from winnow.farm.store.streams import LEDGER, SHELVES
 from winnow.trace.errors import BadInputError
+from winnow.trace.hashing import Manifest
 
 APPENDS_AT_ONCE = 128
 BLOBS_AT_ONCE = 8

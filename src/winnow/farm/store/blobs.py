@@ -12,7 +12,6 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from winnow.farm.config import QUORUM, REPLICAS
-from winnow.farm.store import pieces
 from winnow.farm.store.interface import (
     DamagedError,
     NoSuchBlobError,
@@ -20,8 +19,9 @@ from winnow.farm.store.interface import (
     UnavailableError,
 )
 from winnow.farm.store.links import Link, NoAnswerError, abandon, first_answers
-from winnow.farm.store.pieces import Manifest
 from winnow.farm.store.streams import ExpectationError, Group, Stored, Stream
+from winnow.trace import hashing
+from winnow.trace.hashing import Manifest
 
 # In one process, and for one blob. These bound its memory, and the stores' too.
 WRITES_IN_FLIGHT = 16
@@ -40,7 +40,7 @@ def shelf_of(group: Group, blob_id: str) -> Stream:
 
 
 def is_good(stored: Stored) -> bool:
-    return stored.subject.rpartition(".")[2] == pieces.digest(stored.data)
+    return stored.subject.rpartition(".")[2] == hashing.digest(stored.data)
 
 
 async def good_copy(shelf: Stream, link: Link, subject: str) -> bytes | None:
@@ -63,9 +63,9 @@ class ReplicatedBlobs:
         self._unfit_groups = unfit_groups
         self._write_slots = asyncio.Semaphore(WRITES_IN_FLIGHT)
 
-    async def put(self, source: bytes | Path) -> str:
-        manifest = await asyncio.to_thread(pieces.manifest_of, source)
-        blob_id = pieces.digest(manifest.encode())
+    async def put(self, source: bytes | Path, generation: int = 0) -> str:
+        manifest = await asyncio.to_thread(hashing.manifest_of, source)
+        blob_id = hashing.digest(manifest.encode())
         unfit = self._unfit_groups()
         groups = sorted(self._in_order(blob_id), key=lambda group: group.number in unfit)
         for group in groups[:-1]:
@@ -88,8 +88,8 @@ class ReplicatedBlobs:
         _, manifest = await self._locate(blob_id)
         return manifest.size_bytes
 
-    async def delete(self, blob_id: str) -> None:
-        if not pieces.is_blob_id(blob_id):
+    async def delete(self, blob_id: str, generation: int = 0) -> None:
+        if not hashing.is_blob_id(blob_id):
             return
         for group in self._groups:
             shelf = shelf_of(group, blob_id)
@@ -100,19 +100,19 @@ class ReplicatedBlobs:
     def _in_order(self, blob_id: str) -> list[Group]:
         """Where a blob goes, and where next. A new group changes the first choice of few blobs."""
         return sorted(
-            self._groups, key=lambda group: pieces.digest(f"{group.number}{blob_id}".encode())
+            self._groups, key=lambda group: hashing.digest(f"{group.number}{blob_id}".encode())
         )
 
     async def _put(
         self, shelf: Stream, blob_id: str, manifest: Manifest, source: bytes | Path
     ) -> None:
-        with pieces.open_source(source) as stream:
+        with hashing.open_source(source) as stream:
 
             async def save_chunk(index: int, name: str) -> None:
                 async with self._write_slots:
-                    stream.seek(index * pieces.CHUNK_BYTES)
-                    chunk = stream.read(pieces.CHUNK_BYTES)
-                    if isinstance(source, Path) and pieces.digest(chunk) != name:
+                    stream.seek(index * hashing.CHUNK_BYTES)
+                    chunk = stream.read(hashing.CHUNK_BYTES)
+                    if isinstance(source, Path) and hashing.digest(chunk) != name:
                         raise ValueError(f"{source} changed while it was being saved")
                     await self._save(shelf, f"{shelf.name}.{blob_id}.{name}", chunk)
 
@@ -134,7 +134,7 @@ class ReplicatedBlobs:
             await write_piece(shelf, subject, data)
 
     async def _locate(self, blob_id: str) -> tuple[Stream, Manifest]:
-        if not pieces.is_blob_id(blob_id):
+        if not hashing.is_blob_id(blob_id):
             raise NoSuchBlobError(f"{blob_id!r} is not a blob's id")
         shelves = [shelf_of(group, blob_id) for group in self._in_order(blob_id)]
         for search in (self._any_copy, self._search_thoroughly):

@@ -38,7 +38,7 @@ class DamagedError(StoreError):
 
 
 class NoSuchBlobError(StoreError):
-    """A quorum of up-to-date stores agrees that there is no such blob."""
+    """Every store says that it has no such blob."""
 
 
 class Append(Struct, frozen=True):
@@ -85,9 +85,9 @@ class Ledger(Protocol):
 
 
 class Blobs(Protocol):
-    """Bytes of any size, named by their content (`pieces.blob_id`)."""
+    """Bytes of any size, named by their content (`hashing.blob_id`)."""
 
-    async def put(self, source: bytes | Path) -> str:
+    async def put(self, source: bytes | Path, generation: int = 0) -> str:
         """Saves the bytes or the file, and gives the id. Safe to repeat. Streams a file."""
 
     async def get(self, blob_id: str) -> bytes: ...
@@ -97,8 +97,8 @@ class Blobs(Protocol):
 
     async def size_bytes(self, blob_id: str) -> int: ...
 
-    async def delete(self, blob_id: str) -> None:
-        """For retention. The caller sees to it that nobody is putting the same blob meanwhile."""
+    async def delete(self, blob_id: str, generation: int = 0) -> None:
+        """Only once the ledger says so (see `shelf`). Other generations of the blob stay."""
 
 
 class Bus(Protocol):

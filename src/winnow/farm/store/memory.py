@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
-from winnow.farm.store import names, pieces
+from winnow.farm.store import names
 from winnow.farm.store.interface import (
     EMPTY,
     Append,
@@ -18,6 +18,7 @@ from winnow.farm.store.interface import (
     UnavailableError,
     UnknownOutcomeError,
 )
+from winnow.trace import hashing
 
 Result = TypeVar("Result")
 
@@ -30,6 +31,7 @@ class Contents:
     logs: dict[str, list[Append]] = field(default_factory=dict)
     write_ids: dict[tuple[str, int, str], int] = field(default_factory=dict)
     blobs: dict[str, bytes] = field(default_factory=dict)
+    generations: dict[str, set[int]] = field(default_factory=dict)  # of each blob
     listeners: dict[str, list[Callable[[bytes], None]]] = field(default_factory=dict)
 
 
@@ -107,12 +109,18 @@ class MemoryLedger:
 class MemoryBlobs:
     def __init__(self, contents: Contents, faults: Faults) -> None:
         self._blobs = contents.blobs
+        self._generations = contents.generations
         self._faults = faults
 
-    async def put(self, source: bytes | Path) -> str:
+    async def put(self, source: bytes | Path, generation: int = 0) -> str:
         data = source.read_bytes() if isinstance(source, Path) else source
-        blob_id = pieces.blob_id(data)
-        await self._faults.write(lambda: self._blobs.setdefault(blob_id, data))
+        blob_id = hashing.blob_id(data)
+
+        def change() -> None:
+            self._blobs[blob_id] = data
+            self._generations.setdefault(blob_id, set()).add(generation)
+
+        await self._faults.write(change)
         return blob_id
 
     async def get(self, blob_id: str) -> bytes:
@@ -123,14 +131,20 @@ class MemoryBlobs:
 
     async def stream(self, blob_id: str) -> AsyncIterator[bytes]:
         data = await self.get(blob_id)
-        for start in range(0, len(data), pieces.CHUNK_BYTES):
-            yield data[start : start + pieces.CHUNK_BYTES]
+        for start in range(0, len(data), hashing.CHUNK_BYTES):
+            yield data[start : start + hashing.CHUNK_BYTES]
 
     async def size_bytes(self, blob_id: str) -> int:
         return len(await self.get(blob_id))
 
-    async def delete(self, blob_id: str) -> None:
-        await self._faults.write(lambda: self._blobs.pop(blob_id, None))
+    async def delete(self, blob_id: str, generation: int = 0) -> None:
+        def change() -> None:
+            left = self._generations.get(blob_id, set())
+            left.discard(generation)
+            if not left:
+                self._blobs.pop(blob_id, None)
+
+        await self._faults.write(change)
 
 
 class MemoryBus:

@@ -13,8 +13,8 @@ import msgspec
 
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Replay, Taken
-from winnow.farm.store import pieces
 from winnow.farm.store.interface import Blobs, StoreError
+from winnow.trace import hashing
 
 logger = logging.getLogger(__name__)
 
@@ -42,7 +42,7 @@ class BlobCache:
         path = self._folder / blob_id
         with suppress(OSError):
             data = path.read_bytes()
-            if pieces.blob_id(data) == blob_id:
+            if hashing.blob_id(data) == blob_id:
                 path.touch()
                 return data
         return None

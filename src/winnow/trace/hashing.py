@@ -1,7 +1,7 @@
-"""How a blob is cut into pieces, each named by its hash.
+"""How a file gets its id: a trace, a replay's log or a build, which the farm calls blobs.
 
-The pieces are the chunks, and a manifest that lists their hashes. The blob's id is the hash of the
-manifest, so a reader can check each piece as it arrives, trusting nothing but the id.
+The file is cut into chunks, and a manifest lists their hashes. The id is the hash of the manifest,
+so a reader can check each chunk as it arrives, trusting nothing but the id.
 """
 
 import hashlib
@@ -28,8 +28,8 @@ class Manifest(Struct, frozen=True, array_like=True):
         return msgspec.json.decode(data, type=cls)
 
 
-def digest(piece: bytes) -> str:
-    return hashlib.sha256(piece).hexdigest()
+def digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
 
 
 def is_blob_id(text: str) -> bool:

@@ -1,0 +1,126 @@
+"""Real blob servers on this machine, with no ledger beside them. The tests use it too."""
+
+import asyncio
+import contextlib
+import json
+import signal
+import subprocess
+import sys
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+
+import aiohttp
+from msgspec import structs
+
+from winnow.farm.blobs.client import StoredBlobs, connect_blobs
+from winnow.farm.config import Bucket
+from winnow.farm.operate import configure
+from winnow.farm.operate.ports import claim_block
+
+STORES = ("store1", "store2", "store3", "store4", "store5")
+
+
+class BlobRig:
+    def __init__(
+        self, folder: Path, bucket: Bucket | None = None, tls: bool = False, reserve_bytes: int = 0
+    ) -> None:
+        self.folder = folder
+        folder.mkdir(parents=True, exist_ok=True)
+        farm = configure.new_farm(first_port=claim_block(folder), tls=tls)
+        farm = structs.replace(farm, store=structs.replace(farm.store, reserve_bytes=reserve_bytes))
+        self.farm = configure.with_bucket(farm, bucket) if bucket else farm
+        self._servers: dict[str, subprocess.Popen[bytes]] = {}
+
+    def client(self, worker: bool = False) -> contextlib.AbstractAsyncContextManager[StoredBlobs]:
+        return connect_blobs((self.farm.worker if worker else self.farm.coordinator).access)
+
+    def add_store(self) -> None:
+        stores = self.farm.store.access.stores
+        port = stores[-1].blob_port + 1
+        new = structs.replace(stores[-1], name=f"store{len(stores) + 1}", blob_port=port)
+        self.farm = configure._with_access(self.farm, stores=(*stores, new))
+
+    async def start(self, *names: str) -> None:
+        configure.save_farm(self.farm, self.folder / "config")
+        for name in names:
+            command = [sys.executable, "-m", "winnow.farm.blobs", "--name", name]
+            command += ["--config", str(self.folder / "config" / configure.STORE_FILE)]
+            with (self.folder / f"{name}.log").open("ab") as log:
+                self._servers[name] = subprocess.Popen(
+                    [*command, "--dir", str(self.folder / name)], stderr=log
+                )
+        async with self.client() as blobs, asyncio.timeout(60):
+            while not set(names) <= set(await blobs.stocks()):
+                await asyncio.sleep(0.05)
+
+    def signal(self, number: int, *names: str) -> None:
+        for name in names:
+            self._servers[name].send_signal(number)
+
+    def kill(self, *names: str) -> None:
+        self.signal(signal.SIGKILL, *names)
+        for name in names:
+            self._servers.pop(name).wait()
+
+    def close(self) -> None:
+        self.kill(*self._servers)
+
+    def copies(self, blob_id: str) -> dict[str, Path]:
+        """By store."""
+        found = self.folder.glob(f"store*/blobs/{blob_id[:2]}/{blob_id}.*[0-9]")
+        return {path.parents[2].name: path for path in found}
+
+
+@contextlib.asynccontextmanager
+async def blob_servers(
+    folder: Path, bucket: Bucket | None = None, tls: bool = False
+) -> AsyncIterator[BlobRig]:
+    with contextlib.closing(BlobRig(folder, bucket, tls)) as rig:
+        await rig.start(*STORES)
+        yield rig
+
+
+class S3Server:
+    """SeaweedFS, on one machine, with its S3 gateway."""
+
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._folder = folder
+        self._first_port = claim_block(folder)
+        self._process: subprocess.Popen[bytes] | None = None
+        endpoint = f"http://127.0.0.1:{self._first_port}"
+        self.bucket = Bucket("s3://winnow/farm", endpoint, "us-east-1", "winnow", "no-secret")
+
+    async def start(self) -> None:
+        keys = {"accessKey": self.bucket.access_key, "secretKey": self.bucket.secret_key}
+        identity = {"name": "winnow", "credentials": [keys], "actions": ["Admin", "Read", "Write"]}
+        (self._folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        command = [str(Path(sys.executable).with_name("weed")), "server", "-s3", "-dir=."]
+        command += ["-ip=127.0.0.1", "-s3.config=s3.json", "-volume.max=100"]
+        command += ["-master.volumeSizeLimitMB=1024", "-master.telemetry=false"]
+        command += ["-s3.port.iceberg=0", "-s3.port.lance=0", *self._port_options()]
+        with (self._folder / "log").open("ab") as log:
+            self._process = subprocess.Popen(command, cwd=self._folder, stdout=log, stderr=log)
+        filer = f"http://127.0.0.1:{self._first_port + 2}/buckets/winnow/ready"
+        async with aiohttp.ClientSession() as http, asyncio.timeout(120):
+            while True:
+                with contextlib.suppress(aiohttp.ClientError):
+                    (await http.get(self.bucket.endpoint)).release()
+                    async with http.put(filer, data=bytes(4096)) as made:
+                        if made.ok:
+                            return
+                await asyncio.sleep(0.2)
+
+    def signal(self, number: int) -> None:
+        assert self._process is not None
+        self._process.send_signal(number)
+
+    def close(self) -> None:
+        if self._process is not None:
+            self._process.kill()
+            self._process.wait()
+
+    def _port_options(self) -> Iterator[str]:
+        for index, part in enumerate(("s3", "filer", "master", "volume")):
+            yield f"-{part}.port={self._first_port + 2 * index}"
+            yield f"-{part}.port.grpc={self._first_port + 2 * index + 1}"

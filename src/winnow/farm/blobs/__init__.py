@@ -1,0 +1,13 @@
+"""Traces, logs and builds: files that never change, and are named by their hash.
+
+They need copies, but no leader and no consensus. A store with an old disk can lack a blob, and can
+never take one back. Start reading at `client.py`.
+
+    sealed.py   the form in which a blob travels and rests, and how it is checked
+    remote.py   the calls that one store's blob server answers
+    client.py   saves on three stores, and reads from any
+    server.py   one store's blob server
+    folder.py   keeps its copies on its own disk
+    bucket.py   or in an S3 bucket
+    repair.py   makes up for lost copies, and finds damaged ones
+"""

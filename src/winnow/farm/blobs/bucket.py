@@ -1,0 +1,127 @@
+"""Blobs in an S3 bucket, for those who already run Ceph, Swift, SeaweedFS or a cloud.
+
+The stores then keep no copies, and promise 1 rests on the bucket. Blobs still pass through a store,
+which checks them on the way. So no worker holds the bucket's keys, with which it could overwrite or
+delete any trace.
+"""
+
+import contextlib
+import datetime
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Iterator
+
+from obstore.exceptions import BaseError
+from obstore.store import S3Store
+
+from winnow.farm.blobs.remote import Listing, Stock
+from winnow.farm.blobs.sealed import Key, SealedReader, WrongBytesError, first_line
+from winnow.farm.config import Bucket
+from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
+from winnow.trace.hashing import CHUNK_BYTES
+
+# Below this, a blob is one request. S3 wants at least 5 MiB in each part of a larger one.
+PART_BYTES = 8 * 2**20
+# Our callers try again by themselves, and would rather hear of an outage soon.
+RETRY = datetime.timedelta(seconds=2)
+
+
+class BlobBucket:
+    def __init__(self, bucket: Bucket) -> None:
+        settings = {
+            "endpoint": bucket.endpoint,
+            "region": bucket.region,
+            "access_key_id": bucket.access_key,
+            "secret_access_key": bucket.secret_key,
+        }
+        self._store = S3Store.from_url(
+            bucket.url,
+            # What is not given comes from the usual AWS_ variables, or from the machine's role.
+            config={name: value for name, value in settings.items() if value},  # type: ignore[arg-type]
+            client_options={"allow_http": bucket.endpoint.startswith("http://")},
+            retry_config={"max_retries": 2, "retry_timeout": RETRY},
+        )
+
+    async def save(self, key: Key, checked: AsyncIterable[bytes]) -> None:
+        """An upload that ends in a wrong byte is never completed, so it replaces nothing."""
+        pieces, start = aiter(checked), bytearray()
+        async for piece in pieces:
+            start += piece
+            if len(start) >= PART_BYTES:
+                break
+        with _outages():
+            if len(start) < PART_BYTES:
+                await self._store.put_async(str(key), bytes(start), use_multipart=False)
+            else:
+                whole = _joined(bytes(start), pieces)
+                await self._store.put_async(
+                    str(key), whole, chunk_size=PART_BYTES, max_concurrency=4
+                )
+
+    async def read(self, blob_id: str, first: int = 0) -> AsyncGenerator[bytes, None]:
+        try:
+            with _outages():
+                name = await self._locate(blob_id)
+                reader = SealedReader(blob_id, self._pieces_of(name, 0))
+                manifest = await reader.manifest()
+                yield first_line(manifest)
+                if 0 < first < len(manifest.chunks):
+                    offset = len(first_line(manifest)) + first * CHUNK_BYTES
+                    reader = SealedReader(blob_id, self._pieces_of(name, offset))
+                async for chunk in reader.chunks(manifest, first):
+                    yield chunk
+        except WrongBytesError as error:
+            raise DamagedError(f"the bucket's copy is damaged: {error}") from error
+
+    async def confirm(self, key: Key) -> None:
+        async for _ in self.read(key.blob_id):
+            pass
+
+    async def delete(self, key: Key) -> None:
+        with _outages():
+            await self._store.delete_async(str(key))
+
+    async def listing(self, prefix: str) -> Listing:
+        with _outages():
+            return Listing(frozenset(await self._names_from(prefix)))
+
+    async def stock(self, revisions: bool) -> Stock:
+        with _outages():
+            await self._names_from("probe")
+        return Stock(free_bytes=0, has_room=True, lacking=0)
+
+    async def _locate(self, blob_id: str) -> str:
+        with contextlib.suppress(FileNotFoundError):
+            await self._store.head_async(str(Key(blob_id)))
+            return str(Key(blob_id))
+        # Unlike a missing object, a missing bucket makes this fail.
+        for name in await self._names_from(blob_id):
+            return name
+        raise NoSuchBlobError("the bucket does not have it")
+
+    async def _names_from(self, start: str) -> list[str]:
+        names: list[str] = []
+        async for page in self._store.list(offset=start):
+            for found in page:
+                if not found["path"].startswith(start):
+                    return names
+                if Key.parse(found["path"]):
+                    names.append(found["path"])
+        return names
+
+    async def _pieces_of(self, name: str, offset: int) -> AsyncIterator[bytes]:
+        found = await self._store.get_async(name, options={"range": {"offset": offset}})
+        async for piece in found.stream(min_chunk_size=CHUNK_BYTES):
+            yield bytes(piece)
+
+
+@contextlib.contextmanager
+def _outages() -> Iterator[None]:
+    try:
+        yield
+    except (BaseError, FileNotFoundError) as error:
+        raise UnavailableError(f"the bucket fails: {str(error).splitlines()[0]}") from error
+
+
+async def _joined(start: bytes, rest: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+    yield start
+    async for piece in rest:
+        yield piece

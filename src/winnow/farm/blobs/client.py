@@ -1,0 +1,271 @@
+"""Saves a blob on three stores, and reads it from any.
+
+Each blob has its own order of the stores, say 4, 1, 5, 2, 3. A put goes to 4, 1 and 5 at once. If 1
+fails or is slow, 2 is asked as well, and the put returns once any three have synced the blob. A
+read asks 4, and then the next. It checks every chunk against the id, so it needs no quorum: bytes
+with the right hash cannot be stale.
+
+Only "there is no such blob" needs every store's word, since the silent one may have the last copy.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
+from http import HTTPStatus
+from pathlib import Path
+from typing import TypeVar
+
+from winnow.farm.blobs.remote import (
+    PREFIXES,
+    SILENCE_S,
+    CallFailedError,
+    Listing,
+    RemoteStore,
+    Stock,
+    by_preference,
+    remote_stores,
+)
+from winnow.farm.blobs.sealed import Key, SealedReader, WrongBytesError, seal
+from winnow.farm.config import COPIES, Access
+from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
+from winnow.trace.hashing import Manifest, digest, is_blob_id, manifest_of
+
+# A store that has not answered after this long keeps its call, and the next one is asked too.
+HEDGE_S = 1.0
+# A put also gets the time that its bytes need: at the first rate before the next store is asked,
+# and at the second before it is given up.
+USUAL_BYTES_PER_S = 30e6
+SLOWEST_BYTES_PER_S = 1e6
+
+Answer = TypeVar("Answer")
+
+
+class TooFewAnswersError(Exception):
+    def __init__(self, failures: Sequence[CallFailedError]) -> None:
+        super().__init__("; ".join(map(str, failures)))
+        self.statuses = [failure.status for failure in failures]
+
+
+async def first_answers(
+    stores: Sequence[RemoteStore],
+    call: Callable[[RemoteStore], Awaitable[Answer]],
+    wanted: int,
+    hedge_s: float = HEDGE_S,
+) -> list[Answer]:
+    """Calls the first `wanted` stores, and one more for each that fails or is slow."""
+    waiting = sorted(stores, key=lambda store: store.is_distrusted)
+    running: dict[asyncio.Future[Answer], RemoteStore] = {}
+    answers: list[Answer] = []
+    failures: list[CallFailedError] = []
+
+    def ask_more(count: int) -> None:
+        for store in waiting[:count]:
+            running[asyncio.ensure_future(call(store))] = store
+        del waiting[:count]
+
+    try:
+        ask_more(wanted)
+        while len(answers) < wanted:
+            if not running:
+                raise TooFewAnswersError(failures)
+            ended, _ = await asyncio.wait(running, timeout=hedge_s, return_when="FIRST_COMPLETED")
+            if not ended:
+                for store in running.values():
+                    store.distrust()
+                ask_more(wanted - len(answers))
+            for task in ended:
+                del running[task]
+                try:
+                    answers.append(task.result())
+                except CallFailedError as failure:
+                    failures.append(failure)
+                    ask_more(1)
+        return answers
+    finally:
+        for task in running:
+            task.cancel()
+        await asyncio.gather(*running, return_exceptions=True)
+
+
+class StoredBlobs:
+    """`copies` is 3, or 1 where the stores only pass blobs on to one bucket."""
+
+    def __init__(self, stores: Sequence[RemoteStore], copies: int) -> None:
+        self._stores = stores
+        self._copies = copies
+
+    async def put(self, source: bytes | Path, generation: int = 0) -> str:
+        manifest = await asyncio.to_thread(manifest_of, source)
+        key = Key(digest(manifest.encode()), generation)
+        while not await self._save(key, source, manifest):
+            key = Key(key.blob_id, key.generation + 1)
+        return key.blob_id
+
+    async def get(self, blob_id: str) -> bytes:
+        return b"".join([chunk async for chunk in self.stream(blob_id)])
+
+    async def stream(self, blob_id: str) -> AsyncIterator[bytes]:
+        given, failures = 0, 0
+        while True:
+            # If a store fails on the way, the next one goes on from the same chunk.
+            try:
+                async with self._open(blob_id, given) as (manifest, reader):
+                    async for chunk in reader.chunks(manifest, given):
+                        yield chunk
+                        given += 1
+                    return
+            except (CallFailedError, WrongBytesError) as error:
+                failures += 1
+                if failures > len(self._stores):
+                    raise UnavailableError(f"blob {blob_id} cannot be read: {error}") from error
+
+    async def size_bytes(self, blob_id: str) -> int:
+        async with self._open(blob_id, first=2**31) as (manifest, _):
+            return manifest.size_bytes
+
+    async def delete(self, blob_id: str, generation: int = 0) -> None:
+        """A store that misses it learns of it from the others' tombstones."""
+        key = Key(blob_id, generation)
+        try:
+            await first_answers(
+                self._in_order(blob_id), lambda store: store.delete(key), self._copies
+            )
+        except TooFewAnswersError as error:
+            raise UnavailableError(f"blob {blob_id} cannot be deleted now: {error}") from error
+
+    async def list(self) -> AsyncIterator[str]:
+        for prefix in PREFIXES:
+            for blob_id in await self._ids_under(prefix):
+                yield blob_id
+
+    async def require_room(self) -> None:
+        """Raises UnavailableError unless enough stores answer, with more than their reserve."""
+
+        async def ask(store: RemoteStore) -> None:
+            stock = await store.stock()
+            if not stock.has_room:
+                free = f"{stock.free_bytes // 2**20} MiB free"
+                reason = f"its disk is nearly full ({free}): make room, or set a retention"
+                raise CallFailedError(store.name, reason)
+
+        try:
+            await first_answers(self._stores, ask, self._copies)
+        except TooFewAnswersError as error:
+            raise UnavailableError(self._too_few(error)) from error
+
+    async def stocks(self) -> dict[str, Stock]:
+        """Of the stores that answer at once."""
+
+        async def ask(store: RemoteStore) -> dict[str, Stock]:
+            with contextlib.suppress(CallFailedError, TimeoutError):
+                return {store.name: await asyncio.wait_for(store.stock(), HEDGE_S)}
+            return {}
+
+        answers = await asyncio.gather(*map(ask, self._stores))
+        return {name: stock for answer in answers for name, stock in answer.items()}
+
+    def _in_order(self, blob_id: str) -> Sequence[RemoteStore]:
+        by_name = {store.name: store for store in self._stores}
+        return [by_name[name] for name in by_preference(by_name, blob_id)]
+
+    async def _save(self, key: Key, source: bytes | Path, manifest: Manifest) -> bool:
+        """False if this generation has been deleted."""
+
+        async def save_on(store: RemoteStore) -> bool:
+            try:
+                async with asyncio.timeout(SILENCE_S + manifest.size_bytes / SLOWEST_BYTES_PER_S):
+                    await store.save(key, seal(source, manifest))
+            except TimeoutError:
+                raise CallFailedError(store.name, "it does not take the bytes") from None
+            except CallFailedError as failure:
+                if failure.status == HTTPStatus.CONFLICT:
+                    return False
+                raise
+            return True
+
+        hedge_s = HEDGE_S + manifest.size_bytes / USUAL_BYTES_PER_S
+        stores = self._in_order(key.blob_id)
+        try:
+            return all(await first_answers(stores, save_on, self._copies, hedge_s))
+        except TooFewAnswersError as error:
+            # Some copies may have been made, but nothing refers to them yet.
+            raise UnavailableError(self._too_few(error)) from error
+
+    def _too_few(self, error: TooFewAnswersError) -> str:
+        if self._copies == 1:
+            return f"no store can save to the bucket ({error})"
+        return f"no storage quorum: fewer than {self._copies} stores can save a trace ({error})"
+
+    @contextlib.asynccontextmanager
+    async def _open(self, blob_id: str, first: int) -> AsyncIterator[tuple[Manifest, SealedReader]]:
+        if not is_blob_id(blob_id):
+            raise NoSuchBlobError(f"{blob_id!r} is not a blob's id")
+        async with contextlib.AsyncExitStack() as opened:
+
+            async def open_at(store: RemoteStore) -> tuple[RemoteStore, Manifest, SealedReader]:
+                async with contextlib.AsyncExitStack() as this_one:
+                    pieces: AsyncIterable[bytes]
+                    pieces = await this_one.enter_async_context(store.read(blob_id, first))
+                    reader = SealedReader(blob_id, pieces)
+                    try:
+                        manifest = await reader.manifest()
+                    except WrongBytesError as error:
+                        raise CallFailedError(store.name, str(error)) from error
+                    opened.push_async_exit(this_one.pop_all())
+                    return store, manifest, reader
+
+            store, manifest, reader = await self._find(blob_id, open_at)
+            try:
+                yield manifest, reader
+            except WrongBytesError:
+                store.distrust()
+                raise
+
+    async def _find(self, blob_id: str, ask: Callable[[RemoteStore], Awaitable[Answer]]) -> Answer:
+        stores = self._in_order(blob_id)
+        try:
+            return (await first_answers(stores, ask, 1))[0]
+        except TooFewAnswersError as error:
+            self._require_all_say_no(blob_id, error)
+        # Repair may have moved it meanwhile, from a store that was still to be asked to one that
+        # had been. Copies only move towards the front, so a search from the back cannot miss them.
+        failures = []
+        for store in reversed(stores if self._copies > 1 else ()):
+            try:
+                return await ask(store)
+            except CallFailedError as failure:
+                failures.append(failure)
+                self._require_all_say_no(blob_id, TooFewAnswersError(failures))
+        raise NoSuchBlobError(f"there is no blob {blob_id}")
+
+    def _require_all_say_no(self, blob_id: str, error: TooFewAnswersError) -> None:
+        statuses = set(error.statuses)
+        if self._copies == 1 and statuses & {HTTPStatus.NOT_FOUND, HTTPStatus.GONE}:
+            statuses &= {HTTPStatus.NOT_FOUND, HTTPStatus.GONE}  # one speaks for the bucket
+        if statuses - {HTTPStatus.NOT_FOUND, HTTPStatus.GONE}:
+            raise UnavailableError(f"no store within reach has blob {blob_id} ({error})")
+        if HTTPStatus.GONE in statuses:
+            raise DamagedError(f"every copy of blob {blob_id} is damaged")
+
+    async def _ids_under(self, prefix: str) -> Sequence[str]:
+        # A silent store is not waited for a second time, since there are 256 prefixes.
+        stores = [store for store in self._stores if not store.is_distrusted]
+        if self._copies == 1:
+            stores = stores[:1]
+        answers = await asyncio.gather(
+            *(store.listing(prefix) for store in stores), return_exceptions=True
+        )
+        listings = [answer for answer in answers if isinstance(answer, Listing)]
+        # With no more than two stores silent, one of the others has each blob.
+        if len(listings) < (1 if self._copies == 1 else len(self._stores) - self._copies + 1):
+            raise UnavailableError("too few stores answer for a full list of the blobs")
+        copies = set[str]().union(*(listing.copies for listing in listings))
+        copies.difference_update(*(listing.tombstones for listing in listings))
+        return sorted({name.partition(".")[0] for name in copies})
+
+
+@contextlib.asynccontextmanager
+async def connect_blobs(access: Access) -> AsyncIterator[StoredBlobs]:
+    """Never fails for want of stores. A worker may only put and read."""
+    async with remote_stores(access) as stores:
+        yield StoredBlobs(stores, 1 if access.has_bucket else COPIES)

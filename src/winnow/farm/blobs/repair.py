@@ -1,0 +1,185 @@
+"""Makes up for lost copies, and finds damaged ones. Every store does this for itself.
+
+A store compares its listing with the others', and then, for each blob:
+
+    any store has a tombstone for it                       it drops its copy
+    it is one of the blob's first three, and has no copy   it fetches one
+    three stores that come before it have good copies      it drops its copy
+
+Say a blob's order of stores is 4, 1, 5, 2, 3, and 1 loses its disk. While 1 is away, 2 is one of
+the first three, and fetches the blob. When 1 is back it fetches the blob too, and 2 drops it again.
+The same rules fill a new store.
+
+No copy is ever dropped on the word of a store that comes later in the order. So the first three
+copies of a blob always stay, however many stores act at once and whatever each of them believes.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import time
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct
+
+from winnow.farm.blobs.folder import BlobFolder, WasDeletedError
+from winnow.farm.blobs.remote import (
+    PREFIXES,
+    CallFailedError,
+    Listing,
+    RemoteStore,
+    Stock,
+    by_preference,
+)
+from winnow.farm.blobs.sealed import Key, WrongBytesError, checked
+from winnow.farm.config import COPIES
+from winnow.farm.store.interface import StoreError
+
+# A store that is silent for less than this is waited for. A reboot should not move its whole disk.
+ABSENCE_S = 120.0
+PASS_EVERY_S = 2.0
+# Comparing listings may take this share of the time. Fetching is not held back.
+COMPARING_SHARE = 0.05
+FETCHES_AT_ONCE = 4
+# Each copy is read and checked this often, if the disk keeps up.
+SCRUB_EVERY_S = 7 * 86400
+
+logger = logging.getLogger(__name__)
+
+
+class RepairPlan(Struct):
+    """What one store should do about one prefix. With each key go the stores to ask."""
+
+    deleted: list[Key] = []
+    lacking: dict[Key, list[str]] = {}
+    surplus: dict[Key, list[str]] = {}
+
+
+def plan_repair(own: str, listings: Mapping[str, Listing], takers: Sequence[str]) -> RepairPlan:
+    """`takers` are the stores that should have their share: with room, and not long absent."""
+    plan = RepairPlan()
+    tombstones = set[str]().union(*(listing.tombstones for listing in listings.values()))
+    for name in set[str]().union(*(listing.copies for listing in listings.values())):
+        if (key := Key.parse(name)) is None:
+            continue
+        holders = [store for store, listing in listings.items() if name in listing.copies]
+        if name in tombstones:
+            if own in holders:
+                plan.deleted.append(key)
+        elif own not in holders:
+            if own in by_preference({*takers, *holders}, key.blob_id)[:COPIES]:
+                plan.lacking[key] = holders
+        elif len(holders) > COPIES:
+            first = by_preference(holders, key.blob_id)[:COPIES]
+            if own not in first:
+                plan.surplus[key] = first
+    return plan
+
+
+class Repairer:
+    def __init__(self, own: str, folder: BlobFolder, stores: Sequence[RemoteStore]) -> None:
+        self.lacking: int | None = None
+        self._own = own
+        self._folder = folder
+        self._stores = {store.name: store for store in stores}
+        self._heard_s = dict.fromkeys(self._stores, time.monotonic())
+        # For each prefix that needed nothing, all that this finding rested on.
+        self._settled: dict[str, object] = {}
+        self._fetching = asyncio.Semaphore(FETCHES_AT_ONCE)
+
+    async def run(self) -> None:
+        while True:
+            began_cpu_s = time.thread_time()
+            try:
+                has_worked = await self.repair_once()
+            except OSError as error:
+                logger.warning("repair must wait: %s", error)
+                has_worked = False
+            busy_s = 0.0 if has_worked else time.thread_time() - began_cpu_s
+            await asyncio.sleep(PASS_EVERY_S + busy_s / COMPARING_SHARE)
+
+    async def repair_once(self) -> bool:
+        """Whether it fetched anything."""
+        stocks = await self._ask_all()
+        if self._own not in stocks:
+            return False
+        takers = [
+            name
+            for name, heard_s in self._heard_s.items()
+            if (stocks[name].has_room if name in stocks else time.monotonic() - heard_s < ABSENCE_S)
+        ]
+        fetched, lacking = 0, 0
+        for prefix in PREFIXES:
+            revisions = {name: stock.revisions.get(prefix) for name, stock in stocks.items()}
+            if not any(revisions.values()) or self._settled.get(prefix) == (revisions, takers):
+                continue
+            try:
+                listings = {name: await self._stores[name].listing(prefix) for name in stocks}
+            except CallFailedError:
+                return fetched > 0  # the next pass leaves that store out
+            plan = plan_repair(self._own, listings, takers)
+            if plan.lacking:
+                self.lacking = lacking + len(plan.lacking)
+            successes = await self._carry_out(plan)
+            fetched += successes
+            lacking += len(plan.lacking) - successes
+            if plan == RepairPlan():
+                self._settled[prefix] = (revisions, takers)
+        if fetched:
+            logger.info("fetched %d blobs that it lacked", fetched)
+        self.lacking = lacking
+        return fetched > 0
+
+    async def scrub(self) -> None:
+        """Reading a damaged copy takes it off the listing, and repair then does the rest."""
+        # In a random order, so that a store that restarts often still gets round to every prefix.
+        while True:
+            for prefix in random.sample(PREFIXES, len(PREFIXES)):
+                await asyncio.sleep(SCRUB_EVERY_S / len(PREFIXES))
+                with contextlib.suppress(OSError):
+                    await self.scrub_once(prefix)
+
+    async def scrub_once(self, prefix: str) -> None:
+        for name in (await self._folder.listing(prefix)).copies:
+            if key := Key.parse(name):
+                with contextlib.suppress(StoreError):
+                    await self._folder.confirm(key)
+        await asyncio.to_thread(self._folder.forget_old_tombstones, prefix)
+
+    async def _ask_all(self) -> dict[str, Stock]:
+        stocks = {}
+
+        async def ask(store: RemoteStore) -> None:
+            with contextlib.suppress(CallFailedError):
+                stocks[store.name] = await store.stock(revisions=True)
+                self._heard_s[store.name] = time.monotonic()
+
+        await asyncio.gather(*map(ask, self._stores.values()))
+        return stocks
+
+    async def _carry_out(self, plan: RepairPlan) -> int:
+        """Gives the number of blobs that it fetched."""
+        for key in plan.deleted:
+            await self._folder.delete(key)
+        fetches = (self._fetch(key, holders) for key, holders in plan.lacking.items())
+        successes = sum(await asyncio.gather(*fetches))
+        for key, first in plan.surplus.items():
+            # A listing shows that a file is there, but not that it is sound.
+            with contextlib.suppress(CallFailedError):
+                for name in first:
+                    await self._stores[name].confirm(key)
+                await asyncio.to_thread(self._folder.drop, key)
+        return successes
+
+    async def _fetch(self, key: Key, holders: Sequence[str]) -> bool:
+        async with self._fetching:
+            stores = [self._stores[name] for name in random.sample(holders, len(holders))]
+            for store in sorted(stores, key=lambda store: store.is_distrusted):
+                with contextlib.suppress(
+                    CallFailedError, WrongBytesError, WasDeletedError, OSError
+                ):
+                    async with store.read(key.blob_id) as pieces:
+                        await self._folder.save(key, checked(key.blob_id, pieces))
+                    return True
+        return False

@@ -1,0 +1,217 @@
+"""One store's blob server. `remote.py` has the same calls from the other side.
+
+It runs beside the ledger's server, as a process of its own, and serves whether or not that may
+vote: whatever it gives out is checked against a hash.
+"""
+
+import asyncio
+import contextlib
+import errno
+import hmac
+import logging
+import ssl
+import tempfile
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator
+from http import HTTPStatus
+from pathlib import Path
+from typing import Protocol
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from winnow.farm.blobs.folder import BlobFolder, WasDeletedError
+from winnow.farm.blobs.remote import READ_BUFFER_BYTES, SILENCE_S, Listing, Stock, remote_stores
+from winnow.farm.blobs.repair import Repairer
+from winnow.farm.blobs.sealed import Key, WrongBytesError, checked
+from winnow.farm.config import Identity, StoreConfig, load_config
+from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
+from winnow.trace.errors import BadInputError
+
+# Each holds a few chunks in memory, and more wait their turn. They are counted apart, so that a
+# crowd of workers that fetch one large build cannot hold up a new trace.
+SAVES_AT_ONCE = 64
+READS_AT_ONCE = 256
+
+_STATUS_OF = {
+    WrongBytesError: HTTPStatus.BAD_REQUEST,
+    NoSuchBlobError: HTTPStatus.NOT_FOUND,
+    WasDeletedError: HTTPStatus.CONFLICT,
+    DamagedError: HTTPStatus.GONE,
+    UnavailableError: HTTPStatus.SERVICE_UNAVAILABLE,
+    OSError: HTTPStatus.INSUFFICIENT_STORAGE,
+}
+
+logger = logging.getLogger(__name__)
+
+
+class Copies(Protocol):
+    """Where a server keeps what it is given: a BlobFolder or a BlobBucket."""
+
+    async def save(self, key: Key, checked: AsyncIterable[bytes]) -> None: ...
+
+    def read(self, blob_id: str, first: int = 0) -> AsyncGenerator[bytes, None]: ...
+
+    async def confirm(self, key: Key) -> None: ...
+
+    async def delete(self, key: Key) -> None: ...
+
+    async def listing(self, prefix: str) -> Listing: ...
+
+    async def stock(self, revisions: bool) -> Stock: ...
+
+
+class BlobServer:
+    def __init__(self, config: StoreConfig, name: str, copies: Copies) -> None:
+        self.repairer: Repairer | None = None
+        self._config = config
+        self._name = name
+        self._copies = copies
+        self._saves = asyncio.Semaphore(SAVES_AT_ONCE)
+        self._reads = asyncio.Semaphore(READS_AT_ONCE)
+
+    def application(self) -> web.Application:
+        application = web.Application(middlewares=[self._guard])
+        application.add_routes(
+            [
+                web.put("/{store}/copies/{key}", self._save),
+                web.get("/{store}/blobs/{blob:[0-9a-f]{64}}", self._read),
+                web.post("/{store}/copies/{key}/confirm", self._confirm),
+                web.delete("/{store}/copies/{key}", self._delete),
+                web.get("/{store}/listings/{prefix:[0-9a-f]{2}}", self._list),
+                web.get("/{store}/stock", self._stock),
+            ]
+        )
+        return application
+
+    @web.middleware
+    async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        passwords = [self._config.access.password, self._config.coordinator_password]
+        # A worker runs other people's code. It can add a blob, and read one whose id it was told.
+        if request.match_info.handler in (self._save, self._read):
+            passwords.append(self._config.worker_password)
+        given = request.headers.get("Authorization", "").encode(errors="replace")
+        if not any(hmac.compare_digest(given, f"Bearer {each}".encode()) for each in passwords):
+            raise web.HTTPForbidden(text="that password does not allow this")
+        # Neither may be a 404, which callers take for the store's word that it has no copy.
+        if request.match_info.http_exception is not None:
+            raise web.HTTPBadRequest(text="there is no such call")
+        if request.match_info["store"] != self._name:
+            raise web.HTTPMisdirectedRequest(text=f"this is {self._name}")
+        try:
+            return await handler(request)
+        except tuple(_STATUS_OF) as error:
+            status = next(status for kind, status in _STATUS_OF.items() if isinstance(error, kind))
+            return web.Response(status=status, text=str(error))
+
+    async def _save(self, request: web.Request) -> web.Response:
+        key = _key_in(request)
+        async with self._saves:
+            await self._copies.save(key, checked(key.blob_id, _body_of(request)))
+        return web.Response()
+
+    async def _read(self, request: web.Request) -> web.StreamResponse:
+        first = request.query.get("first", "0")
+        if not first.isdecimal() or len(first) > 10:
+            raise web.HTTPBadRequest(text="`first` is the number of a chunk")
+        reading = self._copies.read(request.match_info["blob"], int(first))
+        async with self._reads, contextlib.aclosing(reading) as pieces:
+            start = await anext(pieces) + await anext(pieces, b"")
+            response = web.StreamResponse()
+            try:
+                await response.prepare(request)
+                await asyncio.wait_for(response.write(start), SILENCE_S)
+                async for chunk in pieces:
+                    await asyncio.wait_for(response.write(chunk), SILENCE_S)
+            except StoreError:
+                # Too late for a status. The caller finds the blob short, asks for the rest, and
+                # is then told why, since the first chunk is read before the answer begins.
+                pass
+            except OSError:
+                if request.transport is not None:
+                    request.transport.abort()
+            return response
+
+    async def _confirm(self, request: web.Request) -> web.Response:
+        await self._copies.confirm(_key_in(request))
+        return web.Response()
+
+    async def _delete(self, request: web.Request) -> web.Response:
+        await self._copies.delete(_key_in(request))
+        return web.Response()
+
+    async def _list(self, request: web.Request) -> web.Response:
+        listing = await self._copies.listing(request.match_info["prefix"])
+        return web.Response(body=msgspec.json.encode(listing))
+
+    async def _stock(self, request: web.Request) -> web.Response:
+        stock = await self._copies.stock("revisions" in request.query)
+        if self.repairer is not None:
+            stock = msgspec.structs.replace(stock, lacking=self.repairer.lacking)
+        return web.Response(body=msgspec.json.encode(stock))
+
+
+def _key_in(request: web.Request) -> Key:
+    if (key := Key.parse(request.match_info["key"])) is None:
+        raise web.HTTPBadRequest(text="that is no blob's id and generation")
+    return key
+
+
+async def _body_of(request: web.Request) -> AsyncIterator[bytes]:
+    """A sender that was frozen or cut off must not keep its turn."""
+    while True:
+        try:
+            async with asyncio.timeout(SILENCE_S):
+                piece = await request.content.readany()
+        except TimeoutError:
+            raise OSError(errno.ETIMEDOUT, "the upload stalled") from None
+        if not piece:
+            return
+        yield piece
+
+
+def _tls_context(identity: Identity) -> ssl.SSLContext:
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    with tempfile.NamedTemporaryFile("w") as pem:
+        pem.write(f"{identity.key}\n{identity.certificate}")
+        pem.flush()
+        context.load_cert_chain(pem.name)
+    return context
+
+
+async def serve_blobs(config: StoreConfig, name: str, folder: Path) -> None:
+    """Until cancelled. `folder` is the store's own."""
+    (address,) = (store for store in config.access.stores if store.name == name)
+    host, port = config.listen or address.host, address.blob_port
+    async with contextlib.AsyncExitStack() as stack:
+        if config.bucket is None:
+            copies = BlobFolder(folder / "blobs", config.reserve_bytes)
+            server = BlobServer(config, name, copies)
+            stores = await stack.enter_async_context(remote_stores(config.access))
+            server.repairer = Repairer(name, copies, stores)
+        else:
+            from winnow.farm.blobs.bucket import BlobBucket  # spares the others 16 MB of library
+
+            server = BlobServer(config, name, BlobBucket(config.bucket))
+        runner = web.AppRunner(
+            server.application(),
+            access_log=None,
+            shutdown_timeout=1.0,
+            read_bufsize=READ_BUFFER_BYTES,
+        )
+        await runner.setup()
+        stack.push_async_callback(runner.cleanup)
+        tls = _tls_context(config.identity) if config.identity else None
+        try:
+            await web.TCPSite(runner, host, port, ssl_context=tls, backlog=2048).start()
+        except OSError as error:
+            raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
+        logger.info("%s serves blobs at %s:%d", name, host, port)
+        if server.repairer is None:
+            await asyncio.Future()
+        else:
+            await asyncio.gather(server.repairer.run(), server.repairer.scrub())
+
+
+async def serve(config_path: Path, name: str, folder: Path) -> None:
+    await serve_blobs(load_config(config_path, StoreConfig), name, folder)

@@ -1,0 +1,72 @@
+"""Blobs in a real S3 server."""
+
+import asyncio
+import contextlib
+import random
+import signal
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+
+from bench.storage.blob_rig import STORES, S3Server, blob_servers
+from bench.storage.rig import patiently
+from winnow.farm.blobs.bucket import PART_BYTES, BlobBucket
+from winnow.farm.blobs.remote import CallFailedError, remote_stores
+from winnow.farm.blobs.sealed import Key, seal
+from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
+from winnow.trace.hashing import CHUNK_BYTES, manifest_of
+
+pytestmark = pytest.mark.anyio
+
+LARGE = random.Random(1).randbytes(2 * PART_BYTES + 5)
+
+
+async def test_a_bucket_keeps_blobs_through_its_outages(tmp_path: Path) -> None:
+    """One story, since the server takes ten seconds to start."""
+    with contextlib.closing(S3Server(tmp_path / "s3")) as server:
+        await server.start()
+        async with blob_servers(tmp_path, server.bucket) as rig, rig.client() as blobs:
+            saved = {await blobs.put(data): data for data in (LARGE, b"", b"small")}
+            large = Key(next(iter(saved)))
+            assert not rig.copies(large.blob_id)
+            assert server.bucket.secret_key not in (tmp_path / "config/worker.json").read_text()
+            assert await blobs.size_bytes(large.blob_id) == len(LARGE)
+            assert {name async for name in blobs.list()} == set(saved)
+
+            # A worker cannot overwrite a blob, even one that goes up in parts.
+            async with remote_stores(rig.farm.worker.access) as stores:
+                with pytest.raises(CallFailedError):
+                    await stores[0].save(large, seal(LARGE[:-1] + b"?", manifest_of(LARGE)))
+            bucket = BlobBucket(server.bucket)
+            _, *rest = [piece async for piece in bucket.read(large.blob_id, first=3)]
+            assert b"".join(rest) == LARGE[3 * CHUNK_BYTES :]
+
+            # A late deletion spares the next generation.
+            again = await blobs.put(b"again")
+            await blobs.put(b"again", generation=1)
+            await blobs.delete(again, generation=0)
+            assert await blobs.get(again) == b"again"
+            await blobs.delete(again, generation=1)
+
+            # Damage in the bucket is found, and a bucket that is missing is not an empty one.
+            await bucket.save(Key(again), seal(b"agony", manifest_of(b"again")))
+            with pytest.raises(DamagedError):
+                await blobs.get(again)
+            with pytest.raises(UnavailableError):
+                await BlobBucket(structs.replace(server.bucket, url="s3://other")).confirm(large)
+
+            # Any one store speaks for the bucket.
+            rig.kill(*STORES[:2])
+            with pytest.raises(NoSuchBlobError):
+                await blobs.get("0" * 64)
+
+            for fault in (signal.SIGSTOP, signal.SIGKILL):
+                server.signal(fault)
+                calls = (blobs.get(large.blob_id), blobs.put(b"new"), blobs.require_room())
+                outcomes = await asyncio.gather(*calls, return_exceptions=True)
+                assert all(isinstance(outcome, UnavailableError) for outcome in outcomes)
+            server.close()
+            await server.start()
+            for name, data in saved.items():
+                assert await patiently(lambda: blobs.get(name)) == data  # noqa: B023

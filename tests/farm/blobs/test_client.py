@@ -1,0 +1,191 @@
+"""Blobs on five real blob servers."""
+
+import asyncio
+import random
+import shutil
+import signal
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+from msgspec import structs
+
+from bench.storage.blob_rig import STORES, BlobRig, blob_servers
+from bench.storage.rig import flip_bit, until
+from winnow.farm.blobs.client import connect_blobs
+from winnow.farm.blobs.remote import CallFailedError, by_preference, remote_stores
+from winnow.farm.blobs.sealed import Key, seal
+from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
+from winnow.trace.hashing import CHUNK_BYTES, blob_id, manifest_of
+
+pytestmark = pytest.mark.anyio
+
+LARGE = random.Random(1).randbytes(3 * CHUNK_BYTES + 5)
+ORDER = by_preference(STORES, blob_id(LARGE))
+
+
+@pytest.fixture
+async def rig(tmp_path: Path) -> AsyncIterator[BlobRig]:
+    async with blob_servers(tmp_path) as running:
+        yield running
+
+
+async def test_blobs_of_any_size_come_back_over_tls(tmp_path: Path) -> None:
+    async with blob_servers(tmp_path, tls=True) as rig, rig.client(worker=True) as blobs:
+        saved = set()
+        for data in (b"", b"\n", bytes(CHUNK_BYTES), LARGE):
+            (tmp_path / "file").write_bytes(data)
+            saved.add(name := await blobs.put(tmp_path / "file"))
+            assert name == blob_id(data) == await blobs.put(data)
+            assert await blobs.get(name) == data
+            assert await blobs.size_bytes(name) == len(data)
+            assert len(rig.copies(name)) >= 3
+        async with rig.client() as coordinator:
+            assert {name async for name in coordinator.list()} == saved
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+async def test_work_goes_on_without_two_stores(rig: BlobRig, fault: int) -> None:
+    async with rig.client() as blobs:
+        earlier = await blobs.put(b"earlier")
+        rig.signal(fault, *ORDER[:2])
+        assert set(rig.copies(await blobs.put(LARGE))) == set(ORDER[2:])
+        assert await blobs.get(earlier) == b"earlier"
+        await blobs.require_room()
+    async with rig.client() as unwarned:
+        assert await unwarned.get(blob_id(LARGE)) == LARGE
+
+
+async def test_nothing_is_acknowledged_on_two_copies(rig: BlobRig) -> None:
+    rig.kill(*STORES[:3])
+    async with rig.client() as blobs:
+        with pytest.raises(UnavailableError, match="quorum"):
+            await blobs.put(LARGE)
+        with pytest.raises(UnavailableError, match="quorum"):
+            await blobs.require_room()
+
+
+async def test_one_server_at_three_addresses_is_one_copy(rig: BlobRig) -> None:
+    access = rig.farm.coordinator.access
+    same = tuple(
+        structs.replace(each, blob_port=access.stores[0].blob_port) for each in access.stores
+    )
+    async with connect_blobs(structs.replace(access, stores=same)) as blobs:
+        with pytest.raises(UnavailableError):
+            await blobs.put(LARGE)
+
+
+async def test_a_blob_out_of_reach_is_unavailable_and_never_absent(rig: BlobRig) -> None:
+    async with rig.client() as blobs:
+        for unknown in ("0" * 64, "", "../etc"):
+            with pytest.raises(NoSuchBlobError):
+                await blobs.get(unknown)
+        name = await blobs.put(LARGE)
+        holders = sorted(rig.copies(name))
+        rig.kill(*holders)
+        for wiped in holders[:2]:
+            shutil.rmtree(rig.folder / wiped)
+        await rig.start(*holders[:2])
+        with pytest.raises(UnavailableError):
+            await blobs.get(name)
+        await rig.start(holders[2])
+        assert await blobs.get(name) == LARGE
+
+
+async def test_a_damaged_copy_is_read_round_and_then_replaced(rig: BlobRig) -> None:
+    async with rig.client() as blobs:
+        copies = rig.copies(name := await blobs.put(LARGE))
+        good = copies[ORDER[2]].read_bytes()
+        flip_bit(copies[ORDER[0]], 2 * CHUNK_BYTES)
+        flip_bit(copies[ORDER[1]], 10)
+        assert await blobs.get(name) == LARGE
+    await until(lambda: all(copies[each].exists() for each in ORDER[:3]))
+    assert {copies[each].read_bytes() for each in ORDER[:3]} == {good}
+
+
+async def test_a_blob_with_no_good_copy_is_damaged_and_not_absent(rig: BlobRig) -> None:
+    async with rig.client() as blobs:
+        for path in rig.copies(name := await blobs.put(LARGE)).values():
+            flip_bit(path, CHUNK_BYTES)
+        for _ in range(2):
+            with pytest.raises(DamagedError):
+                await blobs.get(name)
+        assert await blobs.get(await blobs.put(LARGE)) == LARGE
+
+
+async def test_a_workers_password_can_neither_hide_nor_spoil_a_blob(rig: BlobRig) -> None:
+    async with rig.client() as blobs, remote_stores(rig.farm.worker.access) as stores:
+        key = Key(await blobs.put(LARGE))
+        other = LARGE[:-1] + b"?"
+        for store in stores:
+            for forged in (seal(other, manifest_of(other)), seal(other, manifest_of(LARGE))):
+                with pytest.raises(CallFailedError):
+                    await store.save(key, forged)
+            for call in (store.delete(key), store.listing("00"), store.confirm(key)):
+                with pytest.raises(CallFailedError, match="does not allow"):
+                    await call
+        assert await blobs.get(key.blob_id) == LARGE
+    stranger = structs.replace(rig.farm.worker.access, password="guess")
+    async with connect_blobs(stranger) as blobs:
+        with pytest.raises(UnavailableError, match="does not allow"):
+            await blobs.get(key.blob_id)
+
+
+async def test_two_empty_disks_are_filled_unasked(rig: BlobRig) -> None:
+    async with rig.client() as blobs:
+        names = await asyncio.gather(*(blobs.put(b"trace %d" % number) for number in range(40)))
+    for wiped in (STORES[:2], STORES[2:4]):
+        rig.kill(*wiped)
+        for name in wiped:
+            shutil.rmtree(rig.folder / name)
+        await rig.start(*wiped)
+        await until(lambda: all(len(rig.copies(name)) >= 3 for name in names))
+
+
+async def test_an_old_disk_neither_revives_a_deleted_blob_nor_kills_its_next_generation(
+    rig: BlobRig,
+) -> None:
+    async with rig.client() as blobs:
+        gone, again = await blobs.put(LARGE), await blobs.put(b"again")
+        away = sorted(set(rig.copies(gone)) & set(rig.copies(again)))[:1]
+        rig.kill(*away)
+        await blobs.delete(gone)
+        await blobs.delete(again)
+        # As after a restore of the ledger, which then knows nothing of the deletion.
+        await blobs.put(b"again")
+        await rig.start(*away)
+        await until(lambda: not rig.copies(gone))
+        await blobs.delete(again, generation=0)
+        await until(lambda: not list(rig.folder.glob(f"store*/blobs/*/{again}.0")))
+        assert await blobs.get(again) == b"again"
+        assert [name async for name in blobs.list()] == [again]
+
+
+async def test_a_sixth_store_takes_its_share(rig: BlobRig) -> None:
+    async with rig.client() as blobs:
+        names = await asyncio.gather(*(blobs.put(b"trace %d" % number) for number in range(40)))
+    rig.add_store()
+    await rig.start("store6")
+    # Only the new store has heard of itself. The others must not lose anything by that.
+    await until(lambda: any("store6" in rig.copies(name) for name in names))
+    rig.kill(*STORES)
+    await rig.start(*STORES)
+    six = [*STORES, "store6"]
+    await until(
+        lambda: all(set(rig.copies(name)) == set(by_preference(six, name)[:3]) for name in names)
+    )
+
+
+async def test_full_disks_refuse_and_lose_nothing(rig: BlobRig) -> None:
+    async with rig.client() as blobs:
+        name = await blobs.put(LARGE)
+        rig.kill(*STORES[:3])
+        rig.farm = structs.replace(
+            rig.farm, store=structs.replace(rig.farm.store, reserve_bytes=2**60)
+        )
+        await rig.start(*STORES[:3])
+        with pytest.raises(UnavailableError, match="nearly full"):
+            await blobs.require_room()
+        with pytest.raises(UnavailableError, match="nearly full"):
+            await blobs.put(b"one more")
+        assert await blobs.get(name) == LARGE
