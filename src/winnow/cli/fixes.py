@@ -1,9 +1,7 @@
 """`winnow fixed` and `winnow bisect`."""
 
-import os
 import re
 import time
-from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -11,23 +9,20 @@ import msgspec
 import typer
 
 from winnow.cli.jobs import at_the_farm
-from winnow.cli.output import JsonFlag, Status, example, finish, note, write_file
+from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, note, write_file
 from winnow.cli.runs import BuildOption, EnvOption, install_aloud, load_target_with
 from winnow.fixes.bisecting import Bisection
-from winnow.fixes.checking import Build, Finding, check_fix
-from winnow.fixes.comparable import comparable_build
+from winnow.fixes.checking import Finding
 from winnow.fixes.counts import Counts
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Trace
 from winnow.trace.target import Target
 
 if TYPE_CHECKING:
-    from winnow.replay.driver import Replayer
+    from winnow.farm.client import Client
+    from winnow.fixes.replaying import FailingTrace, ReplaySite
 
 app = typer.Typer()
-
-MOST_OTHER_SHAPES = 8
 
 _STATUSES = {"fixed": Status.DONE, "still-there": Status.VIOLATION}
 
@@ -72,6 +67,9 @@ def fixed(
             min=5, metavar="N", help="Replays of the result on each build; a third of the original."
         ),
     ] = 10,
+    on_farm: Annotated[
+        bool, typer.Option("--on-farm", help="Replay on the farm's workers, and not here.")
+    ] = False,
     jobs: JobsOption = None,
     junit: JunitOption = None,
     as_json: JsonFlag = False,
@@ -79,37 +77,31 @@ def fixed(
     """Check whether a new build fixes a bug, with the build that the trace carries as a control.
 
     The new build is judged by the trace's invariants and grace, whatever its own file says.
-    It exits with 0 for fixed, 1 for still there, and 4 for inconclusive. The replays run here. For
+    It exits with 0 for fixed, 1 for still there, and 4 for inconclusive. For
     a bug on the farm, results of its other shapes are replayed too, and the verdict is recorded.
     """
-    from winnow.replay.driver import Replayer
-    from winnow.trace.file import read_trace
+    from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES
+    from winnow.fixes.comparable import comparable_build
+    from winnow.fixes.replaying import FailingTrace, check_build
+    from winnow.trace.file import read_trace_bytes
 
     began_s = time.monotonic()
     target = load_target_with(target_path, env, label)
-    traces, bug_id = _traces_of(bug, as_json)
+    traces, bug_id = _traces_of(
+        bug, as_json, with_original=not original, other_shapes=MOST_OTHER_SHAPES
+    )
     if original is not None:
-        traces["original"] = _failing(read_trace(original), str(original))
-    if bug_id is not None:
-        traces |= _other_shapes_of(bug_id, as_json)
-    names, recorded = list(traces), list(traces.values())
-    replayers = [
-        {
-            "old": Replayer(trace),
-            "new": Replayer(trace, comparable_build(trace.header.target, target)),
-        }
-        for trace in recorded
-    ]
-    for build in (recorded[0].header.target, target):
-        install_aloud(build)
+        traces.insert(1, FailingTrace("original", read_trace_bytes(original)))
+    if on_farm:
+        from winnow.farm.rechecks.farm_replays import FarmReplays
 
-    def replay(wanted: Sequence[tuple[int, Build]]) -> list[Attempt]:
-        labels = [f"{names[index]}, {build} build" for index, build in wanted]
-        chosen = [replayers[index][build] for index, build in wanted]
-        return _replay(chosen, labels, recorded[wanted[0][0]], jobs)
-
-    rounds = {name: times if name == names[0] else times // 3 for name in names}
-    finding = check_fix(rounds, replay)
+        with at_the_farm(as_json) as client:
+            finding = check_build(traces, target, times, FarmReplays(_with_workers(client)))
+    else:
+        recorded = traces[0].cover.header.target
+        for build in (comparable_build(recorded, target), recorded):
+            install_aloud(build)
+        finding = check_build(traces, target, times, replays_here(jobs))
     text, seconds = _describe(finding), time.monotonic() - began_s
     if junit is not None:
         _write_junit(junit, f"{bug} is fixed", finding, text, seconds)
@@ -119,12 +111,20 @@ def fixed(
     finish(text, result, as_json, _STATUSES.get(finding.verdict, Status.NOT_CERTIFIED))
 
 
-@app.command(epilog=example("winnow bisect minimal.trace builds/1.0 builds/1.1 builds/1.2"))
+@app.command(
+    epilog=example(
+        "winnow bisect minimal.trace builds/1.0 builds/1.1 builds/1.2", "winnow bisect 3f9a1c07b2de"
+    )
+)
 def bisect(
     bug: BugArgument,
     builds: Annotated[
-        list[Path], typer.Argument(metavar="TARGET...", help="The builds, from oldest to newest.")
-    ],
+        list[Path] | None,
+        typer.Argument(
+            metavar="[TARGET]...",
+            help="The builds, from oldest to newest. Default: the farm's, on its workers.",
+        ),
+    ] = None,
     jobs: JobsOption = None,
     as_json: JsonFlag = False,
 ) -> None:
@@ -133,97 +133,96 @@ def bisect(
     A build that does not start, or breaks in another way, is passed over. It exits with 4 if the
     newest build does not show the bug, or if more than one build may have brought it in.
     """
-    from winnow.fixes import bisecting
-    from winnow.replay.driver import Replayer
-    from winnow.trace.target_file import load_target
-
-    trace = next(iter(_traces_of(bug, as_json)[0].values()))
-    targets = [comparable_build(trace.header.target, load_target(path)) for path in builds]
-
-    def replay(build: int, times: int) -> list[Attempt]:
-        replayers = [Replayer(trace, targets[build])] * times
-        return _replay(replayers, [str(builds[build])] * times, trace, jobs)
-
-    found = bisecting.bisect(len(builds), replay, jobs or _default_jobs())
-    suspects = [str(builds[build]) for build in found.suspects]
+    if builds:
+        found, names = _bisect_here(bug, builds, jobs, as_json), [*map(str, builds)]
+    else:
+        found, names = _bisect_stored(bug, as_json)
+    suspects = [names[build] for build in found.suspects]
     result = {
         "first_bad": suspects[0] if len(suspects) == 1 else None,
         "suspects": suspects,
         "probes": [
-            {"build": str(builds[probe.build]), "verdict": probe.verdict, "counts": probe.counts}
+            {"build": names[probe.build], "verdict": probe.verdict, "counts": probe.counts}
             for probe in found.probes
         ],
     }
     status = Status.DONE if len(suspects) == 1 else Status.NOT_CERTIFIED
-    finish(_describe_bisection(found, builds), result, as_json, status)
+    finish(_describe_bisection(found, names), result, as_json, status)
 
 
-def _traces_of(bug: str, as_json: bool) -> tuple[dict[str, Trace], str | None]:
-    """By what to call them, the smallest first; and the bug's id, if it is a farm's."""
-    from winnow.minimize.certificate import CERTIFICATE
-    from winnow.trace.file import parse_trace, read_trace
+def _bisect_here(bug: str, builds: list[Path], jobs: int | None, as_json: bool) -> Bisection:
+    from winnow.fixes import bisecting
+    from winnow.fixes.comparable import comparable_build
+    from winnow.fixes.replaying import ReplayOrder
+    from winnow.trace.target_file import load_target
 
-    if Path(bug).exists() or not re.fullmatch("[0-9a-f]{4,20}", bug):
-        trace = _failing(read_trace(Path(bug)), bug)
-        return {"minimal trace" if CERTIFICATE in trace.attachments else "trace": trace}, None
+    trace = _traces_of(bug, as_json, with_original=False, other_shapes=0)[0][0]
+    targets, site = [*map(load_target, builds)], replays_here(jobs)
+    for target in targets:
+        comparable_build(trace.cover.header.target, target)  # refuses it before any replay
+
+    def replay(build: int, times: int) -> list[Attempt]:
+        note(f"{builds[build]}:")
+        return site.run([ReplayOrder(trace, targets[build])] * times)
+
+    return bisecting.bisect(len(builds), replay, site.at_once)
+
+
+def _bisect_stored(bug: str, as_json: bool) -> tuple[Bisection, list[str]]:
+    from winnow.farm.rechecks.farm_replays import FarmReplays
+    from winnow.farm.rechecks.known_bugs import bisect_stored, builds_up_to
+
+    if not _is_an_id(bug):
+        raise BadInputError("name the builds, from oldest to newest (or a farm's bug, for its own)")
     with at_the_farm(as_json) as client:
         found = client.bug(bug).bug
-        if found.state == "unsorted":
-            raise BadInputError(f"{bug} may be several bugs (give it a trace of one, as a file)")
-        job = client.status(found.job)
-        traces = {"minimal trace": parse_trace(client.fetch(job.result))} if job.result else {}
-        try:
-            traces["original"] = parse_trace(client.fetch(job.trace or ""))
-        except BadInputError as error:
-            if not traces:
-                raise
-            note(f"Going on without the original: {error}")
+        stored = builds_up_to(client, found.target)
+        # Bisection takes the builds to be good and then bad, so it must stop short of a fix.
+        seen = [at for at, each in enumerate(stored) if each.build == found.first_build]
+        stored = stored[: seen[0] + 1] if seen else stored
+        if not stored:
+            raise BadInputError(f"the farm has no build of {found.target} (nights store theirs)")
+        _, bisection = bisect_stored(client, found, stored, FarmReplays(_with_workers(client)))
+    return bisection, [str(each.build) for each in stored]
+
+
+def _with_workers(client: "Client") -> "Client":
+    if not client.farm().workers:
+        raise CommandError("refused: the farm has no worker to replay on", Status.REFUSED)
+    return client
+
+
+def _is_an_id(bug: str) -> bool:
+    return bool(re.fullmatch("[0-9a-f]{4,20}", bug)) and not Path(bug).exists()
+
+
+def _traces_of(
+    bug: str, as_json: bool, *, with_original: bool, other_shapes: int
+) -> tuple[list["FailingTrace"], str | None]:
+    """The smallest first; and the bug's id, if it is a farm's."""
+    from winnow.farm.rechecks.bug_traces import traces_of_bug
+    from winnow.fixes.replaying import FailingTrace
+    from winnow.minimize.certificate import CERTIFICATE
+    from winnow.trace.file import read_trace_bytes
+
+    if not _is_an_id(bug):
+        trace = FailingTrace(bug, read_trace_bytes(Path(bug)))
+        name = "minimal trace" if CERTIFICATE in trace.cover.attachments else "trace"
+        return [FailingTrace(name, trace.data)], None
+    with at_the_farm(as_json) as client:
+        found = client.bug(bug).bug
+        traces = traces_of_bug(
+            client, found, with_original=with_original, other_shapes=other_shapes, warn=note
+        )
     return traces, found.bug
 
 
-def _other_shapes_of(bug: str, as_json: bool) -> dict[str, Trace]:
-    """Any of them may be another bug. The latest are taken, so one that came back is among them."""
-    from winnow.trace.file import parse_trace
+def replays_here(jobs: int | None) -> "ReplaySite":
+    from winnow.fixes.replaying import LocalReplays
 
-    traces = {}
-    with at_the_farm(as_json) as client:
-        detail = client.bug(bug)
-        latest: dict[str, str] = {}
-        for failure in detail.failures:
-            if failure.shape and failure.shape != detail.bug.shape:
-                latest.setdefault(failure.shape, failure.job)
-        for job in list(latest.values())[:MOST_OTHER_SHAPES]:
-            try:
-                traces[f"result of job {job}"] = parse_trace(client.fetch(job))
-            except BadInputError as error:
-                note(f"Going on without the result of job {job}: {error}")
-    if len(traces) < len(latest):
-        note(f"Of its {len(latest)} other shapes, {len(traces)} are replayed.")
-    return traces
-
-
-def _failing(trace: Trace, name: str) -> Trace:
-    if trace.summary.violation is None:
-        raise BadInputError(f"{name}: it has no violation, so there is no bug to look for")
-    return trace
-
-
-def _default_jobs() -> int:
-    """A starved replay is inconclusive, so on a busy machine they go one at a time."""
-    return max(1, int(len(os.sched_getaffinity(0)) - os.getloadavg()[0]) // 4)
-
-
-def _replay(
-    replayers: list["Replayer"], labels: list[str], trace: Trace, jobs: int | None
-) -> list[Attempt]:
-    from winnow.fixes.replaying import replay_all
-
-    def tell(number: int, attempt: Attempt) -> None:
-        note(f"{labels[number]}: {attempt.outcome} in {attempt.seconds:.1f} s")
-
-    # A build's first replay may have to install it.
-    patience_s = 900 + 10 * trace.summary.seconds
-    return replay_all(replayers, jobs or _default_jobs(), patience_s, tell)
+    return LocalReplays(
+        jobs, lambda order, attempt: note(f"{order}: {attempt.outcome} in {attempt.seconds:.1f} s")
+    )
 
 
 def _table(rows: list[tuple[str, Counts]]) -> list[str]:
@@ -248,7 +247,7 @@ def _describe(finding: Finding) -> str:
     return "\n".join([*_table(rows), "", f"{verdict}: {finding.reason}."])
 
 
-def _describe_bisection(found: Bisection, builds: list[Path]) -> str:
+def _describe_bisection(found: Bisection, builds: list[str]) -> str:
     probes = sorted(found.probes, key=lambda probe: probe.build)
     table = _table([(f"{probe.verdict:8}{builds[probe.build]}", probe.counts) for probe in probes])
     match found.suspects:
@@ -259,9 +258,7 @@ def _describe_bisection(found: Bisection, builds: list[Path]) -> str:
         case [first]:
             answer = f"The first bad build is {builds[first]}."
         case several:
-            answer = (
-                f"The first bad build is one of {', '.join(str(builds[at]) for at in several)}."
-            )
+            answer = f"The first bad build is one of {', '.join(builds[at] for at in several)}."
     return "\n".join([*table, "", answer])
 
 

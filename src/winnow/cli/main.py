@@ -23,6 +23,7 @@ from winnow.cli import (
     nodes,
     onboarding,
     operate,
+    regress,
     replay,
     runs,
     salvage,
@@ -121,6 +122,7 @@ app.add_typer(replay.app)
 app.add_typer(minimize.app)
 app.add_typer(export.app)
 app.add_typer(fixes.app)
+app.add_typer(regress.app)
 app.add_typer(show.app)
 app.add_typer(topology.app)
 app.add_typer(jobs.app)

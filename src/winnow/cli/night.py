@@ -8,7 +8,7 @@ from collections import Counter
 from dataclasses import dataclass
 from datetime import date
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
 import typer
@@ -17,22 +17,29 @@ from winnow.cli.bugs import describe_bug
 from winnow.cli.fixes import JunitOption
 from winnow.cli.jobs import at_the_farm, riding_out_failures
 from winnow.cli.output import JsonFlag, Status, counted, example, finish, write_file
-from winnow.cli.runs import EnvOption, TargetArgument, TopologyOption, load_target_with
+from winnow.cli.runs import BuildOption, EnvOption, TargetArgument, TopologyOption, load_target_with
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import Bug
+from winnow.trace.build import build_of
 
 if TYPE_CHECKING:
     from winnow.farm.client import Client
+    from winnow.farm.rechecks.known_bugs import Origin, Recheck
 
 app = typer.Typer()
 
 LOOK_EVERY_S = 1.0
+# The fuzzing waits for the replays of the known bugs, but not for a build that hangs in them.
+RECHECK_WITHIN_S = 1200.0
 
 
 @dataclass(frozen=True)
 class _Night:
     runs: list[Job]
     bugs: list[tuple[Bug, int]]  # each with its count of this night's failures
+    rechecks: list["Recheck"]
+    origins: list["Origin"]
+    alarms: set[str]  # the bugs for which the night fails
 
     @property
     def clean(self) -> int:
@@ -58,6 +65,11 @@ def night(
         int, typer.Option(min=0, metavar="N", help="Stop each run after about this many events.")
     ] = 200_000,
     env: EnvOption = None,
+    build: BuildOption = None,
+    fail_on: Annotated[
+        Literal["any", "new"],
+        typer.Option(help="Exit with 1 for any bug, or only for one that is new or has come back."),
+    ] = "any",
     hours: Annotated[
         float,
         typer.Option(
@@ -75,27 +87,38 @@ def night(
 ) -> None:
     """Fuzz on the farm, wait until every failure is minimized, and list the bugs.
 
-    It prints nothing until the end, and waits out failures of the farm. Run again on the same day
-    with the same build, it takes up the same night. It exits with 1 if a run failed, and otherwise
-    with 3 if some could not be finished.
+    It begins by replaying the known bugs on this build, and ends by bisecting the new ones. It
+    prints nothing until then, and waits out failures of the farm. Run again on the same day with
+    the same build, it takes up the same night. It exits with 1 for a bug that is not muted, and
+    otherwise with 3 if some run could not be finished.
     """
     from winnow.farm.api.shapes import CampaignRequest
+    from winnow.farm.rechecks.known_bugs import KnownBugs, fails_a_night
     from winnow.trace.topology_file import load_topology
 
     began_s = time.monotonic()
-    target, topology = load_target_with(target_path, env), load_topology(topology_spec)
+    target, topology = load_target_with(target_path, env, build), load_topology(topology_spec)
     name = key or date.today().isoformat()
     digest = hashlib.sha256(msgspec.msgpack.encode((name, target, topology, events))).hexdigest()
     seed = random.Random(digest).randrange(10**9)
     with at_the_farm(as_json, name) as client:
+        deadline_s = began_s + 3600 * hours
+        known = KnownBugs(client, target, f"night {digest}")
+        rechecks = known.recheck(min(deadline_s, began_s + RECHECK_WITHIN_S))
         request = CampaignRequest(target, topology, seed, events, count)
         run_ids = client.start_campaign(request, f"night {digest}")
-        deadline_s = began_s + 3600 * hours
         runs = _ended(client, run_ids, deadline_s)
         runs = [client.cancel(run.job) if run.is_open else run for run in runs]
         found = [run.found_job for run in runs if run.found_job]
         _ended(client, found, deadline_s)
-        outcome = _Night(runs, _bugs_among(client, set(found), runs))
+        every = client.bugs(min(run.submitted_unix_s for run in runs)).bugs
+        bugs = _bugs_among(client, every, set(found), runs)
+        origins = known.bisect([bug for bug, _ in bugs], time.monotonic() + RECHECK_WITHIN_S)
+    alarms = {bug.bug for bug, _ in bugs if fails_a_night(bug, every, fail_on == "new")}
+    back = [bug for bug in known.back_in_this_build(every, rechecks) if bug.bug not in alarms]
+    bugs += [(bug, 0) for bug in back]
+    alarms |= {bug.bug for bug in back}
+    outcome = _Night(runs, bugs, rechecks, origins, alarms)
 
     seconds = time.monotonic() - began_s
     if junit is not None:
@@ -106,11 +129,14 @@ def night(
         "failing": outcome.failing,
         "unfinished": len(outcome.unfinished),
         "bugs": [msgspec.structs.asdict(bug) | {"tonight": times} for bug, times in outcome.bugs],
+        "known": rechecks,
+        "bisected": origins,
+        "build": build_of(target),
         "seed": seed,
         "seconds": round(seconds, 1),
     }
     status = Status.REFUSED if outcome.unfinished else Status.DONE
-    finish(_describe(outcome), result, as_json, Status.VIOLATION if outcome.failing else status)
+    finish(_describe(outcome), result, as_json, Status.VIOLATION if alarms else status)
 
 
 def _ended(client: "Client", job_ids: list[str], deadline_s: float) -> list[Job]:
@@ -129,8 +155,9 @@ def _ended(client: "Client", job_ids: list[str], deadline_s: float) -> list[Job]
     return jobs
 
 
-def _bugs_among(client: "Client", found: set[str], runs: list[Job]) -> list[tuple[Bug, int]]:
-    bugs = client.bugs(min(run.submitted_unix_s for run in runs)).bugs
+def _bugs_among(
+    client: "Client", bugs: list[Bug], found: set[str], runs: list[Job]
+) -> list[tuple[Bug, int]]:
     counted_bugs = [
         (bug, len(found & {each.job for each in client.bug(bug.bug).failures}))
         for bug in bugs
@@ -157,6 +184,16 @@ def _describe(outcome: _Night) -> str:
     ]
     for bug, times in outcome.bugs:
         lines += ["", describe_bug(bug), f"  {times:,} tonight. {_page_of(bug)}"]
+        lines += [f"  Bisected: {each.reason}." for each in outcome.origins if each.bug == bug.bug]
+    if outcome.rechecks:
+        findings = Counter(each.finding.replace("-", " ") for each in outcome.rechecks)
+        told = ", ".join(f"{times} {finding}" for finding, times in sorted(findings.items()))
+        lines += ["", f"{counted(len(outcome.rechecks), 'known bug')} replayed: {told}."]
+        lines += [
+            f"{describe_bug(each.bug)}\n  {each.finding.capitalize()}: {each.reason}"
+            for each in outcome.rechecks
+            if not each.finding.startswith("still")
+        ]
     return "\n".join([*lines, *_complaints(outcome)])
 
 
@@ -167,7 +204,7 @@ def _write_junit(path: Path, target: str, outcome: _Night, seconds: float) -> No
     cases = [
         Case(
             f"{bug.bug} {bug.invariant}: {bug.shape or 'not sorted'}",
-            "failure",
+            "failure" if bug.bug in outcome.alarms else "passed",
             bug.symptom,
             f"{bug.state}; {times:,} tonight, {bug.failures:,} in all\n{_page_of(bug)}",
         )

@@ -20,9 +20,9 @@ from winnow.fixes.counts import Counts, count
 from winnow.replay.attempt import Attempt
 
 Verdict = Literal["fixed", "still-there", "inconclusive"]
-Build = Literal["old", "new"]
+Side = Literal["old", "new"]
 # Replays each of these traces, by its index, on that build.
-Replays = Callable[[Sequence[tuple[int, Build]]], list[Attempt]]
+Replays = Callable[[Sequence[tuple[int, Side]]], list[Attempt]]
 
 MOST_LUCK = 0.01
 FEWEST_CLEAN = 5
@@ -54,7 +54,7 @@ def check_fix(rounds: dict[str, int], replay: Replays) -> Finding:
     comparisons = []
     for index, (name, times) in enumerate(rounds.items()):
         attempts: list[Attempt] = []
-        pair: tuple[tuple[int, Build], ...] = ((index, "old"), (index, "new"))
+        pair: tuple[tuple[int, Side], ...] = ((index, "old"), (index, "new"))
         for _ in range(MOST_BATCHES):
             attempts += replay(pair * times)
             compared = Comparison(name, count(attempts[::2]), count(attempts[1::2]))

@@ -1,43 +1,122 @@
-"""Runs the replays of several Replayers side by side."""
+"""Replays of several traces on several builds, here or on a farm, and the checks made of them."""
 
+import os
 from collections.abc import Callable, Sequence
 from contextlib import closing
-from functools import partial
+from dataclasses import dataclass
+from functools import cached_property, partial
 from pathlib import Path
+from typing import NamedTuple, Protocol
 
+from winnow.fixes.checking import Finding, Side, check_fix
+from winnow.fixes.comparable import comparable_build
 from winnow.minimize.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
+from winnow.trace.errors import BadInputError
+from winnow.trace.file import Cover, parse_cover, parse_trace
+from winnow.trace.target import Target
 
 _WHOLE = Subsequence(())
+# A build's first replay may have to install it.
+_LEAST_PATIENCE_S = 900
 
 
-def replay_all(
-    replayers: Sequence[Replayer],
-    jobs: int,
-    patience_s: float,
-    tell: Callable[[int, Attempt], None],
-) -> list[Attempt]:
-    """One replay for each item, begun in their order. One that hangs or dies is inconclusive."""
-    ended: dict[int, Attempt] = {}
-    pools: dict[int, Pool] = {}
-    try:
-        while len(ended) < len(replayers):
-            number = len(ended) + len(pools)
-            if number < len(replayers) and len(pools) < jobs:
-                pools[number] = Pool(partial(_replay, replayers[number]))
-                pools[number].start(number, _WHOLE, Path(), patience_s)
-                continue
-            for number, pool in list(pools.items()):
-                if answers := pool.collect(0.02):
-                    with closing(pools.pop(number)):
-                        ended |= answers
-                    tell(number, answers[number])
-    finally:
-        for pool in pools.values():
-            pool.close()
-    return [ended[number] for number in range(len(replayers))]
+@dataclass(frozen=True, eq=False)
+class FailingTrace:
+    name: str  # what to call it, as in "minimal trace"
+    data: bytes
+    blob: str | None = None  # its id, if it came from a farm
+
+    def __post_init__(self) -> None:
+        if self.cover.summary.violation is None:
+            raise BadInputError(f"{self.name}: it has no violation, so there is no bug to look for")
+
+    @cached_property
+    def cover(self) -> Cover:
+        return parse_cover(self.data, self.name)
+
+
+class ReplayOrder(NamedTuple):
+    trace: FailingTrace
+    build: Target | None  # None for the one that the trace carries
+
+    def __str__(self) -> str:
+        return f"{self.trace.name}, {'old' if self.build is None else 'new'} build"
+
+
+class ReplaySite(Protocol):
+    """Where replays run: `LocalReplays`, or a farm's workers."""
+
+    at_once: int
+
+    def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
+        """One attempt for each. One that hangs, dies or cannot be made is inconclusive."""
+
+
+def default_jobs() -> int:
+    """A starved replay is inconclusive, so on a busy machine they go one at a time."""
+    return max(1, int(len(os.sched_getaffinity(0)) - os.getloadavg()[0]) // 4)
+
+
+class LocalReplays:
+    def __init__(
+        self, jobs: int | None, tell: Callable[[ReplayOrder, Attempt], None] = lambda *_: None
+    ) -> None:
+        self.at_once = jobs or default_jobs()
+        self._tell = tell
+        # The build is kept with it, so that its `id` cannot come to mean another.
+        self._replayers: dict[tuple[FailingTrace, int], tuple[Replayer, Target | None]] = {}
+
+    def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
+        """They begin in their order, so that two builds which take turns meet the same load."""
+        replayers = [*map(self._replayer_for, orders)]
+        ended: dict[int, Attempt] = {}
+        pools: dict[int, Pool] = {}
+        try:
+            while len(ended) < len(orders):
+                number = len(ended) + len(pools)
+                if number < len(orders) and len(pools) < self.at_once:
+                    patience_s = _LEAST_PATIENCE_S + 10 * orders[number].trace.cover.summary.seconds
+                    pools[number] = Pool(partial(_replay, replayers[number]))
+                    pools[number].start(number, _WHOLE, Path(), patience_s)
+                    continue
+                for number, pool in list(pools.items()):
+                    if answers := pool.collect(0.02):
+                        with closing(pools.pop(number)):
+                            ended |= answers
+                        self._tell(orders[number], answers[number])
+        finally:
+            for pool in pools.values():
+                pool.close()
+        return [ended[number] for number in range(len(orders))]
+
+    def _replayer_for(self, order: ReplayOrder) -> Replayer:
+        key = (order.trace, id(order.build))
+        if key not in self._replayers:
+            trace = parse_trace(order.trace.data, order.trace.name)
+            build = order.build and comparable_build(trace.header.target, order.build)
+            self._replayers[key] = (Replayer(trace, build), order.build)
+        return self._replayers[key][0]
 
 
 def _replay(replayer: Replayer, subsequence: Subsequence, log: Path, *_: object) -> Attempt:
     return replayer.attempt()
+
+
+def check_build(
+    traces: Sequence[FailingTrace], build: Target, times: int, site: ReplaySite
+) -> Finding:
+    """Whether `build` has fixed the bug. The first trace is replayed `times` times on each build.
+
+    Raises BadInputError, before any replay, if the build cannot be compared with the old one.
+    """
+    for trace in traces:
+        comparable_build(trace.cover.header.target, build)
+
+    def replay(wanted: Sequence[tuple[int, Side]]) -> list[Attempt]:
+        builds = {"old": None, "new": build}
+        return site.run([ReplayOrder(traces[index], builds[side]) for index, side in wanted])
+
+    rounds = {trace.name: times if trace is traces[0] else times // 3 for trace in traces}
+    return check_fix(rounds, replay)

@@ -17,6 +17,7 @@ from typing import BinaryIO, TypeVar, overload
 from msgspec import DecodeError, Struct, msgpack, structs
 
 from winnow.trace.blocks import (
+    MAGIC,
     MAX_FILE_BYTES,
     Block,
     BlockWriter,
@@ -111,6 +112,14 @@ def read_trace_bytes(path: Path) -> bytes:
         raise BadInputError(
             f"{path}: cannot read this trace: {error.strerror} (check the path)"
         ) from error
+
+
+def is_trace_file(path: Path) -> bool:
+    """Whether it begins as one does, whatever its name. It may still be damaged."""
+    if not path.is_file():
+        return False
+    with path.open("rb") as stream:
+        return stream.read(len(MAGIC)) == MAGIC
 
 
 def parse_trace(data: bytes, name: str = "") -> Trace:

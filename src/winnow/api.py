@@ -1,0 +1,204 @@
+"""Winnow from Python: record, fuzz, replay, minimize, and read a trace.
+
+    from winnow import api
+
+    run = api.fuzz("target.toml", "fat-tree:20", seed=1, out="failure.trace")
+    if run.summary.violation:
+        result = api.minimize("failure.trace", out="minimal.trace")
+        print(*api.inputs_of(result), sep="\\n")
+        assert not api.replay(result, times=5, target="mended/target.toml").reproduced
+
+The names in `__all__` are the supported ones. Every function runs on this machine and returns when
+it is done. A mistake in a file or an argument raises BadInputError, whose text says how to mend it.
+docs/python.md is the guide.
+"""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from winnow.fixes.counts import Counts, count
+from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
+from winnow.fuzz import campaign
+from winnow.replay.attempt import Attempt
+from winnow.testbed import recorder
+from winnow.trace import file, target_file
+from winnow.trace.build import labelled
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Input, Message, StateChange, Trace
+from winnow.trace.flaws import FlawError
+from winnow.trace.lines import Line
+from winnow.trace.output import output_of
+from winnow.trace.scenario import load_scenario
+from winnow.trace.target import Target
+from winnow.trace.topology import Topology
+from winnow.trace.topology_file import load_topology
+from winnow.trace.words import describe_line
+
+__all__ = [
+    "BadInputError",
+    "Input",
+    "Message",
+    "NotCertifiedError",
+    "Replayed",
+    "StateChange",
+    "Target",
+    "Trace",
+    "fuzz",
+    "inputs_of",
+    "load_target",
+    "minimize",
+    "output_of",
+    "read_trace",
+    "record",
+    "replay",
+]
+
+PathLike = str | os.PathLike[str]
+
+_BAD_INPUT, _NOT_CERTIFIED = 2, 4  # the command's exit statuses
+
+
+class NotCertifiedError(Exception):
+    """The violation did not come back often enough for any result to be certified."""
+
+
+class Replayed(Struct, frozen=True):
+    """Each replay is counted once: as reproduced, clean, another violation, or inconclusive."""
+
+    attempts: list[Attempt]
+    counts: Counts
+
+    @property
+    def reproduced(self) -> int:
+        return self.counts.reproduced
+
+
+def load_target(
+    path: PathLike, env: Mapping[str, str] | None = None, build: str | None = None
+) -> Target:
+    """`env` is added to the target's own. `build` is a label, by default the git commit."""
+    target = labelled(target_file.load_target(Path(path)), Path(path), build)
+    target = replace(target, env=target.env | dict(env or {}))
+    try:
+        target_file.check_target(target)
+    except FlawError as flaw:
+        raise BadInputError(f"env: {flaw}") from flaw
+    return target
+
+
+def read_trace(path: PathLike) -> Trace:
+    """A recording, a replay's log or a result. Reading one runs nothing."""
+    return file.read_trace(Path(path))
+
+
+def inputs_of(trace: Trace) -> list[str]:
+    """What was done to the network, in words."""
+    return [describe_line(each.line) for each in trace.records if isinstance(each, Input)]
+
+
+def record(
+    target: Target | PathLike,
+    topology: PathLike,
+    scenario: PathLike | Iterable[Mapping[str, object]],
+    out: PathLike | None = None,
+) -> Trace:
+    """Runs a scenario, from its file or as a list of its lines, up to the first violation."""
+    target, network = _target(target), load_topology(os.fspath(topology))
+    lines = _lines_of(scenario, target, network)
+    return _traced(out, lambda path: recorder.record(target, network, lines, path))
+
+
+def fuzz(
+    target: Target | PathLike,
+    topology: PathLike,
+    seed: int,
+    events: int = 200_000,
+    out: PathLike | None = None,
+) -> Trace:
+    """Throws faults at the controller, up to the first violation or about `events` events."""
+    target, network = _target(target), load_topology(os.fspath(topology))
+    return _traced(out, lambda path: campaign.fuzz(target, network, seed, events, path))
+
+
+def replay(
+    trace: Trace | PathLike,
+    times: int = 1,
+    target: Target | PathLike | None = None,
+    jobs: int = 1,
+) -> Replayed:
+    """Replays a failing trace on the build that it carries, or on `target`, `jobs` at a time.
+
+    Another build is judged by the trace's invariants and grace, whatever its own file says.
+    """
+    if isinstance(trace, Trace):
+        failing = FailingTrace("the trace", file.encode_trace(trace))
+    else:
+        failing = FailingTrace(os.fspath(trace), file.read_trace_bytes(Path(trace)))
+    order = ReplayOrder(failing, None if target is None else _target(target))
+    attempts = LocalReplays(jobs).run([order] * times)
+    return Replayed(attempts, count(attempts))
+
+
+def minimize(
+    trace: Trace | PathLike,
+    out: PathLike | None = None,
+    jobs: int | None = None,
+    max_seconds: float | None = None,
+) -> Trace:
+    """Shrinks a failing trace, and gives the certified result. Raises NotCertifiedError."""
+    with _scratch() as folder:
+        source = folder / "failure.trace" if isinstance(trace, Trace) else Path(trace).absolute()
+        if isinstance(trace, Trace):
+            source.write_bytes(file.encode_trace(trace))
+        result = Path(out).absolute() if out is not None else folder / "minimal.trace"
+        # In a process of its own, as the command: a search forks hundreds of times, and the caller
+        # may be large and have threads.
+        command = [sys.executable, "-m", "winnow", "minimize", str(source), "-o", str(result)]
+        command += ["--json", *(["--jobs", str(jobs)] if jobs else [])]
+        command += [] if max_seconds is None else ["--max-seconds", str(max_seconds)]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        if done.returncode == _NOT_CERTIFIED:
+            raise NotCertifiedError(json.loads(done.stdout)["reason"])
+        if done.returncode:
+            kind = BadInputError if done.returncode == _BAD_INPUT else RuntimeError
+            raise kind(done.stderr.strip())
+        return file.read_trace(result)
+
+
+def _target(target: Target | PathLike) -> Target:
+    return target if isinstance(target, Target) else load_target(target)
+
+
+def _lines_of(
+    scenario: PathLike | Iterable[Mapping[str, object]], target: Target, topology: Topology
+) -> list[Line]:
+    with _scratch() as folder:
+        path = folder / "scenario"  # so that an error names the line, as in "scenario:3"
+        if isinstance(scenario, str | os.PathLike):
+            path = Path(scenario)
+        else:
+            path.write_text("".join(f"{json.dumps(dict(line))}\n" for line in scenario))
+        states = [state.name for state in target.states]
+        return load_scenario(path, topology, target.replicas, states)
+
+
+def _traced(out: PathLike | None, run: Callable[[Path], object]) -> Trace:
+    with _scratch() as folder:
+        path = folder / "run.trace" if out is None else Path(out)
+        run(path)
+        return file.read_trace(path)
+
+
+@contextmanager
+def _scratch() -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="winnow-api-") as folder:
+        yield Path(folder)

@@ -1,0 +1,108 @@
+"""Has a farm's workers make replays: one job for each trace and build."""
+
+import math
+import time
+import uuid
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+
+from winnow.farm.client import Client, FarmError
+from winnow.farm.jobs import Job
+from winnow.farm.triage.records import ReplayRequest, StoredBuild
+from winnow.fixes.replaying import FailingTrace, ReplayOrder
+from winnow.replay.attempt import Attempt
+from winnow.trace.build import Build, build_of
+from winnow.trace.target import Target
+
+LOOK_EVERY_S = 0.5
+# Enough for a check to ask for all that it needs in one go. The farm shares its workers out.
+_AT_ONCE = 10_000
+
+
+class FarmReplays:
+    """With the same `key`, the same requests find the jobs made before. One thread at a time."""
+
+    at_once = _AT_ONCE
+
+    def __init__(
+        self,
+        client: Client,
+        key: str | None = None,
+        deadline_s: float = math.inf,
+        stored: Sequence[StoredBuild] = (),
+    ) -> None:
+        """Replays that have not ended by `deadline_s`, on the monotonic clock, are inconclusive."""
+        self._client = client
+        self._key = key or uuid.uuid4().hex
+        self._deadline_s = deadline_s
+        self._builds: dict[Build, StoredBuild] = {each.build: each for each in stored}
+        self._blobs: dict[FailingTrace, str] = {}
+        self._asked: Counter[ReplayRequest] = Counter()
+
+    def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
+        builds = {id(each.build): each.build for each in orders}
+        stored = {key: self._store(build) if build else None for key, build in builds.items()}
+        wanted = [(self._blob_of(each.trace), stored[id(each.build)]) for each in orders]
+        times = Counter(wanted)
+        requests = [ReplayRequest(blob, count, build) for (blob, build), count in times.items()]
+        answers = dict(zip(times, self._run_jobs(requests), strict=True))
+        return [answers[each].pop(0) for each in wanted]
+
+    def run_stored(self, trace: FailingTrace, build: StoredBuild, times: int) -> list[Attempt]:
+        return self._run_jobs([ReplayRequest(self._blob_of(trace), times, build)])[0]
+
+    def _store(self, target: Target) -> StoredBuild:
+        build = build_of(target)
+        if build not in self._builds:
+            self._builds[build] = self._client.store_build(target, "replays")
+        return self._builds[build]
+
+    def _blob_of(self, trace: FailingTrace) -> str:
+        if trace not in self._blobs:
+            self._blobs[trace] = trace.blob or self._client.submit(trace.data, minimize=False).trace
+        return self._blobs[trace]
+
+    def _run_jobs(self, requests: list[ReplayRequest]) -> list[list[Attempt]]:
+        if time.monotonic() > self._deadline_s:
+            return [[_not_made("there was no time left")] * each.times for each in requests]
+        jobs: list[Job] = []
+        try:
+            jobs += map(self._start, requests)
+            for at, job in enumerate(jobs):
+                jobs[at] = self._ended(job)
+        except KeyboardInterrupt:
+            with suppress(FarmError):
+                for job in jobs:
+                    self._client.cancel(job.job)
+            raise
+        return [
+            self._attempts_of(job, request.times)
+            for job, request in zip(jobs, requests, strict=True)
+        ]
+
+    def _start(self, request: ReplayRequest) -> Job:
+        self._asked[request] += 1
+        build = request.build.blob if request.build else "own"
+        name = f"{self._key} {request.trace} {build} {request.times} {self._asked[request]}"
+        return self._client.start_replays(request, uuid.uuid5(uuid.NAMESPACE_OID, name).hex)
+
+    def _ended(self, job: Job) -> Job:
+        """Waits out failures of the farm, since the job goes on once they are over."""
+        while job.is_open:
+            if time.monotonic() > self._deadline_s:
+                return self._client.cancel(job.job)
+            time.sleep(LOOK_EVERY_S if job.state == "running" else LOOK_EVERY_S / 5)
+            with suppress(FarmError):
+                job = self._client.status(job.job)
+        return job
+
+    def _attempts_of(self, job: Job, times: int) -> list[Attempt]:
+        attempts = self._client.attempts(job.job)[:times]
+        return attempts + [_not_made(f"job {job.job} ended: {job.reason}")] * (
+            times - len(attempts)
+        )
+
+
+def _not_made(reason: str) -> Attempt:
+    return Attempt("inconclusive", "", reason=reason, has_run=False)

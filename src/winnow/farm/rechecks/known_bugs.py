@@ -1,0 +1,172 @@
+"""What a night does besides fuzzing: it replays the known bugs first, and bisects new ones last.
+
+    a bug that is     its smallest result    and then
+    open or muted     reproduces             it is noted as seen in this build
+    open or muted     is clean five times    the full check of a fix, with the old build as control
+    fixed             reproduces             it has come back
+    fixed             is clean five times    nothing: the build that fixed it stays the same
+
+Every request has a key that follows from the night's, so the same night begun again finds its jobs
+and verdicts already there.
+"""
+
+from collections.abc import Callable, Sequence
+from multiprocessing.pool import ThreadPool
+from typing import Literal, TypeVar
+
+from msgspec import Struct
+
+from winnow.farm.client import Client
+from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
+from winnow.farm.rechecks.farm_replays import FarmReplays
+from winnow.farm.triage.records import Bug, BugFilter, FixCheck, FixVerdict, StoredBuild
+from winnow.fixes.bisecting import Bisection, bisect
+from winnow.fixes.regressing import DEFAULT_TIMES, look_for
+from winnow.fixes.replaying import FailingTrace, check_build
+from winnow.trace.build import Build
+from winnow.trace.errors import BadInputError
+from winnow.trace.target import Target
+
+# A thread for each bug only waits for the farm, but holds that bug's traces in memory.
+BUGS_AT_ONCE = 32
+CHECK_TIMES = 10
+# Of one build, in a bisection. One hit settles it, so many more would mostly be wasted.
+PROBES_AT_ONCE = 10
+
+Answer = TypeVar("Answer")
+
+
+class Recheck(Struct, frozen=True):
+    bug: Bug  # as it is afterwards
+    finding: Literal["gone", "back", "still-there", "still-fixed", "inconclusive"]
+    reason: str
+
+
+class Origin(Struct, frozen=True):
+    """Where a bug came from, by bisection."""
+
+    bug: str
+    suspects: list[Build]  # one of these brought it in; empty if that could not be told
+    reason: str
+
+
+class KnownBugs:
+    def __init__(self, client: Client, target: Target, key: str) -> None:
+        """Makes the target the farm's current build."""
+        self._client = client
+        self._target = target
+        self._key = key
+        self._stored = client.store_build(target, "night", key)
+
+    def recheck(self, deadline_s: float) -> list[Recheck]:
+        """Replays every known bug of this target on its build, and records what has changed."""
+        listing = self._client.bugs(wanted=BugFilter(target=self._stored.target))
+        bugs = [bug for bug in listing.bugs if bug.state != "unsorted" and self._is_in_doubt(bug)]
+        return _for_each(bugs, lambda bug: self._recheck(bug, self._site(bug, deadline_s)))
+
+    def bisect(self, bugs: Sequence[Bug], deadline_s: float) -> list[Origin]:
+        """Of those that have a result, and were first seen in this build."""
+        builds = builds_up_to(self._client, self._stored.target, self._stored)
+
+        def origin_of(bug: Bug) -> Origin:
+            site = self._site(bug, deadline_s)
+            try:
+                return bisect_stored(self._client, bug, builds, site, self._key)[0]
+            except BadInputError as error:
+                return Origin(bug.bug, [], str(error))
+
+        new = [bug for bug in bugs if bug.shape and bug.first_build == self._stored.build]
+        return _for_each(new, origin_of) if len(builds) > 1 else []
+
+    def back_in_this_build(self, bugs: Sequence[Bug], rechecks: Sequence[Recheck]) -> list[Bug]:
+        """Those that were fixed once and are here again, whether or not the fuzzer met them."""
+        seen = {each.bug.bug for each in rechecks if each.finding in ("back", "still-there")}
+        return [
+            bug
+            for bug in bugs
+            if bug.state == "came-back"
+            and (bug.bug in seen or bug.last_build == self._stored.build)
+        ]
+
+    def _is_in_doubt(self, bug: Bug) -> bool:
+        """Not if it is open, and this very build is the one that it was last seen in."""
+        return bug.state == "fixed" or bug.last_build != self._stored.build
+
+    def _site(self, bug: Bug, deadline_s: float) -> FarmReplays:
+        return FarmReplays(self._client, f"{self._key} {bug.bug}", deadline_s, [self._stored])
+
+    def _recheck(self, bug: Bug, site: FarmReplays) -> Recheck:
+        was_fixed = bug.state == "fixed"
+        try:
+            verdict, reason = self._judge(bug, site)
+        except BadInputError as error:
+            verdict, reason = "inconclusive", str(error)
+        if was_fixed and verdict == "fixed":
+            return Recheck(bug, "still-fixed", reason)
+        build = self._stored.build
+        check = FixCheck(verdict, build.label, reason[:1000], build.digest)
+        bug = self._client.note_check(bug.bug, check, f"{self._key} {verdict}")
+        if verdict == "inconclusive":
+            return Recheck(bug, "inconclusive", reason)
+        if verdict == "fixed":
+            return Recheck(bug, "gone" if bug.state == "fixed" else "still-there", reason)
+        return Recheck(bug, "back" if was_fixed else "still-there", reason)
+
+    def _judge(self, bug: Bug, site: FarmReplays) -> tuple[FixVerdict, str]:
+        # Most bugs are as they were yesterday, and a few replays of small traces show that.
+        small = traces_of_bug(self._client, bug, with_original=False, other_shapes=1)
+        glance = look_for({bug.bug: small}, self._target, DEFAULT_TIMES, site)[bug.bug]
+        if glance.verdict != "clean":
+            return "still-there" if glance.verdict == "back" else "inconclusive", glance.reason
+        if bug.state == "fixed":
+            return "fixed", glance.reason
+        every = traces_of_bug(self._client, bug, with_original=True, other_shapes=MOST_OTHER_SHAPES)
+        finding = check_build(every, self._target, CHECK_TIMES, site)
+        return finding.verdict, finding.reason
+
+
+def builds_up_to(client: Client, target: str, last: StoredBuild | None = None) -> list[StoredBuild]:
+    """A target's stored builds, oldest first. Of a run of them with one content, the first."""
+    stored = [each for each in client.builds() if each.target == target]
+    if last in stored:
+        del stored[len(stored) - stored[::-1].index(last) :]
+    return [
+        each
+        for at, each in enumerate(stored)
+        if at == 0 or each.build.digest != stored[at - 1].build.digest
+    ]
+
+
+def bisect_stored(
+    client: Client, bug: Bug, builds: list[StoredBuild], site: FarmReplays, key: str | None = None
+) -> tuple[Origin, Bisection]:
+    """Finds the first of `builds` that has the bug, and records that on the farm."""
+    trace: FailingTrace = traces_of_bug(client, bug, with_original=False, other_shapes=0)[0]
+    found = bisect(
+        len(builds), lambda at, times: site.run_stored(trace, builds[at], times), PROBES_AT_ONCE
+    )
+    if not found.suspects:
+        return Origin(bug.bug, [], "the newest stored build does not show it"), found
+    if 0 in found.suspects:
+        reason = f"no stored build is known to be free of it, back to {builds[0].build}"
+        return Origin(bug.bug, [], reason), found
+    suspects = [builds[at].build for at in found.suspects]
+    client.note_suspects(bug.bug, suspects, key)
+    return Origin(bug.bug, suspects, f"brought in by {' or '.join(map(str, suspects))}"), found
+
+
+def _for_each(bugs: Sequence[Bug], work: Callable[[Bug], Answer]) -> list[Answer]:
+    # This pool's threads are daemons, so Ctrl-C need not wait for the farm.
+    with ThreadPool(BUGS_AT_ONCE) as threads:
+        return threads.map(work, bugs, chunksize=1)
+
+
+def fails_a_night(bug: Bug, known: Sequence[Bug], only_news: bool) -> bool:
+    """`bug` failed tonight. For it and all the `known`, new means since the night began."""
+    if bug.state in ("muted", "fixed"):
+        return False
+    if bug.state == "unsorted" and only_news:
+        # Failures with no result may be anything. They are news if nothing known looks like them.
+        old = ("ongoing", "muted")
+        return not any(each.group == bug.group and each.state in old for each in known)
+    return not only_news or bug.state in ("new", "came-back")

@@ -1,0 +1,136 @@
+"""Runs results and scenarios as ordinary tests. It does nothing until a target is named.
+
+    [tool.pytest.ini_options]
+    winnow_target = "controller/target.toml"
+    winnow_topology = "ring:8"
+
+    tests/lost-flap.trace                  passes if the bug stays away on the target
+    tests/failover.scenario.jsonl          passes if every invariant holds
+    tests/failover.topology.json           that scenario's own network, if it needs one
+
+pytest loads this in every project beside which Winnow is installed, so it imports nothing of
+Winnow's until a test runs.
+"""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import pytest
+
+if TYPE_CHECKING:
+    from winnow.trace.target import Target
+
+_SCENARIO = ".scenario.jsonl"
+_TARGET = pytest.StashKey["Target"]()
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    group = parser.getgroup("winnow")
+    group.addoption("--winnow-target", metavar="TARGET", help="The build to test, for this run.")
+    parser.addini("winnow_target", "The target file that results and scenarios are run on.")
+    parser.addini("winnow_topology", "For a scenario with no NAME.topology.json beside it.")
+    parser.addini("winnow_replays", "Clean replays that are wanted of each result.", default="5")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "winnow: a result or a scenario that Winnow runs")
+
+
+def pytest_collect_file(file_path: Path, parent: pytest.Collector) -> pytest.Collector | None:
+    is_ours = file_path.name.endswith((".trace", _SCENARIO))
+    # Not every .jsonl in a project is a scenario, but one that is asked for by name is.
+    is_ours |= file_path.suffix == ".jsonl" and parent.session.isinitpath(file_path)
+    if is_ours and _target_path(parent.config):
+        return WinnowFile.from_parent(parent, path=file_path)
+    return None
+
+
+@pytest.fixture(scope="session")
+def winnow_target(pytestconfig: pytest.Config) -> "Target":
+    """The build under test, for tests that use `winnow.api` themselves."""
+    return _target(pytestconfig)
+
+
+class WinnowFile(pytest.File):
+    def collect(self) -> Iterator[pytest.Item]:
+        if self.path.suffix == ".trace":
+            item: pytest.Item = ResultTest.from_parent(self, name="stays-fixed")
+        else:
+            item = ScenarioTest.from_parent(self, name="holds")
+        item.add_marker("winnow")
+        yield item
+
+
+class _WinnowTest(pytest.Item):
+    def repr_failure(self, excinfo: pytest.ExceptionInfo[BaseException], style: Any = None) -> Any:
+        """Winnow's own stack would tell the controller's author nothing."""
+        from winnow.trace.errors import BadInputError
+
+        if isinstance(excinfo.value, BadInputError):
+            return str(excinfo.value)
+        return super().repr_failure(excinfo, style)
+
+    def reportinfo(self) -> tuple[Path, None, str]:
+        return self.path, None, self.path.name
+
+
+class ResultTest(_WinnowTest):
+    """As `winnow regress` judges it."""
+
+    def runtest(self) -> None:
+        from winnow.fixes.regressing import look_for
+        from winnow.fixes.replaying import FailingTrace, LocalReplays
+        from winnow.trace.file import read_trace_bytes
+
+        trace = FailingTrace(str(self.path), read_trace_bytes(self.path))
+        times = max(int(self.config.getini("winnow_replays")), 1)
+        found = look_for({"bug": [trace]}, _target(self.config), times, LocalReplays(1))["bug"]
+        if found.verdict != "clean":
+            what = "The bug is back" if found.verdict == "back" else "It could not be judged"
+            advice = f"`winnow report {self.path}` tells its story."
+            pytest.fail(f"{what}: {found.reason}\n{advice}", pytrace=False)
+
+
+class ScenarioTest(_WinnowTest):
+    def runtest(self) -> None:
+        from winnow import api
+        from winnow.trace.words import describe_evidence, describe_violation
+
+        summary = api.record(_target(self.config), self._topology(), self.path).summary
+        for replica, tail in enumerate(summary.log_tails):
+            self.add_report_section("call", f"output of replica {replica}", tail)
+        if violation := summary.violation:
+            lines = [describe_violation(violation), *describe_evidence(violation.witnesses[0])]
+            pytest.fail("\n".join(lines), pytrace=False)
+        if summary.unjudged:
+            pytest.fail(f"It could not be judged: {summary.unjudged}", pytrace=False)
+
+    def _topology(self) -> str | Path:
+        name = self.path.name.removesuffix(_SCENARIO).removesuffix(".jsonl")
+        own = self.path.with_name(f"{name}.topology.json")
+        shared: str = self.config.getini("winnow_topology")
+        if own.exists():
+            return own
+        if not shared:
+            pytest.fail(f"set winnow_topology, or put the network in {own}", pytrace=False)
+        in_a_file = self.config.rootpath / shared
+        return in_a_file if in_a_file.is_file() else shared
+
+
+def _target_path(config: pytest.Config) -> Path | None:
+    if given := config.getoption("--winnow-target"):
+        return config.invocation_params.dir / str(given)
+    named: str = config.getini("winnow_target")
+    return config.rootpath / named if named else None
+
+
+def _target(config: pytest.Config) -> "Target":
+    from winnow import api
+
+    if _TARGET not in config.stash:
+        path = _target_path(config)
+        if path is None:
+            pytest.fail("name the controller with winnow_target or --winnow-target", pytrace=False)
+        config.stash[_TARGET] = api.load_target(path)
+    return config.stash[_TARGET]

@@ -1,0 +1,48 @@
+"""The Python API, and the pytest plugin on top of it."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.fixes.toy_builds import SCENARIO, crash_trace, toy_build
+from winnow import api
+
+
+def test_a_failure_is_found_minimized_and_replayed_on_a_mended_build(tmp_path: Path) -> None:
+    bad, good = toy_build(tmp_path / "bad", "crash"), toy_build(tmp_path / "good")
+    found = api.fuzz(api.load_target(bad, build="v1"), "ring:4", seed=1, events=5000)
+    assert (found.summary.violation is not None, found.header.target.label) == (True, "v1")
+    result = api.minimize(api.record(bad, "ring:4", SCENARIO), tmp_path / "minimal.trace", jobs=2)
+    assert result == api.read_trace(tmp_path / "minimal.trace")
+    assert len(api.inputs_of(result)) == 1
+    assert api.replay(result, times=2).reproduced == 2
+    assert api.replay(tmp_path / "minimal.trace", target=good).counts.clean == 1
+
+
+def test_a_mistake_is_told_with_its_line(tmp_path: Path) -> None:
+    lines: list[dict[str, object]] = [*SCENARIO, {"do": "link-down", "a": 1, "b": 3}]
+    with pytest.raises(api.BadInputError, match="scenario:4: there is no link"):
+        api.record(toy_build(tmp_path / "good"), "ring:4", lines)
+
+
+def test_pytest_runs_results_and_scenarios_once_a_target_is_named(tmp_path: Path) -> None:
+    def outcome(*options: str) -> str:
+        command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", *options]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stdout
+
+    crash_trace(toy_build(tmp_path / "bad", "crash"), tmp_path / "crash.trace")
+    toy_build(tmp_path / "good")
+    (tmp_path / "cut.scenario.jsonl").write_text("\n".join(map(json.dumps, SCENARIO)))
+    (tmp_path / "other.jsonl").write_text("not a scenario")
+    assert "no tests ran" in outcome()
+
+    (tmp_path / "test_own.py").write_text("def test_own(winnow_target): assert winnow_target.files")
+    settings = "winnow_target = good\nwinnow_topology = ring:4\nwinnow_replays = 2"
+    (tmp_path / "pytest.ini").write_text(f"[pytest]\n{settings}\n")
+    assert "3 passed" in outcome()
+    told = outcome("--winnow-target", "bad", "-m", "winnow")
+    for words in ("2 failed, 1 deselected", "The bug is back", "crash after input 1", "no port 1"):
+        assert words in told
