@@ -40,7 +40,13 @@ class Bench:
         sandbox = choose_sandbox("auto", [], folder)
         outbox = Outbox(folder / "outbox", self._blobs, offer)
         self.performer = SandboxedPerformer(
-            sandbox, Installer(sandbox, False), self._blobs, outbox, folder, "bench", self._meter
+            sandbox,
+            Installer(sandbox, self._blobs, False),
+            self._blobs,
+            outbox,
+            folder,
+            "bench",
+            self._meter,
         )
 
     async def visit(self, case: Case) -> None:

@@ -12,9 +12,9 @@ from tests.cli.test_commands import as_json, winnow
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.minimize.certificate import verify
 from winnow.testbed.clock import find_libfaketime
-from winnow.testbed.installs import INSTALLS_VARIABLE
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
+from winnow.trace.bundles import INSTALLS_VARIABLE
 from winnow.trace.lines import Line
 from winnow.trace.target_file import load_target
 from winnow.trace.topology_file import load_topology

@@ -14,7 +14,8 @@ from winnow.trace.events import Trace
 
 app = typer.Typer()
 
-Format = Literal["scenario", "topology", "pcapng", "perfetto"]
+Rendering = Literal["scenario", "topology", "pcapng", "perfetto"]
+Format = Literal[Rendering, "standalone"]
 TraceArgument = Annotated[Path, typer.Argument(metavar="TRACE", help="A recording or a result.")]
 
 
@@ -31,7 +32,7 @@ def export(
         typer.Option(
             "--format",
             help="Its inputs as a scenario, the network that they need, a capture for Wireshark, "
-            "or a timeline for Perfetto.",
+            "a timeline for Perfetto, or the trace with its large build in one file.",
         ),
     ] = "scenario",
     out: Annotated[
@@ -45,6 +46,10 @@ def export(
     """Write a trace in a form that other commands and tools can read."""
     from winnow.trace.file import read_trace
 
+    if kind == "standalone":
+        _export_standalone(trace_path, out)
+        finish("", {"path": str(out)}, as_json)
+        return
     if out is None and kind == "pcapng" and (as_json or sys.stdout.isatty()):
         raise BadInputError("name a file for it with -o")
     pieces = _exported(read_trace(trace_path), kind, numbered)
@@ -59,7 +64,20 @@ def export(
     finish("", {"path": str(out)}, as_json)
 
 
-def _exported(trace: Trace, kind: Format, numbered: bool) -> Iterable[bytes]:
+def _export_standalone(trace_path: Path, out: Path | None) -> None:
+    from winnow.trace.file import parse_cover, read_trace_bytes
+    from winnow.trace.standalone import write_standalone
+
+    if out is None:
+        raise BadInputError("name a file for it with -o")
+    data = read_trace_bytes(trace_path)
+    try:
+        write_standalone(data, parse_cover(data, str(trace_path)).header.target.bundle, out)
+    except OSError as error:
+        raise BadInputError(f"{out}: cannot write it: {error.strerror}") from error
+
+
+def _exported(trace: Trace, kind: Rendering, numbered: bool) -> Iterable[bytes]:
     from winnow.report.pcapng import pcapng_of
     from winnow.report.perfetto import perfetto_of
     from winnow.report.scenario import scenario_of

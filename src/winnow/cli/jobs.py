@@ -168,6 +168,7 @@ def fetch(
     """Download a trace, the best result of a job, or the smallest result of a bug."""
     with at_the_farm(as_json) as client:
         data = client.fetch(identifier)
+        client.fetch_bundle_of(data)
     try:
         out.write_bytes(data)
     except OSError as error:

@@ -67,16 +67,17 @@ def install(
     Use it on a worker that may not install by itself, or before going offline.
     """
     from winnow.testbed.installs import installed_folder
+    from winnow.trace.bundles import unpacked_folder
     from winnow.trace.file import parse_cover, read_trace_bytes
 
     if path.is_dir() or path.suffix == ".toml":
         target = load_target_with(path, None)
     else:
         target = parse_cover(read_trace_bytes(path), str(path)).header.target
-    if not target.install:
+    if not target.install and target.bundle is None:
         finish(f"{target.name} has nothing to install.", {"installed": None}, as_json)
     install_aloud(target)
-    folder = installed_folder(target)
+    folder = unpacked_folder(target.bundle) if target.bundle else installed_folder(target)
     finish(f"{target.name} is installed in {folder}.", {"installed": str(folder)}, as_json)
 
 

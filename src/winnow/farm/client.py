@@ -8,7 +8,8 @@ import threading
 import time
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
-from typing import TypeVar
+from pathlib import Path
+from typing import NamedTuple, TypeVar
 from urllib.parse import quote
 
 import httpx
@@ -18,6 +19,7 @@ from winnow.farm.api.shapes import (
     AttemptList,
     BuildListing,
     BuildUse,
+    BundleState,
     CampaignReceipt,
     CampaignRequest,
     FarmView,
@@ -41,10 +43,11 @@ from winnow.farm.triage.records import (
     Suspects,
 )
 from winnow.replay.attempt import Attempt
-from winnow.trace import hashing
+from winnow.trace import bundles, hashing
 from winnow.trace.build import Build
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import Target
+from winnow.trace.file import parse_cover
+from winnow.trace.target import Bundle, Target
 
 PATIENCE_S = 60.0
 CHOOSE_WITHIN_S = 3.6
@@ -73,6 +76,14 @@ class _TryAgainError(Exception):
     def __init__(self, text: str, may_have_landed: bool = False) -> None:
         super().__init__(text)
         self.may_have_landed = may_have_landed
+
+
+class _Call(NamedTuple):
+    method: str
+    path: str
+    query: Mapping[str, str] | None = None
+    body: bytes | Path = b""
+    into: Path | None = None
 
 
 class Client:
@@ -112,16 +123,36 @@ class Client:
         self, trace: bytes, key: str | None = None, minimize: bool = True, build: str = ""
     ) -> Receipt:
         """`build` is a label, in place of the one that the trace has."""
+        self.send_bundle(_bundle_named_in(trace))
         query = {"key": key or uuid.uuid4().hex, "minimize": str(minimize).lower(), "build": build}
         return _decode(self._request("POST", "/v1/traces", query, trace), Receipt)
 
     def start_campaign(self, request: CampaignRequest, key: str | None = None) -> list[str]:
+        self.send_bundle(request.target.bundle)
         query, body = {"key": key or uuid.uuid4().hex}, msgspec.json.encode(request)
         return _decode(self._request("POST", "/v1/campaigns", query, body), CampaignReceipt).jobs
 
     def store_build(self, target: Target, use: BuildUse, key: str | None = None) -> StoredBuild:
+        self.send_bundle(target.bundle)
         query, body = {"key": key or uuid.uuid4().hex, "use": use}, msgspec.json.encode(target)
         return _decode(self._request("POST", "/v1/builds", query, body), StoredBuild)
+
+    def send_bundle(self, bundle: Bundle | None) -> None:
+        """Unless the farm has it."""
+        if bundle is None:
+            return
+        path = f"/v1/bundles/{bundle.blob_id}"
+        if not _decode(self._request("GET", path), BundleState).is_saved:
+            self._request("PUT", path, body=bundles.require_archive(bundle))
+
+    def fetch_bundle_of(self, trace: bytes) -> None:
+        """Unless this machine has it."""
+        bundle = _bundle_named_in(trace)
+        if bundle is None or bundles.archive_of(bundle).exists():
+            return
+        with bundles.draft_file() as draft:
+            self._request("GET", f"/v1/traces/{bundle.blob_id}", into=draft)
+            bundles.keep_archive(draft, bundle)
 
     def builds(self) -> list[StoredBuild]:
         """Of every night and campaign, oldest first."""
@@ -197,14 +228,21 @@ class Client:
         return _decode(self._request("POST", f"/v1/bugs/{_segment(bug)}/{what}", query, body), Bug)
 
     def _request(
-        self, method: str, path: str, query: Mapping[str, str] | None = None, body: bytes = b""
+        self,
+        method: str,
+        path: str,
+        query: Mapping[str, str] | None = None,
+        body: bytes | Path = b"",
+        into: Path | None = None,
     ) -> bytes:
+        """A `body` that is a file is streamed, and so is an answer that goes `into` one."""
+        call = _Call(method, path, query, body, into)
         give_up_s = time.monotonic() + self._patience_s
         may_have_landed = False
         pause_s = 0.1
         while True:
             try:
-                return self._try(method, path, query, body)
+                return self._try(call)
             except _TryAgainError as error:
                 may_have_landed |= error.may_have_landed and method == "POST"
                 if time.monotonic() > give_up_s:
@@ -216,14 +254,15 @@ class Client:
             time.sleep(random.uniform(0, pause_s))
             pause_s = min(2 * pause_s, 2.0)
 
-    def _try(self, method: str, path: str, query: Mapping[str, str] | None, body: bytes) -> bytes:
+    def _try(self, call: _Call) -> bytes:
         was_chosen = self._chosen
-        url = self._chosen = was_chosen or self._choose(to_write=bool(body))
+        url = self._chosen = was_chosen or self._choose(to_write=bool(call.body))
         timeout_s = READ_TIMEOUT_S
-        if method == "POST":
-            timeout_s = WRITE_TIMEOUT_S + len(body) / SLOWEST_SAVE_BYTES_PER_S
+        if call.method != "GET":
+            size_bytes = call.body.stat().st_size if isinstance(call.body, Path) else len(call.body)
+            timeout_s = WRITE_TIMEOUT_S + size_bytes / SLOWEST_SAVE_BYTES_PER_S
         try:
-            return self._exchange(method, url + path, query, body, timeout_s)
+            return self._exchange(url, call, timeout_s)
         except _TryAgainError:
             self._chosen = None
             raise
@@ -243,7 +282,7 @@ class Client:
                 return
             try:
                 query = {"to_write": str(to_write).lower()}
-                self._exchange("GET", f"{url}/v1/ready", query, b"", CHOOSE_WITHIN_S)
+                self._exchange(url, _Call("GET", "/v1/ready", query), CHOOSE_WITHIN_S)
                 answers.put(url)
             except Exception as error:
                 answers.put(error)
@@ -258,12 +297,19 @@ class Client:
             errors.append(found)
         raise _most_telling(errors)
 
-    def _exchange(
-        self, method: str, url: str, query: Mapping[str, str] | None, body: bytes, timeout_s: float
-    ) -> bytes:
+    def _exchange(self, coordinator: str, call: _Call, timeout_s: float) -> bytes:
+        url = coordinator + call.path
+        body = _pieces_of(call.body) if isinstance(call.body, Path) else call.body
         timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, CHOOSE_WITHIN_S))
         try:
-            response = self._http.request(method, url, params=query, content=body, timeout=timeout)
+            with self._http.stream(
+                call.method, url, params=call.query, content=body, timeout=timeout
+            ) as response:
+                if response.is_success and call.into is not None:
+                    with call.into.open("wb") as stream:
+                        stream.writelines(response.iter_bytes())
+                    return b""
+                response.read()
         except httpx.RequestError as error:
             was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
             text = f"{httpx.URL(url).netloc.decode()}: {error or type(error).__name__}"
@@ -285,6 +331,19 @@ class Client:
 
 class _NotYetError(_TryAgainError):
     """A coordinator answered, and expects to do better soon."""
+
+
+def _pieces_of(path: Path) -> Iterator[bytes]:
+    with path.open("rb") as stream:
+        while piece := stream.read(hashing.CHUNK_BYTES):
+            yield piece
+
+
+def _bundle_named_in(trace: bytes) -> Bundle | None:
+    try:
+        return parse_cover(trace).header.target.bundle
+    except BadInputError:
+        return None  # whoever reads it next will say what is wrong with it
 
 
 def _most_telling(errors: list[Exception]) -> Exception:

@@ -7,13 +7,14 @@ unknown outcome (UnknownOutcomeError). Repeating it with the same key settles th
 import asyncio
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from winnow.farm import history
-from winnow.farm.catalog import Catalog
+from winnow.farm.catalog import Catalog, append_settled
 from winnow.farm.jobs import (
     CAMPAIGNS,
     REPLAYS,
@@ -28,6 +29,8 @@ from winnow.farm.jobs import (
 )
 from winnow.farm.shelf import Saved, Shelf
 from winnow.farm.store.interface import (
+    EMPTY,
+    ConflictError,
     NoSuchBlobError,
     Storage,
     StoreError,
@@ -65,6 +68,7 @@ class Desk:
     ) -> Receipt:
         """The caller has seen to it that storage is writable. `label` replaces the trace's own."""
         cover, trace, build = await self._examine(data)
+        await self.require_bundle(cover.header.target)
         build = replace(build, label=label or build.label)
         job = _minimization(cover, trace, build, job_id_for(key), by) if minimize else None
         if job is not None:
@@ -86,6 +90,7 @@ class Desk:
         self, plan: CampaignPlan, seeds: range, events: int, key: str, by: str
     ) -> list[str]:
         """The caller has seen to it that storage is writable."""
+        await self.require_bundle(plan.target)
         blob = await self._put(msgspec.msgpack.encode(plan))
         build = await asyncio.to_thread(build_of, plan.target)
         jobs = [
@@ -109,9 +114,29 @@ class Desk:
 
     async def store_build(self, target: Target) -> StoredBuild:
         """The caller has seen to it that storage is writable."""
+        await self.require_bundle(target)
         blob = await self._put(msgspec.msgpack.encode(target))
         build = await asyncio.to_thread(build_of, target)
         return StoredBuild(target.name[:MAX_NAME_LENGTH], build, blob)
+
+    async def save_bundle(self, archive: Path, by: str) -> None:
+        """Traces and results share a bundle, so it is kept for good."""
+        bundle = await self._put(archive)
+        # Finding the blob would not do for proof: a put that failed may have left one copy.
+        mark = msgspec.json.encode(Saved(time.time(), by, is_kept_for_good=True))
+        with suppress(ConflictError):
+            await append_settled(self._storage.ledger, f"bundle.{bundle}", mark, EMPTY)
+
+    async def has_bundle(self, bundle: str) -> bool:
+        return bool((await self._storage.ledger.read(f"bundle.{bundle}")).appends)
+
+    async def require_bundle(self, target: Target) -> None:
+        """A trace without its build cannot be replayed, so it would not really be saved."""
+        if target.bundle is not None and not await self.has_bundle(target.bundle.blob_id):
+            raise BadInputError(
+                f"the farm does not have the bundle of {target.name[:MAX_NAME_LENGTH]} "
+                f"(first send it with PUT /v1/bundles/{target.bundle.blob_id})"
+            )
 
     async def start_replays(self, wanted: ReplayRequest, key: str, by: str) -> Job:
         """The caller has seen to it that storage is writable."""
@@ -181,7 +206,7 @@ class Desk:
             await self._create(job)
         return Receipt(trace, job.job)
 
-    async def _put(self, data: bytes) -> str:
+    async def _put(self, data: bytes | Path) -> str:
         try:
             return await self._storage.blobs.put(data)
         except UnknownOutcomeError as error:

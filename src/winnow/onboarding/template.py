@@ -26,6 +26,9 @@ command = %(command)s
 # What must travel with a trace, as globs. A file named as {here}/... is added by itself.
 # files = ["src/**/*.py"]
 
+# A folder with a large build of your own, such as a JVM and its jars. Runs find it at {bundle}.
+# bundle = "dist"
+
 # Runs once on each machine, and fills {installed}: for libraries and programs too large to travel.
 # install = ["{python}", "-m", "pip", "install", "--target", "{installed}",
 #            "-r", "{here}/requirements.txt"]

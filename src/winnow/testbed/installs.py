@@ -1,4 +1,4 @@
-"""Runs a target's `install` command, once for each machine.
+"""Unpacks a target's bundle and runs its `install` command, once for each machine.
 
 A trace carries the recipe and not the software, which may be far too large. The folder that a
 recipe fills is named by a hash of all that the recipe can read, so no target can spoil another's.
@@ -19,22 +19,17 @@ import msgspec
 
 from winnow.testbed import keeper
 from winnow.testbed.errors import StartError
+from winnow.trace import bundles
+from winnow.trace.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.placeholders import expand
 from winnow.trace.target import Target
 from winnow.trace.target_file import files_named_in, unpack_files
-
-INSTALLS_VARIABLE = "WINNOW_INSTALLS"
 
 _LONGEST_S = 1800
 _TAIL_LINES = 25
 
 # Given the folder to fill and a command, says how to run that, and in which environment.
 Confinement = Callable[[Path, Sequence[str]], tuple[Sequence[str], Mapping[str, str]]]
-
-
-def installs_folder() -> Path:
-    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
-    return Path(os.environ.get(INSTALLS_VARIABLE) or cache / "winnow" / "installs").resolve()
 
 
 def installed_folder(target: Target) -> Path:
@@ -45,6 +40,11 @@ def installed_folder(target: Target) -> Path:
 
 
 def is_installed(target: Target) -> bool:
+    has_bundle = target.bundle is None or bundles.is_unpacked(target.bundle)
+    return has_bundle and _has_run_recipe(target)
+
+
+def _has_run_recipe(target: Target) -> bool:
     return not target.install or installed_folder(target).with_suffix(".done").exists()
 
 
@@ -58,10 +58,14 @@ def install(target: Target, confine: Confinement = _unconfined) -> None:
         return
     folder = installed_folder(target)
     try:
+        if (bundle := target.bundle) is not None:
+            with bundles.unpacking_lock(bundle):
+                if not bundles.is_unpacked(bundle):
+                    bundles.unpack_bundle(bundle, bundles.require_archive(bundle))
         folder.parent.mkdir(parents=True, exist_ok=True)
         with folder.with_suffix(".lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
-            if not is_installed(target):
+            if not _has_run_recipe(target):
                 _fill(folder, _recipe(target), confine)
                 os.sync()  # or a power cut could leave the mark without the files
                 folder.with_suffix(".done").write_text(f"{target.name}\n")

@@ -45,6 +45,7 @@ class Replica:
             "topology": str(workspace.topology),
             "state_dir": str(workspace.state_dir(number)),
             "installed": str(workspace.installed),
+            "bundle": str(workspace.bundle),
             **addresses,
         }
         self._logs = [

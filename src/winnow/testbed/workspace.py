@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 
 from winnow.testbed.installs import installed_folder
+from winnow.trace import bundles
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import INVARIANTS, RECORDED_FILES, Target
 from winnow.trace.target_file import unpack_files
@@ -33,6 +34,8 @@ class Workspace:
         self.here = self.folder / "target"
         self.here.mkdir()
         self.installed = installed_folder(target)
+        self.bundle = bundles.unpacked_folder(target.bundle) if target.bundle else None
+        self._bundle_hold = bundles.hold(target.bundle) if target.bundle else None
         unpack_files(target, self.here)
         self.topology = self.folder / "topology.json"
         self.topology.write_bytes(msgspec.json.encode(topology))
@@ -64,6 +67,8 @@ class Workspace:
     def close(self) -> None:
         shutil.rmtree(self.folder, ignore_errors=True)
         os.close(self._lock)
+        if self._bundle_hold is not None:
+            os.close(self._bundle_hold)
 
 
 def _remove_abandoned() -> None:

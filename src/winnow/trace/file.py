@@ -16,6 +16,7 @@ from typing import BinaryIO, TypeVar, overload
 
 from msgspec import DecodeError, Struct, msgpack, structs
 
+from winnow.trace import standalone
 from winnow.trace.blocks import (
     MAGIC,
     MAX_FILE_BYTES,
@@ -107,7 +108,13 @@ def read_trace_bytes(path: Path) -> bytes:
     """The file's bytes, unchecked; of an oversized file, just enough for a parser to refuse it."""
     try:
         with path.open("rb") as stream:
-            return stream.read(MAX_FILE_BYTES + 1)
+            start = stream.read(len(standalone.MAGIC))
+            if start != standalone.MAGIC:
+                return start + stream.read(MAX_FILE_BYTES + 1 - len(start))
+            data = standalone.read_enclosed_trace(stream)
+            bundle = parse_cover(data, str(path)).header.target.bundle
+            standalone.keep_enclosed_bundle(stream, bundle)
+            return data
     except OSError as error:
         raise BadInputError(
             f"{path}: cannot read this trace: {error.strerror} (check the path)"

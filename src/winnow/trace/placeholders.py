@@ -20,6 +20,7 @@ PLACEHOLDERS = (
     "topology",
     "state_dir",
     "installed",
+    "bundle",
     "pid",
 )
 

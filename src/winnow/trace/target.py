@@ -57,6 +57,14 @@ class TargetFile(Struct, frozen=True):
     executable: bool = False
 
 
+class Bundle(Struct, frozen=True):
+    """A build too large to travel in each trace: an archive of a folder, named by its hash."""
+
+    blob_id: str
+    size_bytes: int
+    unpacked_bytes: int
+
+
 class Target(Struct, frozen=True):
     name: str
     command: tuple[str, ...]
@@ -75,4 +83,5 @@ class Target(Struct, frozen=True):
     install: tuple[str, ...] = ()  # fills {installed}, once for each machine
     logs: tuple[str, ...] = ()  # files whose lines count as the controller's output
     speed: float = 1.0  # of the controller's and the switches' clocks. Winnow's own stays real
+    bundle: Bundle | None = None  # unpacked as {bundle}, once for each machine
     label: str = ""  # of this build, for people: `--build`, or else the git commit

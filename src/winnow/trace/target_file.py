@@ -9,14 +9,17 @@ from pathlib import Path, PurePosixPath
 
 from msgspec import Struct, field, structs
 
+from winnow.trace.bundles import MAX_BUNDLE_BYTES, pack_bundle
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
+from winnow.trace.hashing import is_blob_id
 from winnow.trace.kinds import FAULT_KINDS
 from winnow.trace.placeholders import check_placeholders
 from winnow.trace.positions import toml_line
 from winnow.trace.target import (
     DROPS_PER_BURST,
     INVARIANTS,
+    Bundle,
     Check,
     Fingerprints,
     Peers,
@@ -43,6 +46,7 @@ class _Document(Struct, forbid_unknown_fields=True):
     name: str = ""
     replicas: int = 1
     files: tuple[str, ...] = ()
+    bundle: str = ""
     install: tuple[str, ...] = ()
     prepare: tuple[str, ...] = ()
     logs: tuple[str, ...] = ()
@@ -101,6 +105,10 @@ def check_target(target: Target) -> None:
         check_placeholders(text, keys)
         if "{installed}" in text and not target.install:
             raise FlawError(keys, "nothing fills {installed} (add an `install` command)")
+        if "{bundle}" in text and target.bundle is None:
+            raise FlawError(keys, "there is no {bundle} (name the build's folder in `bundle`)")
+    if target.bundle is not None:
+        _check_bundle(target.bundle)
     if not all(target.fuzz_commands):
         raise FlawError(("fuzz", "commands"), "a command is empty (remove it)")
     for name in target.env:
@@ -145,6 +153,7 @@ def _target_of(document: _Document, path: Path) -> Target:
         install=document.install,
         logs=document.logs,
         speed=document.speed,
+        bundle=_packed(path.parent / document.bundle) if document.bundle else None,
     )
     check_target(target)
     folder = path.parent
@@ -154,6 +163,24 @@ def _target_of(document: _Document, path: Path) -> Target:
         *_mentioned_files(target, folder),
     }
     return structs.replace(target, files=_pack(sorted(paths), folder))
+
+
+def _packed(folder: Path) -> Bundle:
+    if not folder.is_dir():
+        raise FlawError(("bundle",), f"there is no folder {folder} (build or unpack it first)")
+    try:
+        return pack_bundle(folder.resolve())
+    except OSError as error:
+        raise FlawError(("bundle",), f"cannot pack {folder}: {error}") from error
+
+
+def _check_bundle(bundle: Bundle) -> None:
+    if not is_blob_id(bundle.blob_id):
+        raise FlawError(("bundle",), "the bundle's id is no hash")
+    if not all(
+        0 <= size <= MAX_BUNDLE_BYTES for size in (bundle.size_bytes, bundle.unpacked_bytes)
+    ):
+        raise FlawError(("bundle",), f"a bundle holds at most {MAX_BUNDLE_BYTES >> 30} GiB")
 
 
 def _text_at(table: object, keys: Keys) -> str:
@@ -290,7 +317,7 @@ def _pack(paths: list[Path], folder: Path) -> tuple[TargetFile, ...]:
             raise FlawError(
                 ("files",),
                 f"the files take {size_bytes >> 20} MiB, and a trace carries at most "
-                f"{MAX_FILES_BYTES >> 20} (install large programs on each machine instead)",
+                f"{MAX_FILES_BYTES >> 20} (put a large build in a folder, and name it in `bundle`)",
             )
         files = tuple(
             TargetFile(

@@ -5,10 +5,12 @@ from pathlib import Path
 
 import pytest
 
+from winnow.farm.store.memory import MemoryStorage
 from winnow.farm.worker.booth import ChildFailedError
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.sandbox import Sandbox
-from winnow.testbed.installs import INSTALLS_VARIABLE, installed_folder, installs_folder
+from winnow.testbed.installs import installed_folder
+from winnow.trace.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.target import Target
 
 
@@ -36,14 +38,14 @@ def test_an_install_gets_the_network_and_its_folder_but_no_secret(sandbox: Sandb
             f"cat {sandbox.secrets[0]} <(env) > {{installed}}/loot; touch {{installed}}/../other; "
             f"echo > /dev/tcp/127.0.0.1/{mirror.getsockname()[1]}"
         )
-        asyncio.run(Installer(sandbox, may_install=True).provide(target))
+        asyncio.run(Installer(sandbox, MemoryStorage().blobs, may_install=True).provide(target))
     assert "hunter2" not in (installed_folder(target) / "loot").read_text()
     assert not (installs_folder() / "other").exists()
 
 
 def test_a_replay_can_read_what_was_installed_but_not_change_it(sandbox: Sandbox) -> None:
     target = installing("echo genuine > {installed}/program")
-    asyncio.run(Installer(sandbox, may_install=True).provide(target))
+    asyncio.run(Installer(sandbox, MemoryStorage().blobs, may_install=True).provide(target))
     program, scratch = installed_folder(target) / "program", sandbox.make_scratch()
     command = sandbox.command(scratch, ["sh", "-c", f"echo forged > {program}; cat {program}"])
     assert subprocess.check_output(command, env=sandbox.environment(scratch)) == b"genuine\n"
@@ -51,4 +53,6 @@ def test_a_replay_can_read_what_was_installed_but_not_change_it(sandbox: Sandbox
 
 def test_a_worker_that_may_not_install_says_what_to_do(sandbox: Sandbox) -> None:
     with pytest.raises(ChildFailedError, match="winnow install"):
-        asyncio.run(Installer(sandbox, may_install=False).provide(installing("true")))
+        asyncio.run(
+            Installer(sandbox, MemoryStorage().blobs, may_install=False).provide(installing("true"))
+        )

@@ -31,7 +31,7 @@ def _performer(blobs: Blobs, folder: Path) -> SandboxedPerformer:
         return None
 
     sandbox, outbox = Sandbox("none", (), folder), Outbox(folder / "outbox", blobs, offer)
-    installer = Installer(sandbox, False)
+    installer = Installer(sandbox, blobs, False)
     return SandboxedPerformer(sandbox, installer, blobs, outbox, folder, "me", Meter())
 
 

@@ -10,7 +10,7 @@ from fastapi.exceptions import RequestValidationError
 from fastapi.openapi.utils import get_openapi
 from starlette.exceptions import HTTPException
 
-from winnow.farm.api import bugs, builds, ingest, metrics, reading
+from winnow.farm.api import bugs, builds, bundles, ingest, metrics, reading
 from winnow.farm.api.common import (
     DESCRIBED,
     STATUS_OF,
@@ -36,6 +36,7 @@ ROUTERS = (
     reading.router,
     bugs.router,
     builds.router,
+    bundles.router,
     metrics.router,
     pages.router,
     session.router,

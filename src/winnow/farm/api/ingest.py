@@ -24,6 +24,7 @@ ROOM_BYTES = MAX_FILE_BYTES + 64 * 2**20
 # However small its body, a request costs about this much, which bounds how many are in hand.
 LEAST_CHARGE_BYTES = 2 * 2**20
 MAX_CAMPAIGN_BYTES = 100 * 2**20
+BUNDLES_AT_ONCE = 2
 WAIT_FOR_ROOM_S = 1.0
 # A sender that stalls or trickles would keep room from the others.
 STALL_S = 10.0
@@ -46,6 +47,7 @@ class Intake:
 
     def __init__(self, max_trace_bytes: int) -> None:
         self.max_trace_bytes = min(max_trace_bytes, MAX_FILE_BYTES)
+        self.bundles = asyncio.Semaphore(BUNDLES_AT_ONCE)  # these go to a file
         self._free_bytes = ROOM_BYTES
         self._in_line = asyncio.Lock()
         self._was_freed = asyncio.Event()
@@ -59,7 +61,7 @@ class Intake:
         charge_bytes = max(size_bytes, LEAST_CHARGE_BYTES)
         await self._reserve(charge_bytes)
         try:
-            yield await _receive(request, size_bytes)
+            yield b"".join([piece async for piece in receive(request, size_bytes)])
         finally:
             self._free_bytes += charge_bytes
             self._was_freed.set()
@@ -80,24 +82,25 @@ def _too_large(limit_bytes: int) -> ApiError:
     return ApiError("too-large", f"this farm takes at most {limit_bytes:,} bytes in one request")
 
 
-async def _receive(request: Request, most_bytes: int) -> bytes:
+async def receive(request: Request, most_bytes: int) -> AsyncIterator[bytes]:
     loop = asyncio.get_running_loop()
-    began_s, chunks, size_bytes = loop.time(), [], 0
+    began_s, pieces, size_bytes = loop.time(), request.stream(), 0
     try:
-        async with asyncio.timeout(STALL_S) as deadline:
-            async for chunk in request.stream():
-                chunks.append(chunk)
-                size_bytes += len(chunk)
-                if size_bytes > most_bytes:
-                    raise _too_large(most_bytes)
-                earned_s = began_s + size_bytes / SLOWEST_BYTES_PER_S
-                deadline.reschedule(min(earned_s, loop.time()) + STALL_S)
+        while True:
+            earned_s = began_s + size_bytes / SLOWEST_BYTES_PER_S
+            async with asyncio.timeout_at(min(earned_s, loop.time()) + STALL_S):
+                piece = await anext(pieces, None)
+            if piece is None:
+                return
+            size_bytes += len(piece)
+            if size_bytes > most_bytes:
+                raise _too_large(most_bytes)
+            yield piece
     except ClientDisconnect:
         raise BadInputError(f"the upload was cut off after {size_bytes:,} bytes") from None
     except TimeoutError:
         # It may be this coordinator that was paused, so the sender is asked to try again.
         raise ApiError("busy", f"the upload stalled after {size_bytes:,} bytes") from None
-    return b"".join(chunks)
 
 
 @router.post("/traces", responses=gives(Receipt), openapi_extra=takes(bytes))

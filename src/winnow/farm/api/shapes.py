@@ -49,6 +49,10 @@ class CampaignRequest(Struct, frozen=True, forbid_unknown_fields=True):
     count: Annotated[int, Meta(ge=1, le=MAX_RUNS)] = 1
 
 
+class BundleState(Struct, frozen=True):
+    is_saved: bool
+
+
 class CampaignReceipt(Struct, frozen=True):
     jobs: list[str]
 

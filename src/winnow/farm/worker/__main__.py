@@ -34,7 +34,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             worker = Worker(new_session(name), storage.bus, random.Random())
             logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
             outbox = Outbox(folder / "outbox", storage.blobs, worker.offer)
-            installer = Installer(sandbox, config.may_install)
+            installer = Installer(sandbox, storage.blobs, config.may_install)
             performer = SandboxedPerformer(
                 sandbox, installer, storage.blobs, outbox, folder, worker.session, worker.meter
             )

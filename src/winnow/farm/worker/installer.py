@@ -4,21 +4,26 @@ import asyncio
 import os
 import shutil
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.booth import ChildFailedError
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.testbed.errors import StartError
-from winnow.testbed.installs import install, installs_folder, is_installed
-from winnow.trace.target import Target
+from winnow.testbed.installs import install, is_installed
+from winnow.trace import bundles
+from winnow.trace.bundles import installs_folder
+from winnow.trace.target import Bundle, Target
 
 # How package managers find a mirror, a proxy and the certificates for them.
 _PASSED_ON = ("PIP_", "UV_", "NPM_CONFIG_", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY", "SSL_CERT_")
 
 
 class Installer:
-    def __init__(self, sandbox: Sandbox, may_install: bool) -> None:
+    def __init__(self, sandbox: Sandbox, blobs: Blobs, may_install: bool) -> None:
+        self._blobs = blobs
+        self._fetches: dict[Bundle, asyncio.Task[None]] = {}
         self._sandbox = sandbox
         self._may_install = may_install
         # A sandbox can keep only a folder that exists from being written, as under /tmp.
@@ -27,6 +32,11 @@ class Installer:
 
     async def provide(self, target: Target) -> None:
         """Raises ChildFailedError, since another worker may do better."""
+        if (bundle := target.bundle) is not None and not bundles.is_unpacked(bundle):
+            if bundle not in self._fetches or self._fetches[bundle].done():
+                self._fetches[bundle] = asyncio.create_task(self._fetch(bundle))
+            # A task may be taken away at any moment, and the next one should not start again.
+            await asyncio.shield(self._fetches[bundle])
         if is_installed(target):
             return
         if not self._may_install:
@@ -38,6 +48,18 @@ class Installer:
             await asyncio.to_thread(self._install, target)
         except StartError as error:
             raise ChildFailedError(str(error)) from error
+
+    async def _fetch(self, bundle: Bundle) -> None:
+        """It runs none of the target's code, so it needs no `may_install`."""
+        with ExitStack() as stack:
+            await asyncio.to_thread(stack.enter_context, bundles.unpacking_lock(bundle))
+            if bundles.is_unpacked(bundle):
+                return  # by another worker on this machine
+            draft = stack.enter_context(bundles.draft_file())
+            with draft.open("wb") as stream:
+                async for chunk in self._blobs.stream(bundle.blob_id):
+                    await asyncio.to_thread(stream.write, chunk)
+            await asyncio.to_thread(bundles.unpack_bundle, bundle, draft)
 
     def _install(self, target: Target) -> None:
         sandbox, scratch = self._sandbox, self._sandbox.make_scratch()

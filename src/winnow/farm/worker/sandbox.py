@@ -14,7 +14,7 @@ from pathlib import Path
 
 import winnow
 from winnow.farm.worker import confine
-from winnow.testbed.installs import INSTALLS_VARIABLE, installs_folder
+from winnow.trace.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)

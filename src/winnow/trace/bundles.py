@@ -1,0 +1,176 @@
+"""Large builds. A trace names one by its hash, and each machine keeps one copy of it.
+
+A target's `bundle = "venv"` is packed once, when the target is read, and every run gets it unpacked
+as `{bundle}`. In the folder of installs:
+
+    bundles/ID.tar.zst     the archive. It may be the only copy, so Winnow never deletes it
+    bundles/ID/            unpacked. Deleted when it has been idle for long, or room is short
+    bundles/packed/HASH    which archive a folder gave, by the hash of its files' sizes and times
+
+A worker keeps only the unpacked folder, since the farm has the archive.
+"""
+
+import fcntl
+import hashlib
+import os
+import secrets
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+
+from winnow.trace import archive
+from winnow.trace.errors import BadInputError
+from winnow.trace.hashing import blob_id, is_blob_id
+from winnow.trace.target import Bundle
+
+INSTALLS_VARIABLE = "WINNOW_INSTALLS"
+MAX_BUNDLE_BYTES = 32 * 2**30
+
+# Every run marks its bundle as used when it starts. One that has been idle for the first of these
+# times goes when another arrives. If room is short, the second is enough, unless a run holds it.
+IDLE_S = (3 * 86400.0, 600.0)
+# What must stay free beside a new bundle, for the runs themselves.
+SPARE_BYTES = 2**30
+
+
+def installs_folder() -> Path:
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+    return Path(os.environ.get(INSTALLS_VARIABLE) or cache / "winnow" / "installs").resolve()
+
+
+def unpacked_folder(bundle: Bundle) -> Path:
+    return installs_folder() / "bundles" / bundle.blob_id
+
+
+def archive_of(bundle: Bundle) -> Path:
+    """Where it is, if this machine has it."""
+    return unpacked_folder(bundle).with_suffix(".tar.zst")
+
+
+def require_archive(bundle: Bundle) -> Path:
+    if not archive_of(bundle).exists():
+        raise BadInputError(
+            f"this machine does not have the build's bundle {bundle.blob_id[:12]} (`winnow fetch` "
+            "brings it with a trace from a farm, and `winnow export --format standalone` where the "
+            "trace was made puts both in one file)"
+        )
+    return archive_of(bundle)
+
+
+def pack_bundle(folder: Path) -> Bundle:
+    """Quick if the folder has not changed since it was last packed."""
+    memo = installs_folder() / "bundles" / "packed" / _state_of(folder)
+    with suppress(OSError, msgspec.DecodeError):
+        bundle = msgspec.json.decode(memo.read_bytes(), type=Bundle)
+        if archive_of(bundle).exists():
+            return bundle
+    with draft_file() as draft:
+        unpacked_bytes = archive.pack(folder, draft)
+        bundle = Bundle(blob_id(draft), draft.stat().st_size, unpacked_bytes)
+        _keep(draft, bundle)
+    memo.parent.mkdir(exist_ok=True)
+    memo.write_bytes(msgspec.json.encode(bundle))
+    return bundle
+
+
+@contextmanager
+def draft_file() -> Iterator[Path]:
+    """A place to write an archive that is on its way in."""
+    drafts = installs_folder() / "bundles" / "drafts"
+    drafts.mkdir(parents=True, exist_ok=True)
+    for abandoned in drafts.iterdir():
+        with suppress(OSError):
+            if time.time() - abandoned.stat().st_mtime > IDLE_S[1]:
+                abandoned.unlink()
+    draft = drafts / secrets.token_hex(8)
+    try:
+        yield draft
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+def keep_archive(draft: Path, bundle: Bundle) -> None:
+    """For an archive that came from elsewhere."""
+    if blob_id(draft) != bundle.blob_id:
+        raise BadInputError(f"the bundle {bundle.blob_id[:12]} is damaged (copy or fetch it again)")
+    _keep(draft, bundle)
+
+
+@contextmanager
+def unpacking_lock(bundle: Bundle) -> Iterator[None]:
+    """Of several runs or workers on one machine, one does the work."""
+    folder = unpacked_folder(bundle)
+    folder.parent.mkdir(parents=True, exist_ok=True)
+    with folder.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+def is_unpacked(bundle: Bundle) -> bool:
+    """Also marks it as used, where that may be done."""
+    with suppress(OSError):
+        os.utime(unpacked_folder(bundle))
+    return unpacked_folder(bundle).is_dir()
+
+
+def unpack_bundle(bundle: Bundle, source: Path) -> None:
+    """The caller holds `unpacking_lock`."""
+    folder = unpacked_folder(bundle)
+    partial = folder.with_suffix(".partial")
+    shutil.rmtree(partial, ignore_errors=True)
+    _make_room(folder.parent, bundle.unpacked_bytes + SPARE_BYTES)
+    try:
+        archive.unpack(source, partial, bundle.unpacked_bytes)
+        os.sync()  # or a power cut could leave the folder without its files
+        partial.rename(folder)
+    finally:
+        shutil.rmtree(partial, ignore_errors=True)
+
+
+def hold(bundle: Bundle) -> int:
+    """A descriptor that keeps the unpacked folder from being deleted while it is open."""
+    descriptor = os.open(unpacked_folder(bundle), os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_SH)
+    return descriptor
+
+
+def _keep(draft: Path, bundle: Bundle) -> None:
+    with draft.open("rb") as stream:
+        os.fsync(stream.fileno())
+    draft.rename(archive_of(bundle))
+
+
+def _state_of(folder: Path) -> str:
+    # No program can set a file's ctime back, so no change can hide from this.
+    state = hashlib.sha256()
+    for entry in archive.members_of(folder):
+        found = entry.stat(follow_symlinks=False)
+        state.update(repr((entry.path, found.st_ino, found.st_size, found.st_ctime_ns)).encode())
+    return state.hexdigest()
+
+
+def _make_room(bundles: Path, needed_bytes: int) -> None:
+    for half_deleted in bundles.glob("*.gone"):
+        shutil.rmtree(half_deleted, ignore_errors=True)
+    unpacked = [path for path in bundles.iterdir() if is_blob_id(path.name)]
+    for folder in sorted(unpacked, key=lambda path: path.stat().st_mtime):
+        is_short = shutil.disk_usage(bundles).free < needed_bytes
+        with suppress(OSError):
+            if time.time() - folder.stat().st_mtime > IDLE_S[is_short]:
+                _delete_unless_held(folder)
+    if (free_bytes := shutil.disk_usage(bundles).free) < needed_bytes:
+        raise OSError(0, f"it needs {needed_bytes >> 20} MiB, and {free_bytes >> 20} are free")
+
+
+def _delete_unless_held(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        # In one step, so that nobody takes what is left of it for the whole.
+        shutil.rmtree(folder.rename(folder.with_suffix(".gone")))
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,93 @@
+import io
+import os
+import tarfile
+import time
+from pathlib import Path
+
+import pytest
+import zstandard
+
+from winnow.trace import archive, bundles
+from winnow.trace.errors import BadInputError
+from winnow.trace.target import Bundle
+
+
+@pytest.fixture(autouse=True)
+def own_installs(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv(bundles.INSTALLS_VARIABLE, str(tmp_path / "installs"))
+
+
+def _unpacked(folder: Path, content: bytes) -> Bundle:
+    folder.mkdir(exist_ok=True)
+    (folder / "program").write_bytes(content)
+    bundle = bundles.pack_bundle(folder)
+    bundles.unpack_bundle(bundle, bundles.archive_of(bundle))
+    return bundle
+
+
+def test_a_root_file_system_keeps_its_links_modes_and_times(tmp_path: Path) -> None:
+    root = tmp_path / "root"
+    (root / "bin").mkdir(parents=True)
+    (root / "bin/busybox").write_bytes(b"program")
+    (root / "bin/busybox").chmod(0o4755)
+    os.utime(root / "bin/busybox", (1, 1234567890))
+    (root / "bin/sh").hardlink_to(root / "bin/busybox")
+    (root / "python").symlink_to("/usr/bin/python3")
+    os.mkfifo(root / "pipe")
+    bundle = _unpacked(root, b"")
+    copy = bundles.unpacked_folder(bundle)
+    assert (copy / "bin/sh").samefile(copy / "bin/busybox")
+    assert (copy / "bin/sh").stat().st_mode & 0o7777 == 0o755
+    assert (copy / "bin/sh").stat().st_mtime == 1234567890
+    assert (copy / "python").readlink() == Path("/usr/bin/python3")
+    assert bundles.pack_bundle(copy) == bundle
+
+
+def test_a_change_that_keeps_a_files_size_and_time_makes_another_bundle(tmp_path: Path) -> None:
+    (tmp_path / "build").mkdir()
+    ids = set()
+    for content in (b"old", b"new"):
+        time.sleep(0.02)
+        (tmp_path / "build/program").write_bytes(content)
+        os.utime(tmp_path / "build/program", (1, 1))
+        ids.add(bundles.pack_bundle(tmp_path / "build").blob_id)
+    assert len(ids) == 2
+
+
+@pytest.mark.parametrize(
+    "members",
+    [
+        [("../escaped", tarfile.REGTYPE, "")],
+        [("{outside}/escaped", tarfile.REGTYPE, "")],
+        [("link", tarfile.SYMTYPE, "{outside}"), ("link/escaped", tarfile.REGTYPE, "")],
+        [("link", tarfile.SYMTYPE, "{outside}/escaped"), ("link", tarfile.REGTYPE, "")],
+        [("link", tarfile.SYMTYPE, "{outside}"), ("link", tarfile.DIRTYPE, "")],
+        [("link", tarfile.LNKTYPE, "{outside}/archive")],
+        [("device", tarfile.CHRTYPE, "")],
+        [(f"file{number}", tarfile.REGTYPE, "") for number in range(1000)],
+    ],
+)
+def test_a_hostile_archive_touches_nothing_outside_its_folder(
+    members: list[tuple[str, bytes, str]], tmp_path: Path
+) -> None:
+    plain = io.BytesIO()
+    with tarfile.open(fileobj=plain, mode="w") as tar:
+        for name, kind, link in members:
+            member = tarfile.TarInfo(name.format(outside=tmp_path))
+            member.type, member.linkname = kind, link.format(outside=tmp_path)
+            tar.addfile(member)
+    (tmp_path / "archive").write_bytes(zstandard.compress(plain.getvalue()))
+    with pytest.raises(BadInputError):
+        archive.unpack(tmp_path / "archive", tmp_path / "unpacked", most_bytes=2**20)
+    assert not (tmp_path / "escaped").exists()
+
+
+def test_an_idle_bundle_makes_way_but_not_one_that_a_run_holds(tmp_path: Path) -> None:
+    idle, held, fresh = (_unpacked(tmp_path / "build", name) for name in (b"1", b"22", b"333"))
+    hold = bundles.hold(held)
+    for bundle in (idle, held):
+        os.utime(bundles.unpacked_folder(bundle), (1, 1))
+    _unpacked(tmp_path / "build", b"4444")
+    os.close(hold)
+    assert [bundles.is_unpacked(each) for each in (idle, held, fresh)] == [False, True, True]
+    assert bundles.archive_of(idle).exists()
