@@ -7,6 +7,8 @@ ADD, MODIFY, MODIFY_STRICT, DELETE, DELETE_STRICT = range(5)
 NO_CHANGE, EQUAL, MASTER, SLAVE = range(4)
 GROUP_ALL, GROUP_SELECT, GROUP_INDIRECT, GROUP_FAILOVER = range(4)
 SEND_FLOW_REMOVED, CHECK_OVERLAP, RESET_COUNTS = 1, 2, 4
+KBPS, PKTPS, BURST, STATS = 1, 2, 4, 8
+CONTROLLER_METER, EVERY_METER = 0xFFFFFFFE, 0xFFFFFFFF
 EVERY_GROUP = 0xFFFFFFFC
 EVERY_TABLE = 0xFF
 NO_BUFFER = 0xFFFFFFFF
@@ -157,8 +159,16 @@ def table_features(table: int, name: bytes, *, more: bool = False) -> bytes:
     return multipart(12, pack("!HB5x32sQQII", 64, table, name, 0, 0, 0, 100), more=more)
 
 
-def meter_mod(command: int, meter: int) -> bytes:
-    return message(29, pack("!HHI", command, 1, meter))
+def drop_band(rate: int, burst: int = 0) -> bytes:
+    return pack("!HHII4x", 1, 16, rate, burst)
+
+
+def meter_mod(command: int, number: int, *bands: bytes, flags: int = KBPS) -> bytes:
+    return message(29, pack("!HHI", command, flags, number) + b"".join(bands))
+
+
+def meter(number: int) -> bytes:
+    return pack("!HHI", 6, 8, number)
 
 
 def ethernet(ethertype: int, payload: bytes, *, to: int = 2, sender: int = 1) -> bytes:

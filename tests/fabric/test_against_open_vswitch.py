@@ -45,6 +45,17 @@ REFUSALS = {
     "empty indirect group": of.group_mod(1, of.GROUP_INDIRECT),
     "port-mod of no port": of.port_mod(77, bytes(6), 1, 1),
     "port-mod with a wrong address": of.port_mod(1, bytes(6), 1, 1),
+    "missing meter": of.flow_mod(instructions=of.meter(5)),
+    "meter 0": of.meter_mod(0, 0, of.drop_band(1)),
+    "add every meter": of.meter_mod(0, of.EVERY_METER, of.drop_band(1)),
+    "modify a missing meter": of.meter_mod(1, 5, of.drop_band(1)),
+    "unknown meter command": of.meter_mod(9, 5),
+    "meter with no unit": of.meter_mod(0, 5, of.drop_band(1), flags=0),
+    "meter with both units": of.meter_mod(0, 5, of.drop_band(1), flags=of.KBPS | of.PKTPS),
+    "meter with no band": of.meter_mod(0, 5),
+    "meter with nine bands": of.meter_mod(0, 5, *[of.drop_band(1)] * 9),
+    "band with no rate": of.meter_mod(0, 5, of.drop_band(0)),
+    "band that remarks": of.meter_mod(0, 5, bytes.fromhex("00020010 00000001 00000001 01000000")),
     "unknown role": of.role_request(9),
 }
 
@@ -84,6 +95,7 @@ class Twins:
         """And with them, every flow-removed since the last comparison."""
         self.send(of.flow_statistics())
         self.send(of.multipart(7))
+        self.send(of.multipart(10, of.EVERY_METER.to_bytes(4) + bytes(4)))
         # Open vSwitch reports a removal from another thread, a little later.
         deadline_s = time.monotonic() + open_vswitch.PATIENCE_S
         while len(self._their_reports) < len(self._our_reports) and time.monotonic() < deadline_s:
@@ -162,6 +174,26 @@ def test_a_frame_runs_out_of_ttl_at_the_same_point(
     frame = ipv4_frame(bytes(6), bytes(4), bytes(6), bytes(4)).to_bytes()
     twins.send(of.packet_out(frame, of.output(of.TABLE)))
     assert twins.seen["frames"] == copies
+
+
+@pytest.mark.parametrize(
+    ("flags", "band", "passed"),
+    [
+        (of.PKTPS | of.BURST, of.drop_band(1, 3), 3),
+        (of.PKTPS, of.drop_band(1), 1),
+        (of.KBPS | of.BURST, of.drop_band(1, 9), 2),
+    ],
+    ids=["packets", "no burst", "kilobits"],
+)
+def test_a_meter_lets_as_much_of_a_burst_through(
+    theirs: OpenVSwitch, flags: int, band: bytes, passed: int
+) -> None:
+    twins = Twins(theirs)
+    twins.send(of.meter_mod(0, 1, band, flags=flags))
+    twins.send(of.flow_mod(instructions=of.meter(1) + of.apply(of.output(2))))
+    # One message, so that no time passes between the copies.
+    twins.send(of.packet_out(of.ethernet(0x88B6, bytes(486)), *[of.output(of.TABLE)] * 8))
+    assert twins.seen["frames"] == passed
 
 
 def test_faulty_messages_get_the_same_errors(theirs: OpenVSwitch) -> None:

@@ -1,5 +1,6 @@
 import pickle
 from math import inf
+from struct import unpack
 from typing import Any, cast
 
 import pytest
@@ -181,7 +182,7 @@ def test_warnings_are_kept_once_each_and_bounded(rig: Rig) -> None:
     for switch in (1, 2):
         rig.send(of.meter_mod(0, 1), switch=switch)
     assert list(rig.network.warnings) == [
-        "METER_MOD got METER_OUT_OF_METERS: meters are not supported"
+        "METER_MOD got METER_OUT_OF_BANDS: a meter has 1 to 8 bands"
     ]
     rig.send(*(of.multipart(part) for part in range(100, 1000)))
     assert len(rig.network.warnings) == MAX_WARNINGS
@@ -215,3 +216,22 @@ def test_a_switch_works_behind_a_proxy_that_pickles_every_call(rig: Rig) -> None
     assert rig.faults() == []
     rig.send(flow_mod(match(eth_dst=MACS["red2"]), command=of.DELETE))
     assert rig.faults() == [("blackhole", "no-entry", "switch 1")]
+
+
+def test_a_meter_drops_real_frames_above_its_rate_and_no_imagined_ones(rig: Rig) -> None:
+    rig.join_the_red_hosts()
+    rig.send(of.meter_mod(0, 1, of.drop_band(10, 2), flags=of.PKTPS | of.BURST))
+    rig.send(flow_mod(of.match(in_port=EDGE), of.meter(1) + apply(output(2)), priority=20))
+    for now_s in (0.0, 0.0, 0.0, 0.05, 0.11):
+        rig.network.host_send("red1", "red2", now_s)
+    assert (rig.network.frames_received["red2"], rig.faults()) == (3, [])
+    (statistics,) = rig.ask(of.multipart(9, of.EVERY_METER.to_bytes(4) + bytes(4)))
+    assert unpack("!I8xIQQ8xQQ", statistics[16:]) == (1, 1, 5, 300, 2, 120)
+
+
+def test_the_controllers_meter_limits_packet_ins(rig: Rig) -> None:
+    rig.send(of.meter_mod(0, of.CONTROLLER_METER, of.drop_band(2), flags=of.PKTPS))
+    rig.send(flow_mod(instructions=apply(output(of.CONTROLLER))))
+    for _ in range(5):
+        rig.network.host_send("red1", "red2", 0.0)
+    assert len(rig.heard()) == 2

@@ -85,6 +85,7 @@ _REWRITTEN = {
     "vlan_vid": ("vlan_vid", "vlan_pcp"),
 }
 _GROUPS = (1, 2, 3)
+_METERS = (1, 2, 3)
 
 
 class Traffic:
@@ -96,7 +97,8 @@ class Traffic:
         self._unnamed_groups: list[int] = []
 
     def command(self) -> bytes:
-        return self._group_mod() if self._random.random() < 0.08 else self._flow_mod()
+        kinds = (self._flow_mod, self._group_mod, self._meter_mod)
+        return self._random.choices(kinds, weights=(88, 8, 4))[0]()
 
     def frame(self) -> bytes:
         choose = self._random.choice
@@ -148,7 +150,8 @@ class Traffic:
         metadata = self._random.choice(((1, 1), (0, 1), (3, 3), (2, 2)))
         later = self._random.randint(table + 1, TABLES)
         return (
-            sometimes(0.8, of.apply(*applied))
+            sometimes(0.15, of.meter(self._random.choice(_METERS)))
+            + sometimes(0.8, of.apply(*applied))
             + sometimes(0.1, of.CLEAR)
             + sometimes(0.4, of.write(*written))
             + sometimes(0.3, of.write_metadata(*metadata))
@@ -194,6 +197,16 @@ class Traffic:
             for _ in range(1 if group_type == of.GROUP_INDIRECT else self._random.randint(0, 3))
         ]
         return of.group_mod(choose(_GROUPS), group_type, *buckets, command=command)
+
+    def _meter_mod(self) -> bytes:
+        """With rates that no test comes near: what a meter drops hangs on time."""
+        choose = self._random.choice
+        command = choose((0, 0, 0, 0, 1, 1, 2))
+        if command == 2:
+            return of.meter_mod(command, choose((*_METERS, *_METERS, of.EVERY_METER)))
+        flags = choose((of.KBPS, of.PKTPS)) | choose((0, of.BURST)) | choose((0, of.STATS))
+        bands = [of.drop_band(rate, rate) for rate in (10**6, 2 * 10**6)[: choose((1, 2))]]
+        return of.meter_mod(command, choose(_METERS), *bands, flags=flags)
 
     def _arp(self) -> tuple[int, bytes]:
         choose = self._random.choice

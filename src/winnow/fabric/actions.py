@@ -32,11 +32,11 @@ WRITE_ACTIONS = 3
 APPLY_ACTIONS = 4
 CLEAR_ACTIONS = 5
 METER = 6
-INSTRUCTION_TYPES = (GOTO_TABLE, WRITE_METADATA, WRITE_ACTIONS, APPLY_ACTIONS, CLEAR_ACTIONS)
+INSTRUCTION_TYPES = (GOTO_TABLE, WRITE_METADATA, WRITE_ACTIONS, APPLY_ACTIONS, CLEAR_ACTIONS, METER)
 
 _EXPERIMENTER = 0xFFFF
 _ACTION_BODY_BYTES = {OUTPUT: 12}  # the others have 4, but for set-field
-_INSTRUCTION_BODY_BYTES = {GOTO_TABLE: 4, WRITE_METADATA: 20, CLEAR_ACTIONS: 4}
+_INSTRUCTION_BODY_BYTES = {GOTO_TABLE: 4, WRITE_METADATA: 20, CLEAR_ACTIONS: 4, METER: 4}
 _LONGEST_CACHED_BYTES = 512
 # Leaves room for the longest match, so that any entry fits in one statistics reply.
 _LONGEST_INSTRUCTIONS_BYTES = 64000
@@ -78,6 +78,7 @@ class Action(Struct, frozen=True, gc=False):
 class Instructions(Struct, frozen=True, gc=False):
     """All the instructions of one entry, in the order in which they are carried out."""
 
+    meter: int | None
     apply: tuple[Action, ...]
     clear: bool
     write: tuple[Action, ...]
@@ -88,7 +89,8 @@ class Instructions(Struct, frozen=True, gc=False):
     wire: bytes
 
     def __str__(self) -> str:
-        words = [str(action) for action in self.apply]
+        words = [] if self.meter is None else [f"meter:{self.meter}"]
+        words += map(str, self.apply)
         if self.clear:
             words.append("clear_actions")
         if self.write:
@@ -207,6 +209,7 @@ def _parse_instructions(data: bytes) -> Instructions:
         value, mask = divmod(int.from_bytes(bodies[WRITE_METADATA][4:]), 1 << 64)
         metadata = (value & mask, mask)
     return Instructions(
+        meter=int.from_bytes(bodies[METER]) if METER in bodies else None,
         apply=apply,
         clear=CLEAR_ACTIONS in bodies,
         write=write,
@@ -222,8 +225,6 @@ _parse_short_instructions = lru_cache(maxsize=8192)(_parse_instructions)
 
 
 def _check_instruction(kind: int, body: bytes) -> None:
-    if kind == METER:
-        raise RefusalError(Error.INSTRUCTION_UNSUPPORTED, "meters are not supported")
     if kind == _EXPERIMENTER:
         warning = "experimenter instructions are not supported"
         raise RefusalError(Error.INSTRUCTION_BAD_EXPERIMENTER, warning)

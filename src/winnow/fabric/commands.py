@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from struct import Struct as Layout
 
-from winnow.fabric import groups, tables, wire
+from winnow.fabric import groups, meters, tables, wire
 from winnow.fabric.actions import (
     GROUP,
     Instructions,
@@ -22,8 +22,6 @@ from winnow.fabric.wire import Error, RefusalError, Type
 PACKET_OUT = Layout("!8xIIH6x")
 PORT_MOD = Layout("!8xI4x6s2xIII4x")
 _TABLE_MOD = Layout("!8xB3xI")
-_METER_MOD = Layout("!8xHHI")
-_METER_ADD, _METER_MODIFY, _METER_DELETE = range(3)
 
 
 def _flow_mod(datapath: Datapath, message: bytes, now_s: float, effects: Effects) -> None:
@@ -59,6 +57,7 @@ def _flow_mod(datapath: Datapath, message: bytes, now_s: float, effects: Effects
         warning = f"goto-table must lead to a later table, below {datapath.tables.count}"
         raise RefusalError(Error.INSTRUCTION_BAD_TABLE_ID, warning)
     if command == tables.ADD:
+        datapath.meters.require(instructions.meter)
         if instructions.out_groups:
             datapath.groups.require(instructions.out_groups)
         rule = Rule(table, priority, match, instructions)
@@ -67,6 +66,7 @@ def _flow_mod(datapath: Datapath, message: bytes, now_s: float, effects: Effects
     else:
         strict = priority if command == tables.MODIFY_STRICT else None
         for entry in datapath.tables.select(Selection(table, match, strict, cookie, cookie_mask)):
+            datapath.meters.require(instructions.meter)
             datapath.groups.require(instructions.out_groups)
             _modify(entry, instructions, flags, effects)
     if buffer_id != wire.NO_BUFFER:
@@ -136,7 +136,7 @@ def _packet_out(datapath: Datapath, message: bytes, now_s: float, effects: Effec
         raise _no_buffers()
     if len(message) - end < ETHERNET_HEADER_BYTES:
         raise RefusalError(Error.BAD_PACKET, "its frame is shorter than an Ethernet header")
-    passage = datapath.passage(in_port)
+    passage = datapath.passage(in_port, now_s)
     passage.apply(actions, parse_frame(message[end:]))
     datapath.carry_out(passage, in_port, len(message) - end, now_s, effects)
 
@@ -165,13 +165,20 @@ def _table_mod(datapath: Datapath, message: bytes, now_s: float, effects: Effect
 
 
 def _meter_mod(datapath: Datapath, message: bytes, now_s: float, effects: Effects) -> None:
-    """The switch has room for no meters, so only deleting them succeeds."""
-    command, _, _ = _METER_MOD.unpack_from(message)
-    if command > _METER_DELETE:
+    command, _, meter_id = meters.METER_MOD.unpack_from(message)
+    if command == meters.METER_ADD:
+        datapath.meters.add(meters.parse_meter(message, now_s))
+        effects.changed = True
+    elif command == meters.METER_MODIFY:
+        effects.changed = datapath.meters.modify(meters.parse_meter(message, now_s))
+    elif command != meters.METER_DELETE:
         raise RefusalError(Error.METER_BAD_COMMAND, f"there is no command {command}")
-    if command != _METER_DELETE:
-        error = Error.METER_OUT_OF_METERS if command == _METER_ADD else Error.METER_UNKNOWN
-        raise RefusalError(error, "meters are not supported")
+    elif gone := datapath.meters.delete(meter_id):
+        # With no flow-removed: OpenFlow 1.3 has no reason code for this.
+        for entry in [each for each in datapath.tables if each.rule.instructions.meter in gone]:
+            datapath.tables.remove(entry)
+            effects.edited_rules.append(entry.rule)
+        effects.changed = True
 
 
 def _no_such_table(datapath: Datapath, table: int) -> str:

@@ -11,6 +11,7 @@ from winnow.fabric.fields import IN_PORT, METADATA
 from winnow.fabric.frame import Frame
 from winnow.fabric.groups import Groups
 from winnow.fabric.match import encode_match
+from winnow.fabric.meters import Meters
 from winnow.fabric.pipeline import Passage, Punt
 from winnow.fabric.ports import Port
 from winnow.fabric.tables import SEND_FLOW_REMOVED, Entry, Rule, Tables
@@ -43,10 +44,18 @@ class Datapath:
         self.ports = {port: Port(number, port, ports[port]) for port in sorted(ports)}
         self.tables = Tables(limits.tables, limits.table_size)
         self.groups = Groups(number, self.ports)
+        self.meters = Meters()
         self.channels = Channels()
 
-    def passage(self, in_port: int) -> Passage:
-        return Passage(self.tables, self.groups, self.ports, in_port)
+    def imagined_passage(self, in_port: int) -> Passage:
+        return Passage(self.tables, self.groups, self.ports, in_port, None)
+
+    def passage(self, in_port: int, now_s: float) -> Passage:
+        def admits(meter_id: int, frame: Frame) -> bool:
+            return self.meters.admits(meter_id, frame.size_bytes, now_s)
+
+        metering = admits if self.meters.by_id else None
+        return Passage(self.tables, self.groups, self.ports, in_port, metering)
 
     def carry_out(
         self, passage: Passage, in_port: int, size_bytes: int, now_s: float, effects: Effects

@@ -3,7 +3,7 @@
 import struct
 from collections.abc import Callable, Sequence
 
-from winnow.fabric import fields, tables, wire
+from winnow.fabric import fields, meters, tables, wire
 from winnow.fabric.actions import (
     PORT_NAMES,
     parse_instructions,
@@ -123,6 +123,18 @@ def _group_mod(data: bytes) -> str:
     return " ".join([start, kind, *(f"[{show_actions(bucket.actions)}]" for bucket in buckets)])
 
 
+def _meter_mod(data: bytes) -> str:
+    command, flags, meter_id = meters.METER_MOD.unpack_from(data)
+    verb = _word(("add", "modify", "delete"), command)
+    names = {meters.METER_ALL: "all", meters.METER_CONTROLLER: "controller"}
+    start = f"{verb} meter={names.get(meter_id, meter_id)}"
+    if command == meters.METER_DELETE:
+        return start
+    unit = "packets/s" if flags & meters.PKTPS else "kb/s"
+    bands = meters.parse_meter(data, now_s=0.0).bands
+    return " ".join([start, *(f"[drop above {band.rate} {unit}]" for band in bands)])
+
+
 def _packet_in(data: bytes) -> str:
     _, _, reason, table, _ = PACKET_IN.unpack_from(data, HEADER.size)
     match, end = read_match(data, HEADER.size + PACKET_IN.size)
@@ -166,6 +178,7 @@ _DETAILS: dict[int, Callable[[bytes], str]] = {
     Type.FLOW_MOD: _flow_mod,
     Type.FLOW_REMOVED: _flow_removed,
     Type.GROUP_MOD: _group_mod,
+    Type.METER_MOD: _meter_mod,
     Type.PACKET_IN: _packet_in,
     Type.PACKET_OUT: _packet_out,
     Type.PORT_STATUS: _port_status,

@@ -7,7 +7,7 @@ from functools import cache
 from struct import Struct as Layout
 from struct import pack
 
-from winnow.fabric import wire
+from winnow.fabric import meters, wire
 from winnow.fabric.actions import ACTION_TYPES, GOTO_TABLE, INSTRUCTION_TYPES
 from winnow.fabric.channels import SLAVE, Channel
 from winnow.fabric.datapath import Datapath
@@ -26,6 +26,7 @@ _FLOW_REQUEST = Layout("!B3xII4xQQ")
 _FLOW_STATS = Layout("!HBxIIHHHH4xQQQ")
 _PORT_STATS = Layout("!I4xQQQQ64xII")
 _GROUP_STATS = Layout("!H2xII4xQQII")
+_METER_STATS = Layout("!IH6xIQQII")
 _TABLE_FEATURES = Layout("!HB5x32sQQII")
 _ONE_NUMBER = Layout("!I4x")
 
@@ -207,8 +208,40 @@ def _no_records(datapath: Datapath, body: bytes, now_s: float) -> list[bytes]:
     return []
 
 
+def _selected_meters(datapath: Datapath, body: bytes) -> list[meters.MeterEntry]:
+    (wanted,) = _ONE_NUMBER.unpack(body)
+    return [
+        each for each in datapath.meters.by_id.values() if wanted in (meters.METER_ALL, each.id)
+    ]
+
+
+def _meter_statistics(datapath: Datapath, body: bytes, now_s: float) -> list[bytes]:
+    users = Counter(entry.rule.instructions.meter for entry in datapath.tables)
+    records = []
+    for meter in _selected_meters(datapath, body):
+        bands = b"".join(pack("!QQ", band.packet_count, band.byte_count) for band in meter.bands)
+        start = _METER_STATS.pack(
+            meter.id,
+            _METER_STATS.size + len(bands),
+            users[meter.id],
+            meter.packet_count,
+            meter.byte_count,
+            *duration(meter.added_s, now_s),
+        )
+        records.append(start + bands)
+    return records
+
+
+def _meter_descriptions(datapath: Datapath, body: bytes, now_s: float) -> list[bytes]:
+    return [
+        pack("!HHI", 8 + len(meter.wire), meter.flags, meter.id) + meter.wire
+        for meter in _selected_meters(datapath, body)
+    ]
+
+
 def _meter_features(datapath: Datapath, body: bytes, now_s: float) -> list[bytes]:
-    return [bytes(16)]  # room for no meters
+    flags = meters.KBPS | meters.PKTPS | meters.BURST | meters.STATS
+    return [pack("!IIIB3x", meters.MAX_METERS, 1 << meters.DROP_BAND, flags, meters.MAX_BANDS)]
 
 
 def _name_tables(datapath: Datapath, body: bytes) -> None:
@@ -276,8 +309,8 @@ _ANSWERS: dict[int, Callable[[Datapath, bytes, float], list[bytes]]] = {
     Part.GROUP: _group_statistics,
     Part.GROUP_DESC: _group_descriptions,
     Part.GROUP_FEATURES: _group_features,
-    Part.METER: _no_records,
-    Part.METER_CONFIG: _no_records,
+    Part.METER: _meter_statistics,
+    Part.METER_CONFIG: _meter_descriptions,
     Part.METER_FEATURES: _meter_features,
     Part.TABLE_FEATURES: _table_features,
     Part.PORT_DESC: _port_descriptions,

@@ -1,10 +1,10 @@
 """One frame's way through one switch.
 
 A `Passage` only reads the switch. Real frames and the invariants' imagined ones take the same
-code, and the switch counts the former afterwards.
+code, and the switch counts the former afterwards. Only meters must be asked on the way.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from msgspec import Struct
 
@@ -13,6 +13,7 @@ from winnow.fabric.actions import Action, as_action_set
 from winnow.fabric.fields import DESTINATION_MASK, FIELD_BY_NUMBER, IP_TTL, METADATA
 from winnow.fabric.frame import MAX_VLAN_TAGS, Frame
 from winnow.fabric.groups import MAX_CHAIN, SELECT, Bucket, Group, Groups
+from winnow.fabric.meters import METER_CONTROLLER
 from winnow.fabric.ports import (
     CONFIG_NO_FWD,
     CONFIG_NO_PACKET_IN,
@@ -26,6 +27,9 @@ NO_MATCH, BY_ACTION, INVALID_TTL = range(3)
 
 # Chained groups can multiply a frame without end.
 _MAX_ACTIONS = 10_000
+
+# Says whether the meter with this number lets a frame through.
+Metering = Callable[[int, Frame], bool]
 
 
 class Punt(Struct, frozen=True, gc=False):
@@ -57,6 +61,7 @@ class Passage:
         "_groups",
         "_in_port",
         "_metadata",
+        "_metering",
         "_ports",
         "_tables",
         "buckets",
@@ -70,12 +75,18 @@ class Passage:
     )
 
     def __init__(
-        self, tables: Tables, groups: Groups, ports: Mapping[int, Port], in_port: int
+        self,
+        tables: Tables,
+        groups: Groups,
+        ports: Mapping[int, Port],
+        in_port: int,
+        metering: Metering | None,
     ) -> None:
         self._tables = tables
         self._groups = groups
         self._ports = ports
         self._in_port = in_port
+        self._metering = metering
         self._metadata = 0
         self._from_action_set = False
         self._actions_left = _MAX_ACTIONS
@@ -142,6 +153,8 @@ class Passage:
                 return
             self.entries.append(entry)
             instructions = entry.rule.instructions
+            if instructions.meter is not None and self._exceeds(instructions.meter, frame):
+                return
             if instructions.apply:
                 changed = self.apply(instructions.apply, frame)
                 if changed is None:
@@ -157,6 +170,9 @@ class Passage:
         if action_set:
             self._from_action_set = True
             self.apply(as_action_set(action_set), frame)
+
+    def _exceeds(self, meter_id: int, frame: Frame) -> bool:
+        return self._metering is not None and not self._metering(meter_id, frame)
 
     def _rewrite(self, action: Action, frame: Frame) -> Frame | None:
         match action.type:
@@ -223,6 +239,8 @@ class Passage:
         port = self._ports.get(self._in_port)
         if port is not None and port.config & CONFIG_NO_PACKET_IN:
             self.dropped = "disabled-port"
+            return
+        if self._exceeds(METER_CONTROLLER, frame):
             return
         entry = self.entries[-1] if self.entries else None
         self.punts.append(Punt(frame, reason, entry, self._metadata, self._from_action_set))

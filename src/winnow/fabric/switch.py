@@ -106,7 +106,7 @@ class Switch:
         port = self._datapath.ports[in_port]
         port.received_packets += 1
         port.received_bytes += frame.size_bytes
-        passage = self._datapath.passage(in_port)
+        passage = self._datapath.passage(in_port, now_s)
         passage.enter(frame)
         self._datapath.carry_out(passage, in_port, frame.size_bytes, now_s, effects)
         return self._sealed(effects)
@@ -118,7 +118,7 @@ class Switch:
         return self._sealed(effects)
 
     def probe(self, in_port: int, frame: Frame) -> Forwarding:
-        passage = self._datapath.passage(in_port)
+        passage = self._datapath.imagined_passage(in_port)
         passage.enter(frame)
         return passage.forwarding()
 
