@@ -7,6 +7,7 @@ after DELAY seconds. The replicas tell each other of it. MODE picks a way to mis
 import asyncio
 import itertools
 import os
+import ssl
 import struct
 import subprocess
 import sys
@@ -107,7 +108,12 @@ async def main() -> None:
     for address in peers[1:] if replica == 0 else ():
         host, number = address.split(":")
         peer_writers.append((await asyncio.open_connection(host, int(number)))[1])
-    await asyncio.start_server(serve_switch, "127.0.0.1", port, backlog=2)
+    tls = None
+    if keys := os.environ.get("TLS", "").split():
+        tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=keys[0])
+        tls.load_cert_chain(*keys[1:])
+        tls.verify_mode = ssl.CERT_REQUIRED
+    await asyncio.start_server(serve_switch, "127.0.0.1", port, backlog=2, ssl=tls)
     while mode == "spin":
         await asyncio.sleep(0)
     await asyncio.Event().wait()

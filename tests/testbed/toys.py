@@ -41,7 +41,8 @@ def toy(replicas: int = 1, grace_s: float = 2.0, startup_s: float = 30.0, **env:
 def run(folder: Path, target: Target, *lines: object, options: Options | None = None) -> Trace:
     scenario, out = folder / "scenario.jsonl", folder / "run.trace"
     scenario.write_text("\n".join(map(json.dumps, lines)))
-    record(target, RING, load_scenario(scenario, RING, target.replicas), out, options or Options())
+    checked = load_scenario(scenario, RING, target.replicas, target=target)
+    record(target, RING, checked, out, options or Options())
     return read_trace(out)
 
 

@@ -87,7 +87,7 @@ def record(
     target = with_speed(load_target_with(target_path, env, build), speed)
     topology = load_topology(topology_spec)
     states = [state.name for state in target.states]
-    lines = load_scenario(scenario, topology, target.replicas, states)
+    lines = load_scenario(scenario, topology, target.replicas, states, target)
     with _ending_cleanly():
         install_aloud(target)
     summary = recorder.record(target, topology, lines, out, Options(switch_processes))

@@ -105,8 +105,8 @@ def _flow_line(flow: Flow) -> str:
 
 def _replica_line(testbed: Testbed, number: int) -> str:
     replica = testbed.replicas[number]
-    if not (replica.is_alive and replica.process):
+    if not replica.is_alive:
         return f"  replica {number}: not running"
-    pids = " ".join(map(str, replica.process.pids()))
+    pids = " ".join(map(str, replica.pids()))
     part = ", the master" if testbed.network.leading_replica() == number else ""
-    return f"  replica {number}: pid {pids}{part}{', paused' if replica.is_paused else ''}"
+    return f"  replica {number}: pid {pids}{part}{', paused' if replica.main.is_paused else ''}"

@@ -84,6 +84,9 @@ class Conditions:
         cuts = self._cuts.values()
         return any(line.replica == replica and line.peer in (None, replica) for line in cuts)
 
+    def is_cut_at_all(self, replica: int) -> bool:
+        return any(replica in (line.replica, line.peer) for line in self._cuts.values())
+
     def most_connected(self, replicas: frozenset[int]) -> int:
         """The size of the largest group of these in which no two are cut apart, either way."""
         for line in self._cuts.values():

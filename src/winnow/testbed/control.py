@@ -5,11 +5,11 @@ from socket import socket
 
 from winnow.fabric.network import Network
 from winnow.fabric.wire import VERSION
+from winnow.testbed.channels.framing import split_openflow
 from winnow.testbed.dialing import Dial
 from winnow.testbed.exchange import Exchange
-from winnow.testbed.framing import split_openflow
 from winnow.testbed.policy import Channel
-from winnow.testbed.poller import Poller, Wire
+from winnow.testbed.poller import OpenWire, Poller
 from winnow.testbed.quiet import Quiet
 from winnow.testbed.recording import Recording
 from winnow.trace.events import Connection
@@ -30,7 +30,9 @@ class ControlPort:
         network: Network,
         recording: Recording,
         quiet: Quiet,
+        open_wire: OpenWire,
     ) -> None:
+        self.open_wire = open_wire
         self.replica = replica
         self.poller = poller
         self.exchange = exchange
@@ -73,8 +75,11 @@ class ControlPort:
         self._dial.cancel()
         self._has_answered = False
 
+    def is_connected(self, switch: int) -> bool:
+        return switch in self._connections
+
     def hang_up(self, switch: int) -> None:
-        """The replica has closed this connection, or made it useless."""
+        """The connection has been closed, or made useless. The switch will dial again."""
         self._close(switch, reset=True)
         self._hung_up.append((self.poller.now_s + _REDIAL_S, switch))
 
@@ -117,7 +122,7 @@ class _Connection:
         self._port = port
         self._switch = switch
         self._unframed = b""
-        self._wire = Wire(port.poller, connection, self._read, lambda: port.hang_up(switch))
+        self._wire = port.open_wire(connection, self._read, lambda: port.hang_up(switch))
         self._to_switch = Channel(~port.replica, switch, self._hand_to_switch)
         self._to_controller = Channel(switch, ~port.replica, self._wire.write)
         port.exchange.to_controller[switch, port.replica] = self._to_controller

@@ -8,16 +8,23 @@ from winnow.trace.violation import Violation, Witness
 _FATAL = re.compile(r"exception|panic|fatal|assert|abort|(?<!de)fault", re.IGNORECASE)
 _ERROR = re.compile(r"error", re.IGNORECASE)
 _PYTHON_FRAME = re.compile(r'\s*File ".*", line \d+, in (\S+)')
+_GO_PANIC = re.compile(r"panic: |fatal error: ")
 _VALUE = re.compile(r"""'[^']*'|"[^"]*"|[\w:./-]*\d[\w:./-]*""")
 _LINES_SEARCHED = 12
 _MAX_PLACE_CHARS = 200
 
 
-def crash_violation(replica: int, exit_status: int, log_tail: Sequence[str]) -> Violation:
+def crash_violation(
+    replica: int, exit_status: int, log_tail: Sequence[str], process: str = ""
+) -> Violation:
+    """`process` is its name, in a target with several: their crashes are never one bug."""
     kind = f"signal {-exit_status}" if exit_status < 0 else f"status {exit_status}"
     error, function = _last_error(log_tail)
     place = _VALUE.sub("#", error)[:_MAX_PLACE_CHARS] + (f" in {function}" if function else "")
-    text = f"replica {replica} exited with {kind}" + (f": {error}" if error else "")
+    who = f"replica {replica}"
+    if process:
+        who, place = f"process {process} of {who}", f"{process}: {place}".rstrip(": ")
+    text = f"{who} exited with {kind}" + (f": {error}" if error else "")
     return Violation("crash", (Witness(kind=kind, place=place, text=text),))
 
 
@@ -29,6 +36,8 @@ def _last_error(lines: Sequence[str]) -> tuple[str, str]:
         for line in lines[frames[-1] + 1 :]:
             if line and not line[0].isspace():
                 return line, function
+    if panics := [line for line in lines if _GO_PANIC.match(line)]:
+        return panics[0].strip(), ""  # above a stack that may be long
     # A controller lives through many an error, so one that it went on after says nothing.
     said = [line for line in lines[-_LINES_SEARCHED:] if line.strip()]
     last_words = [line for line in said if not line[0].isspace()][-1:]

@@ -4,6 +4,7 @@ This file is run as a program, with the standard library only. Its standard inpu
 Winnow. It writes one byte there once the command exists, and the command's exit status at the
 end. When the socket closes, because Winnow asked for that or was killed, it kills every
 descendant. It adopts orphans, so a process cannot get away by leaving its group or its parent.
+Meanwhile it leads the command's connections through Winnow; see diverting.py.
 """
 
 import ctypes
@@ -11,6 +12,10 @@ import os
 import select
 import signal
 import sys
+
+TYPE_CHECKING = False  # importing `typing` would slow every start down
+if TYPE_CHECKING:
+    from winnow.testbed.processes.diverting import Diverter
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
@@ -63,10 +68,23 @@ def _become(command: list[str], libc: ctypes.CDLL) -> None:
     os._exit(_CANNOT_RUN)
 
 
-def _wait_for(child: int, wakeups: int) -> int | None:
+def _make_diverter() -> "Diverter | None":
+    if not os.environ.get("WINNOW_ROUTES"):
+        return None
+    # By its path, since this Python sees no installed package.
+    sys.path.append(f"{__file__.rpartition('/')[0]}/processes")
+    diverter: Diverter = __import__("diverting").Diverter(os.environ.pop("WINNOW_ROUTES"))
+    return diverter
+
+
+def _wait_for(child: int, wakeups: int, diverter: "Diverter | None") -> int | None:
     """The child's exit status, or None if Winnow let go first."""
+    calls = [diverter.descriptor] if diverter else []
     while True:
-        readable, _, _ = select.select([_LIFELINE, wakeups], [], [])
+        readable, _, _ = select.select([_LIFELINE, wakeups, *calls], [], [])
+        if diverter and readable == calls:
+            diverter.serve()
+            continue
         if _LIFELINE in readable or signal.SIGTERM in os.read(wakeups, 512):
             return None
         while (ended := os.waitpid(-1, os.WNOHANG))[0]:
@@ -106,11 +124,12 @@ def main(command: list[str]) -> None:
     signal.set_wakeup_fd(waker)
     for number in (signal.SIGCHLD, signal.SIGTERM):
         signal.signal(number, lambda *_: None)
+    diverter = _make_diverter()
     child = os.fork()
     if child == 0:
         _become(command, libc)
     _tell(b" ")
-    status = _wait_for(child, wakeups)
+    status = _wait_for(child, wakeups, diverter)
     if status is None:
         # Where the kernel does not list children, this is all that reaches them.
         send_signal([-child, child], signal.SIGKILL)

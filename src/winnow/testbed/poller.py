@@ -212,3 +212,7 @@ class Wire:
                 self._socket.send(self._unsent)
         self._poller.forget(self._socket.fileno())
         self._socket.close()
+
+
+# Makes a Wire, plain or with TLS, from a socket, what to do with its data, and what at its end.
+OpenWire = Callable[[socket.socket, Callable[[bytes], None], Callable[[], None]], Wire]

@@ -23,16 +23,14 @@ from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter
-from winnow.trace.lines import SETTLE, Action, Line
+from winnow.trace.kinds import KINDS
+from winnow.trace.lines import SETTLE, Line
 from winnow.trace.output import OUTPUT, pack_output
 from winnow.trace.sameness import with_followed_first
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation, fault_made_by
 
-_CUTS_OFF: frozenset[Action] = frozenset(("controller-crash", "controller-pause", "partition"))
-# After one of these, a pause in the controller's work may be a timeout or an election.
-_UPSETTING = _CUTS_OFF | {"controller-start", "controller-resume", "heal", "drop", "run"}
 _NEVER = 2**31 - 1
 
 
@@ -106,7 +104,7 @@ class Run:
         self._burst.append(line)
         if changed and (fault := fault_made_by(line)):
             self._makers[fault] = number
-        self._master_was_cut_off |= changed and line.do in _CUTS_OFF and line.replica == master
+        self._master_was_cut_off |= changed and KINDS[line.do].cuts_off and line.replica == master
         inputs.finish(testbed, line)
 
     def settle(self, line: Line, *, is_last: bool = False) -> None:
@@ -123,7 +121,8 @@ class Run:
             awaits_warmup=is_last,
             awaits_takeover=self._master_was_cut_off,
         )
-        was_plain = all(each.do not in _UPSETTING for each in self._burst)
+        # After an upset, a pause in the controller's work may be a timeout or an election.
+        was_plain = not any(KINDS[each.do].upsets for each in self._burst)
         if self._burst and was_plain and not (line.wait_s or line.after):
             testbed.quiet.learn()
         self._end_settle(line, began_us, settled)
@@ -162,7 +161,7 @@ class Run:
             violation=self.violation,
             unjudged=self._unjudged,
             warnings=(*testbed.recording.warnings, *testbed.network.warnings),
-            log_tails=tuple(replica.log_tail for replica in testbed.replicas),
+            log_tails=tuple(machine.log_tail for machine in testbed.machines),
         )
 
     def finish(self, attachments: dict[str, bytes] | None = None) -> Summary:

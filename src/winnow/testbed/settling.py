@@ -35,18 +35,23 @@ class Settled:
 
 def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     """Starts the replicas, and waits for the switches to connect and the network to settle."""
-    testbed.prepare_replicas()
+    for machine in testbed.machines:
+        testbed.prepare(machine)
     limit_s = testbed.target.check.startup_s
     deadline_s = testbed.poller.tick() + limit_s
-    for replica in testbed.replicas:
-        testbed.start_replica(replica.number)
+    for machine in testbed.machines:
+        testbed.supervisor.start(machine.number)
 
     def is_decided() -> bool:
-        has_died = not all(replica.is_alive for replica in testbed.replicas)
-        return has_died or all(port.has_been_reached for port in testbed.control_ports)
+        has_died = not all(machine.is_running for machine in testbed.machines)
+        is_ready = all(machine.is_ready for machine in testbed.machines)
+        return has_died or (
+            is_ready and all(port.has_been_reached for port in testbed.control_ports)
+        )
 
     testbed.turn_until(is_decided, limit_s)
     _require_alive(testbed)
+    _require_ready(testbed)
     _require_listening(testbed)
     testbed.turn_until(lambda: False, testbed.target.check.warmup_s)
     left_s = max(deadline_s - testbed.now_s, testbed.target.check.grace_s)
@@ -57,12 +62,22 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
 
 
 def _require_alive(testbed: Testbed) -> None:
-    for replica in testbed.replicas:
-        if replica.process and not replica.is_alive:
+    for member in testbed.supervisor.members:
+        if member.process and not member.is_alive:
             raise StartError(
-                f"replica {replica.number} {replica.process.ending} while it was starting. "
-                f"The end of its log:\n{replica.log_tail or '(empty)'}"
+                f"{member} {member.process.ending} while it was starting. "
+                f"The end of its log:\n{member.log_tail or '(empty)'}"
             )
+
+
+def _require_ready(testbed: Testbed) -> None:
+    # One that has not been started is only waiting for another, which is the one to show.
+    for member in sorted(testbed.supervisor.unready(), key=lambda each: each.is_due):
+        raise StartError(
+            f"{member} was not ready within {testbed.target.check.startup_s:g} s: "
+            f"{member.why_unready}. Mend its `ready`; if it is only slow, raise `startup` under "
+            f"[check]. The end of its log:\n{member.log_tail or '(empty)'}"
+        )
 
 
 def _require_listening(testbed: Testbed) -> None:
@@ -90,8 +105,7 @@ def settle(
     With `awaits_takeover`, the master has just been cut off, and an election is to come. With
     `awaits_warmup`, a switch that has connected again gets the target's `warmup` again.
     """
-    for replica in testbed.replicas:
-        testbed.await_listening(replica.number)
+    testbed.await_ready()
     clock = _GraceClock(testbed, max(LONGEST_IN_GRACES * grace_s, 2 * patience_s))
     work = _WorkWatch(testbed, quiet_s)
     violation: Violation | None = None
@@ -148,6 +162,8 @@ def _lacks_master(testbed: Testbed) -> bool:
 def _why_unconnected(testbed: Testbed) -> str:
     """An input may rightly leave nothing to judge. A controller that shuns its switches may not."""
     if testbed.is_majority(testbed.is_reachable) and not testbed.has_majority():
+        for member in testbed.supervisor.unready():
+            return f"{member} was not ready: {member.why_unready}"
         return "the switches could not stay connected to a majority of the replicas"
     if not any(port.has_spoken for port in testbed.control_ports):
         return "the controller has said nothing in OpenFlow 1.3"
@@ -226,8 +242,8 @@ class _GraceClock:
 
     def _add_starvation(self) -> None:
         pids = [os.getpid()]
-        for replica in self._testbed.replicas:
-            pids += replica.process.pids() if replica.process else []
+        for machine in self._testbed.machines:
+            pids += machine.pids()
         before, self._waits = self._waits, cpu_waits_s(pids)
         waits_s = [
             wait - before[thread] for thread, wait in self._waits.items() if thread in before

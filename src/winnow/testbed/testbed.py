@@ -3,26 +3,32 @@
 import resource
 from collections.abc import Callable
 from contextlib import ExitStack, closing
+from functools import partial
 
 from winnow.fabric.invariants import Checker
 from winnow.fabric.network import Network
+from winnow.testbed.channels.addresses import Addresses, ProcessId
+from winnow.testbed.channels.proxy import Proxy
 from winnow.testbed.control import ControlPort
 from winnow.testbed.crash import crash_violation
 from winnow.testbed.errors import StartError
 from winnow.testbed.exchange import Exchange
-from winnow.testbed.framing import SPLITTERS
 from winnow.testbed.options import Options
-from winnow.testbed.peers import PeerProxy
 from winnow.testbed.policy import Moment, Policy
-from winnow.testbed.poller import Poller, Stalls
+from winnow.testbed.poller import OpenWire, Poller, Stalls, Wire
 from winnow.testbed.ports import Ports
 from winnow.testbed.process import Process
+from winnow.testbed.processes import diverting
+from winnow.testbed.processes.machine import Machine
+from winnow.testbed.processes.member import Member, Surroundings
+from winnow.testbed.processes.supervisor import Supervisor
 from winnow.testbed.quiet import Quiet
 from winnow.testbed.recording import Recording
-from winnow.testbed.replica import Replica
 from winnow.testbed.spinning import SpinWatch
 from winnow.testbed.switch_processes import make_network
 from winnow.testbed.workspace import Workspace
+from winnow.trace.layout import Layout
+from winnow.trace.processes import keys_of
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation
@@ -49,17 +55,18 @@ class Testbed:
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         self.target = target
+        self.layout = Layout(target)
         self.topology = topology
         self.recording = recording
         self.network: Network = make_network(target, topology, options, resources)
         self.poller = resources.enter_context(closing(Poller()))
         self.quiet = Quiet(target.check.grace_s / 2, target.check.quiet_s)
         self.exchange = Exchange(
-            self.poller, recording, self.network, self.quiet, policy, "controller"
+            self.poller, recording, self.network, self.quiet, policy, self.layout.controller
         )
         self._policy = policy
         self._resources = resources
-        self._build_replicas(options)
+        self._build_machines(options)
 
         self.cut_channels: set[tuple[int, int]] = set()  # by switch and replica
         self.crash: Violation | None = None
@@ -73,47 +80,53 @@ class Testbed:
         self.inputs = 0
         self._spin_watch = SpinWatch(target.check.grace_s, recording.warn)
 
-    def _build_replicas(self, options: Options) -> None:
-        target, resources, numbers = self.target, self._resources, range(self.target.replicas)
+    def _build_machines(self, options: Options) -> None:
+        target, resources, layout = self.target, self._resources, self.layout
         workspace = resources.enter_context(closing(Workspace(target, self.topology)))
         self.checker = Checker(self.network, target.check.invariants, workspace.custom_invariants())
-        ports = resources.enter_context(closing(Ports()))
-        openflow_ports = [ports.reserve() for _ in numbers]
-        peer_ports = [ports.reserve() for _ in numbers]
-        split = SPLITTERS[target.peers.framing]
-        self._peers = PeerProxy(
-            peer_ports, ports, split, self.poller, self.exchange, self.recording
+        addresses = Addresses(layout, target.lists, resources.enter_context(closing(Ports())))
+        around = Surroundings(
+            target, options, self.poller, self.exchange.change_state, self._note_output
+        )
+        self.machines = [
+            resources.enter_context(closing(Machine(number, layout, workspace, addresses, around)))
+            for number in range(len(layout.groups))
+        ]
+        self.replicas = self.machines[: target.replicas]
+        self.supervisor = Supervisor(
+            self.machines, self._connect, self._disconnect, self._note_exit
+        )
+        self.proxy = Proxy(
+            layout, addresses, self.machines, self.poller, self.exchange, self.recording.warn
         )
         self.control_ports = [
             ControlPort(
-                number, port, self.poller, self.exchange, self.network, self.recording, self.quiet
-            )
-            for number, port in enumerate(openflow_ports)
-        ]
-        self.replicas: list[Replica] = []
-        for number in numbers:
-            addresses = {
-                "openflow_port": str(openflow_ports[number]),
-                "peer_port": str(peer_ports[number]),
-                "api_port": str(ports.reserve()),
-                "peers": self._peers.addresses_for(number),
-            }
-            on_state = self.exchange.change_state
-            replica = Replica(
-                number,
-                target,
-                options,
-                workspace,
-                addresses,
+                replica.number,
+                addresses.openflow_ports[replica.number],
                 self.poller,
-                on_state,
-                self._note_output,
+                self.exchange,
+                self.network,
+                self.recording,
+                self.quiet,
+                self._switch_wires(replica),
             )
-            self.replicas.append(resources.enter_context(closing(replica)))
+            for replica in self.replicas
+        ]
         resources.callback(self.stop)
 
-    def _note_output(self, replica: int, line: str) -> None:
-        self.recording.add_output(self.exchange.now_us, replica, line)
+    def _switch_wires(self, replica: Machine) -> OpenWire:
+        keys = keys_of(self.target.openflow.tls)
+        if keys is None:
+            return partial(Wire, self.poller)
+        from winnow.testbed.channels.tls import switch_wires
+
+        return switch_wires(keys, replica.main.placeholders, self.poller, self.recording.warn)
+
+    def _note_output(self, process: ProcessId, line: str) -> None:
+        if line.startswith(diverting.COMPLAINT):
+            self.recording.warn(line.removeprefix("winnow: "))
+        text = f"{process.name}: {line}" if self.target.processes else line
+        self.recording.add_output(self.exchange.now_us, process.machine, text)
 
     @property
     def now_s(self) -> float:
@@ -169,8 +182,8 @@ class Testbed:
     def _is_idle(self) -> bool:
         heard = self.exchange.latest_at
         return self._spin_watch.are_idle(
-            range(len(self.replicas)),
-            lambda number: self.replicas[number].is_idle(heard(number)),
+            range(len(self.machines)),
+            lambda number: self.machines[number].is_idle(heard(number)),
             (self.network.changes, self.inputs),
             self.now_s,
         )
@@ -178,10 +191,7 @@ class Testbed:
     def tend(self) -> bool:
         """Does what is due, and sends what has been written. True if anything was sent."""
         now_s, network = self.poller.now_s, self.network
-        for replica in self.replicas:
-            replica.read_logs()
-            if replica.is_alive and replica.process and replica.process.exit_status is not None:
-                self._note_exit(replica, replica.process)
+        self.supervisor.tend(now_s)
         for port in self.control_ports:
             port.dial(now_s)
         if network.next_expiry_s <= now_s:
@@ -190,21 +200,17 @@ class Testbed:
         self.exchange.take_arrivals()
         has_acted = self.exchange.follow_orders() or bool(self.poller.unflushed)
         self.poller.flush()
-        self._peers.tend()
+        self.proxy.tend()
         if network.changes != self._changes:
             self._changes = network.changes
             self.quiet.wrote()
         return has_acted
 
-    def start_replica(self, number: int) -> bool:
-        replica = self.replicas[number]
-        if replica.is_alive:
-            return False
-        replica.start()
-        self._peers.replica_started(number)
-        for switch in self.topology.switches:
-            self.connect(switch, number)
-        return True
+    def _connect(self, member: Member) -> None:
+        self.proxy.process_started(member.id)
+        if member.id.name == self.layout.controller:
+            for switch in self.topology.switches:
+                self.connect(switch, member.id.machine)
 
     def connect(self, switch: int, replica: int) -> None:
         """Has the switch dial the replica, if nothing stands in the way."""
@@ -212,24 +218,25 @@ class Testbed:
         if self.replicas[replica].is_alive and self.network.is_up(switch) and not is_cut:
             self.control_ports[replica].want(switch)
 
-    def crash_replica(self, number: int) -> bool:
-        if not self.replicas[number].is_alive:
-            return False
-        self.replicas[number].kill()
-        # What it wrote before it died has been sent.
-        self.poller.serve(self.poller.wait(0))
-        self._disconnect(number)
-        return True
+    def _disconnect(self, members: list[Member]) -> None:
+        if members:
+            self.poller.serve(self.poller.wait(0))  # what they wrote before they died has been sent
+        for member in members:
+            self._cut_connections(member)
 
-    def _disconnect(self, number: int) -> None:
-        self.control_ports[number].cut_all()
-        self._peers.replica_ended(number)
+    def _cut_connections(self, member: Member) -> None:
+        if member.id.name == self.layout.controller:
+            self.control_ports[member.id.machine].cut_all()
+        self.proxy.process_ended(member.id)
 
-    def _note_exit(self, replica: Replica, process: Process) -> None:
-        assert process.exit_status is not None
-        replica.kill()
-        self._disconnect(replica.number)
-        violation = crash_violation(replica.number, process.exit_status, list(process.tail))
+    def _note_exit(self, member: Member) -> None:
+        process = member.process
+        assert process and process.exit_status is not None
+        self._cut_connections(member)
+        name = member.id.name if self.target.processes else ""
+        violation = crash_violation(
+            member.id.machine, process.exit_status, list(process.tail), name
+        )
         if "crash" in self.target.check.invariants:
             self.crash = self.crash or violation
         else:
@@ -237,20 +244,48 @@ class Testbed:
 
     def await_listening(self, number: int) -> bool:
         """A replica that was started again gets as long to listen as it got the first time."""
-        replica, port = self.replicas[number], self.control_ports[number]
-        while replica.is_running and not port.has_been_reached and not self.crash:
-            if self.now_s > replica.started_s + self.target.check.startup_s:
+        controller, port = self.replicas[number].main, self.control_ports[number]
+        while controller.is_running and not port.has_been_reached and not self.crash:
+            if self.now_s > controller.started_s + self.target.check.startup_s:
                 break
             self.turn()
         return port.has_been_reached
 
+    def await_ready(self) -> None:
+        """Gives what was started again `startup` to get ready, unless a fault is in its way."""
+        startup_s = self.target.check.startup_s
+
+        def awaited() -> list[Member]:
+            unready = (each for each in self.supervisor.unready() if not each.is_overdue)
+            return [each for each in unready if not self._is_hindered(each.id.machine)]
+
+        if not (self.turn_until(lambda: not awaited(), startup_s) or self.crash):
+            for member in awaited():
+                member.is_overdue = True
+                self.recording.warn(
+                    f"{member} was not ready in {startup_s:g} s: {member.why_unready}"
+                )
+        for replica in self.replicas:
+            # A controller beside a store may listen only once it has reached that.
+            if not (self.target.processes and self._is_hindered(replica.number)):
+                self.await_listening(replica.number)
+
+    def _is_hindered(self, machine: int) -> bool:
+        """A member of a store, for one, is not ready until it has found a majority."""
+        conditions = self.exchange.conditions
+        is_free = self.is_reachable(machine) and not conditions.is_cut_at_all(machine)
+        return conditions.is_slow or not (is_free and self.is_majority(self.is_reachable))
+
     def run_command(self, number: int, command: tuple[str, ...]) -> Process:
         """Returns once the command has ended, or has had as long as a start-up may take."""
-        replica, pid = self.replicas[number], None
+        main, pid = self.machines[number].main, None
         # A signal that came before the program had its handlers would kill it, by our fault.
-        if any("{pid}" in word for word in command) and self.await_listening(number):
-            pid = replica.process.first_pid() if replica.process else None
-        process = replica.run(command, pid=pid)
+        wants_pid = any("{pid}" in word for word in command)
+        if wants_pid and (number >= len(self.replicas) or self.await_listening(number)):
+            pid = next(iter(main.pids()), None)
+        return self._await_command(main.run(command, pid))
+
+    def _await_command(self, process: Process) -> Process:
         try:
             self.turn_until(lambda: process.exit_status is not None, self.target.check.startup_s)
         finally:
@@ -258,32 +293,38 @@ class Testbed:
             process.wait()
         return process
 
-    def prepare_replicas(self) -> None:
-        for replica in self.replicas if self.target.prepare else ():
-            process = self.run_command(replica.number, self.target.prepare)
-            if process.exit_status != 0:
+    def prepare(self, machine: Machine, process: str | None = None) -> None:
+        """Fills folders that are empty: that of one process, or all of the machine's."""
+        steps = [(each, each.spec.prepare) for each in machine.named(process)]
+        if process is None and machine in self.replicas:
+            steps.insert(0, (machine.main, self.target.prepare))
+        for member, command in steps:
+            if command and (run := self._await_command(member.run(command))).exit_status != 0:
+                if self.crash:
+                    return
                 raise StartError(
-                    f"`prepare` {process.ending} for replica {replica.number}. "
-                    "The end of its output:\n" + "\n".join(process.tail)
+                    f"`prepare` {run.ending} for {member}. The end of its output:\n"
+                    + "\n".join(run.tail)
                 )
 
     def stop(self) -> None:
         self.poller.urgent.clear()  # what the replicas say from now on is no part of the run
-        for replica in self.replicas:
-            replica.kill()
-        for replica in self.replicas:
-            self._disconnect(replica.number)
-            if replica.process:
-                replica.process.wait()
+        for member in self.supervisor.members:
+            member.kill()
+        for member in self.supervisor.members:
+            self._cut_connections(member)
+            member.await_end()
 
     def is_healthy(self, number: int) -> bool:
-        """Whether the replica is running, and can reach both its peers and the switches."""
-        return self.is_reachable(number) and self.control_ports[number].has_any
+        """Whether the replica is running and ready, and can reach its peers and the switches."""
+        is_connected = self.control_ports[number].has_any
+        return self.is_reachable(number) and self.replicas[number].is_ready and is_connected
 
     def is_reachable(self, number: int) -> bool:
-        """Whether no input keeps the replica from being healthy."""
-        is_partitioned = self.exchange.conditions.is_cut_off(number) and len(self.replicas) > 1
-        return self.replicas[number].is_running and not is_partitioned
+        """Whether no input keeps the machine from being healthy."""
+        has_fellows = len(self.supervisor.members) > 1
+        is_partitioned = has_fellows and self.exchange.conditions.is_cut_off(number)
+        return self.machines[number].is_running and not is_partitioned
 
     def is_whole(self) -> bool:
         is_clear = not (self.cut_channels or self.exchange.conditions.are_any)

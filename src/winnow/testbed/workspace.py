@@ -17,7 +17,7 @@ from winnow.testbed.installs import installed_folder
 from winnow.trace import bundles
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import INVARIANTS, RECORDED_FILES, Target
-from winnow.trace.target_file import unpack_files
+from winnow.trace.target_file import unpack_files, uses_own_keys
 from winnow.trace.topology import Topology
 
 _PREFIX = "winnow-run-"
@@ -39,11 +39,24 @@ class Workspace:
         unpack_files(target, self.here)
         self.topology = self.folder / "topology.json"
         self.topology.write_bytes(msgspec.json.encode(topology))
-        for replica in range(target.replicas):
-            self.state_dir(replica).mkdir()
+        self._keys: dict[str, str] = {}
+        if uses_own_keys(target):
+            from winnow.testbed.channels.tls import make_keys
 
-    def state_dir(self, replica: int) -> Path:
-        return self.folder / f"state-{replica}"
+            self._keys = make_keys(self.folder)
+
+    def placeholders(self, machine: int) -> dict[str, str]:
+        folders = {
+            "here": self.here,
+            "topology": self.topology,
+            "installed": self.installed,
+            "bundle": self.bundle,
+            "state_dir": _made(self.folder / f"state-{machine}"),
+        }
+        return {name: str(path) for name, path in folders.items()} | self._keys
+
+    def data_dir(self, machine: int, process: str) -> Path:
+        return _made(self.folder / f"data-{machine}-{process}")
 
     def custom_invariants(self) -> dict[str, Callable[[Any], str | None]]:
         names = self._target.check.invariants
@@ -69,6 +82,16 @@ class Workspace:
         os.close(self._lock)
         if self._bundle_hold is not None:
             os.close(self._bundle_hold)
+
+
+def empty_folder(folder: Path) -> None:
+    shutil.rmtree(folder, ignore_errors=True)
+    _made(folder)
+
+
+def _made(folder: Path) -> Path:
+    folder.mkdir(mode=0o700, exist_ok=True)  # etcd insists on that mode
+    return folder
 
 
 def _remove_abandoned() -> None:

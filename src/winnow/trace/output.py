@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from msgspec import DecodeError, Struct, msgpack
 
 from winnow.trace.events import Trace
+from winnow.trace.layout import machine_count
 
 OUTPUT = "output"
 
@@ -34,5 +35,5 @@ def output_of(trace: Trace) -> list[OutputLine]:
         lines = msgpack.decode(trace.attachments[OUTPUT], type=list[OutputLine])
     except (KeyError, DecodeError, UnicodeError):
         return []
-    replicas = range(trace.header.target.replicas)
+    replicas = range(machine_count(trace.header.target))
     return [line for line in lines[-MOST_LINES:] if line.replica in replicas]

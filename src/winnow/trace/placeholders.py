@@ -5,7 +5,7 @@ Only a plain word in braces is a placeholder, so JSON and shell code pass throug
 """
 
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from winnow.trace.flaws import FlawError, Keys, suggestion
 
@@ -22,6 +22,10 @@ PLACEHOLDERS = (
     "installed",
     "bundle",
     "pid",
+    "data_dir",
+    "tls_cert",
+    "tls_key",
+    "tls_ca",
 )
 
 _BRACED = re.compile(r"\{(?P<literal>\{[A-Za-z][\w-]*\})\}|\{(?P<name>[A-Za-z][\w-]*)\}")
@@ -33,14 +37,20 @@ def expand(text: str, values: Mapping[str, object]) -> str:
     )
 
 
-def check_placeholders(text: str, keys: Keys) -> None:
+def placeholders_in(text: str) -> list[str]:
+    return [found["name"] for found in _BRACED.finditer(text) if found["name"]]
+
+
+def check_placeholders(text: str, keys: Keys, own: Collection[str] = ()) -> None:
+    """`own` are those that the target adds."""
+    names = (*PLACEHOLDERS, *own)
     if "\0" in text:
         raise FlawError(keys, "a program cannot be given a NUL character (remove it)")
     for found in _BRACED.finditer(text):
         name = found["name"]
         is_shell_variable = text.endswith("$", 0, found.start())
-        if name and name not in PLACEHOLDERS and not is_shell_variable:
-            remedy = suggestion(found[0], [f"{{{known}}}" for known in PLACEHOLDERS])
+        if name and name not in names and not is_shell_variable:
+            remedy = suggestion(found[0], [f"{{{known}}}" for known in names])
             raise FlawError(
                 keys, f"unknown placeholder {found[0]} ({remedy}); {{{found[0]}}} is a literal one"
             )

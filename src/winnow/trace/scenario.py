@@ -12,9 +12,12 @@ from msgspec import Struct, field, structs
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, convert, listing, read_text, suggestion
 from winnow.trace.kinds import KINDS
+from winnow.trace.layout import Layout, machine_count
 from winnow.trace.lines import Action, Direction, Line, ReplicaName, Selector, Way
 from winnow.trace.openflow_types import TYPE_NAMES
 from winnow.trace.placeholders import check_placeholders
+from winnow.trace.process_tables import own_placeholders
+from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 
 _ROLES = ("master", "backup")
@@ -62,10 +65,17 @@ class _WrittenLine(Struct, omit_defaults=True):
 
 
 def load_scenario(
-    path: Path, topology: Topology, replicas: int, states: Collection[str] | None = None
+    path: Path,
+    topology: Topology,
+    replicas: int,
+    states: Collection[str] | None = None,
+    target: Target | None = None,
 ) -> list[Line]:
-    """The lines as written, with no final settle added. `states` are the target's state names."""
-    checker = _Checker(topology, replicas, states)
+    """The lines as written, with no final settle added. `states` are the target's state names.
+
+    With the `target`, the names of its processes, ports and placeholders are known and checked.
+    """
+    checker = _Checker(topology, replicas, states, target)
     lines = []
     for number, text in enumerate(read_text(path, "scenario").split("\n"), start=1):
         if not text.strip() or text.lstrip().startswith("#"):
@@ -137,8 +147,17 @@ def _flaw(what: str, remedy: str) -> FlawError:
 class _Checker:
     """Checks that the lines of one scenario, in order, name only things that exist."""
 
-    def __init__(self, topology: Topology, replicas: int, states: Collection[str] | None) -> None:
-        self._replicas = replicas
+    def __init__(
+        self,
+        topology: Topology,
+        replicas: int,
+        states: Collection[str] | None,
+        target: Target | None,
+    ) -> None:
+        self._replicas = machine_count(target) if target else replicas
+        self._controllers = replicas
+        self._layout = Layout(target) if target else None
+        self._placeholders = own_placeholders(target) if target else []
         self._states = states
         self._names = list(_ROLES)
         self._hosts = dict.fromkeys(host.name for host in topology.hosts)
@@ -154,6 +173,14 @@ class _Checker:
             self._check_switch(switch)
         for replica in (line.replica, line.peer):
             self._check_replica(replica)
+        self._check_process(line)
+        if (
+            line.switch is not None
+            and isinstance(line.replica, int)
+            and line.replica >= self._controllers
+        ):
+            raise _flaw(f"no switch connects to machine {line.replica}", "name a replica")
+        self._check_channel(line.channel)
         if line.switch is not None and (line.peer, line.process, line.channel) != (None,) * 3:
             raise _flaw(
                 "this line names both a switch and the traffic between processes",
@@ -176,7 +203,7 @@ class _Checker:
         if line.do == "run" and not line.command:
             raise _flaw("the command is empty", "list the program and its arguments")
         for word in line.command:
-            check_placeholders(word, ())
+            check_placeholders(word, (), self._placeholders)
         times = {"wait": line.wait_s, "within": line.within_s, "delay": line.delay_s}
         for key, seconds in times.items():
             if not 0 <= (seconds or 0) < math.inf:
@@ -206,7 +233,24 @@ class _Checker:
                 'a number has no quotes, and a name comes from an earlier line\'s "as"',
             )
 
+    def _check_process(self, line: Line) -> None:
+        if self._layout and line.process is not None:
+            machine = line.replica if isinstance(line.replica, int) else None
+            there = (
+                self._layout.processes.values()
+                if machine is None
+                else self._layout.processes_on(machine)
+            )
+            if line.process not in (names := [each.name for each in there]):
+                raise _flaw(f'it has no process "{line.process}"', suggestion(line.process, names))
+
+    def _check_channel(self, channel: str | None) -> None:
+        if self._layout and channel is not None and channel not in self._layout.channels:
+            remedy = suggestion(channel, self._layout.channels)
+            raise _flaw(f'the target has no port "{channel}"', remedy)
+
     def _check_selector(self, selector: Selector) -> None:
+        self._check_channel(selector.channel)
         self._check_switch(selector.switch)
         for replica in (selector.replica, selector.sender, selector.receiver):
             self._check_replica(replica)

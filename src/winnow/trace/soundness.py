@@ -20,6 +20,7 @@ from winnow.trace.events import (
 )
 from winnow.trace.flaws import FlawError
 from winnow.trace.kinds import KINDS
+from winnow.trace.layout import machine_count
 from winnow.trace.target_file import check_target
 from winnow.trace.topology_file import check_topology
 
@@ -45,7 +46,7 @@ class RecordChecker:
     def __init__(self, header: Header) -> None:
         self._records: list[Record] = []
         self._words = 0
-        self._replicas = range(header.target.replicas)
+        self._replicas = range(machine_count(header.target))
         self._switches = frozenset(header.topology.switches)
         self._nodes = self._switches | {~replica for replica in self._replicas}
 

@@ -1,10 +1,8 @@
 """How to run a controller: what a target file says, with a copy of the files that it names."""
 
-from typing import Literal
-
 from msgspec import Struct, field
 
-Framing = Literal["lines", "u32", "opaque"]
+from winnow.trace.processes import ChannelSpec, OpenFlowSpec, ProcessSpec
 
 # In the order in which they are reported, when several are violated at once.
 INVARIANTS = ("crash", "one-master", "loop", "isolation", "blackhole")
@@ -17,13 +15,14 @@ RECORDED_FILES = ".recorded"
 DROPS_PER_BURST = 2
 
 
-class Peers(Struct, frozen=True, forbid_unknown_fields=True):
-    framing: Framing = "opaque"
+# The [peers] table describes one port, the one behind {peer_port}.
+Peers = ChannelSpec
 
 
-class StatePattern(Struct, frozen=True, forbid_unknown_fields=True):
+class StatePattern(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     name: str
     pattern: str
+    process: str = ""  # whose lines it is looked for in; by default, those of all
 
 
 class Check(Struct, frozen=True, forbid_unknown_fields=True):
@@ -67,7 +66,7 @@ class Bundle(Struct, frozen=True):
 
 class Target(Struct, frozen=True):
     name: str
-    command: tuple[str, ...]
+    command: tuple[str, ...]  # may be empty if there are `processes`. layout.py joins the two
     replicas: int = 1
     prepare: tuple[str, ...] = ()
     env: dict[str, str] = {}
@@ -84,4 +83,8 @@ class Target(Struct, frozen=True):
     logs: tuple[str, ...] = ()  # files whose lines count as the controller's output
     speed: float = 1.0  # of the controller's and the switches' clocks. Winnow's own stays real
     bundle: Bundle | None = None  # unpacked as {bundle}, once for each machine
+    processes: tuple[ProcessSpec, ...] = ()
+    machines: dict[str, int] = {}  # how many there are of each kind that is no replica
+    lists: dict[str, str] = {}  # placeholders: a text for each replica, joined with commas
+    openflow: OpenFlowSpec = OpenFlowSpec()
     label: str = ""  # of this build, for people: `--build`, or else the git commit

@@ -14,8 +14,18 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
 from winnow.trace.hashing import is_blob_id
 from winnow.trace.kinds import FAULT_KINDS
+from winnow.trace.layout import Layout
 from winnow.trace.placeholders import check_placeholders
 from winnow.trace.positions import toml_line
+from winnow.trace.process_tables import (
+    ProcessTable,
+    check_processes,
+    own_placeholders,
+    process_texts,
+    processes_in,
+    states_in,
+)
+from winnow.trace.processes import OpenFlowSpec
 from winnow.trace.target import (
     DROPS_PER_BURST,
     INVARIANTS,
@@ -42,7 +52,7 @@ class _Fuzz(Struct, forbid_unknown_fields=True):
 
 
 class _Document(Struct, forbid_unknown_fields=True):
-    command: tuple[str, ...]
+    command: tuple[str, ...] = ()
     name: str = ""
     replicas: int = 1
     files: tuple[str, ...] = ()
@@ -52,6 +62,10 @@ class _Document(Struct, forbid_unknown_fields=True):
     logs: tuple[str, ...] = ()
     speed: float = 1.0
     env: dict[str, str] = {}
+    process: tuple[ProcessTable, ...] = ()
+    machines: dict[str, int] = {}
+    lists: dict[str, str] = {}
+    openflow: OpenFlowSpec = OpenFlowSpec()
     peers: Peers = Peers()
     state: tuple[StatePattern, ...] = ()
     check: Check = Check()
@@ -99,10 +113,10 @@ def check_target(target: Target) -> None:
     """Raises FlawError, with the keys of the target file, unless this target can be run."""
     if not 1 <= target.replicas <= MAX_REPLICAS:
         raise FlawError(("replicas",), f"choose between 1 and {MAX_REPLICAS} replicas")
-    if not target.command:
-        raise FlawError(("command",), "the command is empty (list the program and its arguments)")
+    check_processes(target)
+    own = own_placeholders(target)
     for keys, text in _texts_with_placeholders(target):
-        check_placeholders(text, keys)
+        check_placeholders(text, keys, own)
         if "{installed}" in text and not target.install:
             raise FlawError(keys, "nothing fills {installed} (add an `install` command)")
         if "{bundle}" in text and target.bundle is None:
@@ -111,11 +125,13 @@ def check_target(target: Target) -> None:
         _check_bundle(target.bundle)
     if not all(target.fuzz_commands):
         raise FlawError(("fuzz", "commands"), "a command is empty (remove it)")
-    for name in target.env:
+    for name in (*target.env, *(name for each in target.processes for name in each.env)):
         if not re.fullmatch(r"[^=\0]+", name):
             raise FlawError(("env", name), f'"{name}" cannot name a variable (rename it)')
     for index, state in enumerate(target.states):
         _check_pattern(state.pattern, ("state", index, "pattern"))
+    for index, process in enumerate(target.processes):
+        _check_pattern(process.ready.log, ("process", index, "ready"))
     _check_limits(target)
     _check_invariants(target.check)
     check_weights(target.fuzz_weights)
@@ -124,6 +140,13 @@ def check_target(target: Target) -> None:
 
 def files_named_in(text: str) -> list[str]:
     return re.findall(r"\{here\}/(\w[\w./-]{0,200})", text)
+
+
+def uses_own_keys(target: Target) -> bool:
+    """Whether Winnow has to make the keys behind {tls_cert}, {tls_key} and {tls_ca}."""
+    settings = (target.openflow.tls, *(each.tls for each in Layout(target).channels.values()))
+    texts = (text for _, text in _texts_with_placeholders(target))
+    return True in settings or any("{tls_" in text for text in texts)
 
 
 def check_weights(weights: Mapping[str, float]) -> None:
@@ -136,6 +159,8 @@ def check_weights(weights: Mapping[str, float]) -> None:
 
 
 def _target_of(document: _Document, path: Path) -> Target:
+    if not (document.command or document.process):
+        raise FlawError((), 'the key "command" is missing (add it, or a [[process]])')
     target = Target(
         name=document.name or path.resolve().parent.name,
         command=document.command,
@@ -143,7 +168,11 @@ def _target_of(document: _Document, path: Path) -> Target:
         prepare=document.prepare,
         env=document.env,
         peers=document.peers,
-        states=document.state,
+        states=document.state + states_in(document.process),
+        processes=processes_in(document.process),
+        machines=document.machines,
+        lists=document.lists,
+        openflow=document.openflow,
         check=document.check,
         switches=document.switches,
         fingerprints=document.fingerprints,
@@ -200,6 +229,7 @@ def _texts_with_placeholders(target: Target) -> Iterator[tuple[Keys, str]]:
     for index, command in enumerate(target.fuzz_commands):
         yield from ((("fuzz", "commands", index), word) for word in command)
     yield from ((("env", name), value) for name, value in target.env.items())
+    yield from process_texts(target)
 
 
 def _check_pattern(pattern: str, keys: Keys) -> None:

@@ -1,0 +1,81 @@
+"""Gives out a run's ports, and says who is behind each address.
+
+Each port that a target names exists twice on each machine that has it: the *real* one that the
+process listens on, and the *front*, where Winnow answers for it. Callers are told the real one and
+are diverted (processes/diverting.py). Where the system forbids that, they are told the front.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from winnow.testbed.ports import LOOPBACK, Ports
+from winnow.testbed.processes import diverting
+from winnow.trace.layout import Layout
+from winnow.trace.placeholders import expand
+from winnow.trace.processes import PEER_PORT
+
+
+class ProcessId(NamedTuple):
+    machine: int
+    name: str
+
+
+class Endpoint(NamedTuple):
+    owner: ProcessId
+    channel: str
+    real_port: int
+    front_port: int
+
+
+class Addresses:
+    def __init__(self, layout: Layout, lists: Mapping[str, str], ports: Ports) -> None:
+        self._layout = layout
+        self._lists = lists
+        self._is_diverted = diverting.is_possible()
+        self.openflow_ports = [ports.reserve() for _ in layout.groups]
+        self._api_ports = [ports.reserve() for _ in layout.groups]
+        self.endpoints = [
+            Endpoint(ProcessId(machine, owner.name), channel, ports.reserve(), ports.reserve())
+            for channel, owner in layout.owners.items()
+            for machine in layout.machines_of(owner)
+        ]
+        self._sources = {
+            ProcessId(machine, process.name): f"127.{index}.{machine}.1"
+            for index, process in enumerate(layout.processes.values(), start=1)
+            for machine in layout.machines_of(process)
+        }
+        self.callers = {address: process for process, address in self._sources.items()}
+
+    def placeholders(self, machine: int) -> dict[str, str]:
+        values = self._own_placeholders(machine)
+        for channel in self._layout.channels:
+            ends = (each for each in self.endpoints if each.channel == channel)
+            values[f"{channel}_addresses"] = ",".join(map(self._address_of, ends))
+        values["peers"] = values[f"{PEER_PORT}_addresses"]
+        replicas = [number for number, group in enumerate(self._layout.groups) if not group]
+        for name, text in self._lists.items():
+            values[name] = ",".join(expand(text, self._own_placeholders(n)) for n in replicas)
+        return values
+
+    def _own_placeholders(self, machine: int) -> dict[str, str]:
+        values = {
+            "replica": str(machine),
+            "openflow_port": str(self.openflow_ports[machine]),
+            "api_port": str(self._api_ports[machine]),
+        }
+        for endpoint in self.endpoints:
+            if endpoint.owner.machine == machine:
+                values[f"{endpoint.channel}_port"] = str(endpoint.real_port)
+                values[f"{endpoint.channel}_address"] = self._address_of(endpoint)
+        return values
+
+    def _address_of(self, endpoint: Endpoint) -> str:
+        return f"{LOOPBACK}:{endpoint.real_port if self._is_diverted else endpoint.front_port}"
+
+    def routes_for(self, caller: ProcessId) -> dict[str, str]:
+        """What its keeper needs in the environment. A call to itself goes over no network."""
+        others = [each for each in self.endpoints if each.owner != caller]
+        if not (others and self._is_diverted):
+            return {}
+        pairs = (f"{each.real_port}:{each.front_port}" for each in others)
+        return {diverting.ROUTES_VARIABLE: " ".join([self._sources[caller], *pairs])}

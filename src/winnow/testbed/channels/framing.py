@@ -1,0 +1,118 @@
+"""Cuts byte streams into messages. No I/O.
+
+A *splitter* reads one direction of one connection. It is given what it left over last time with the
+new bytes behind it, and gives back the whole messages and what is left now:
+
+    split(b"put a\\nput")      ->  [Piece(b"put a\\n")], b"put"
+    split(b"put" + b" b\\n")   ->  [Piece(b"put b\\n")], b""
+
+It never changes, drops or reorders a byte. If the stream is not what it expects, it raises
+FramingError, and the rest of that connection is passed on as it comes.
+
+To add a framing, give it a name in trace/processes.py and a row in FRAMINGS.
+"""
+
+import json
+import re
+from collections.abc import Callable
+from functools import partial
+
+from winnow.testbed.channels.pieces import FramingError, Piece, Split, Splitter
+from winnow.trace.processes import ChannelSpec, Framing
+
+_OPENFLOW_HEADER_BYTES = 8
+_JSON_SPACE = re.compile(r"[ \t\r\n]*")
+_JSON = json.JSONDecoder(strict=False)
+
+
+def split_openflow(stream: bytes) -> tuple[list[bytes], bytes | None]:
+    """What is left is None after a length that no message can have: the stream is lost."""
+    messages: list[bytes] = []
+    start, size = 0, len(stream)
+    while size - start >= _OPENFLOW_HEADER_BYTES:
+        length = stream[start + 2] << 8 | stream[start + 3]
+        if length < _OPENFLOW_HEADER_BYTES:
+            return messages, None
+        if start + length > size:
+            break
+        messages.append(stream[start : start + length])
+        start += length
+    return messages, stream[start:]
+
+
+def split_opaque(stream: bytes) -> Split:
+    return [Piece(stream)] if stream else [], b""
+
+
+def _split_lines(stream: bytes) -> Split:
+    *lines, rest = stream.split(b"\n")
+    return [Piece(line + b"\n") for line in lines], rest
+
+
+def _split_by_length(spec: ChannelSpec, stream: bytes) -> Split:
+    head_bytes = spec.offset + spec.width
+    uncounted = head_bytes if spec.uncounted is None else spec.uncounted
+    pieces = []
+    start = 0
+    while len(stream) - start >= head_bytes:
+        field = stream[start + spec.offset : start + head_bytes]
+        size_bytes = int.from_bytes(field, spec.byte_order) + uncounted
+        if size_bytes < head_bytes:
+            raise FramingError(f"a message of {size_bytes} bytes has no room for its own length")
+        if start + size_bytes > len(stream):
+            break
+        pieces.append(Piece(stream[start : start + size_bytes]))
+        start += size_bytes
+    return pieces, stream[start:]
+
+
+def _split_json(stream: bytes) -> Split:
+    """Objects or arrays back to back, as in JSON-RPC and OVSDB."""
+    # One character for each byte, so that the parser's positions are positions in the stream.
+    text = stream.decode("latin-1")
+    pieces = []
+    start = 0
+    while (value_at := _skip_space(text, start)) < len(text):
+        if text[value_at] not in "{[":
+            raise FramingError(f"a JSON message cannot begin with {stream[value_at:][:16]!r}")
+        try:
+            end = _skip_space(text, _JSON.raw_decode(text, value_at)[1])
+        except (ValueError, RecursionError):
+            break  # the rest is yet to come
+        pieces.append(Piece(stream[start:end]))
+        start = end
+    return pieces, stream[start:]
+
+
+def _skip_space(text: str, start: int) -> int:
+    found = _JSON_SPACE.match(text, start)
+    return found.end() if found else start
+
+
+def _http1(_: ChannelSpec) -> tuple[Splitter, Splitter]:
+    # Imported here, since most runs have no use for the libraries, and every replay starts cold.
+    from winnow.testbed.channels.http1 import http1_splitters
+
+    return http1_splitters()
+
+
+def _http2(_: ChannelSpec) -> tuple[Splitter, Splitter]:
+    from winnow.testbed.channels.http2 import http2_splitters
+
+    return http2_splitters()
+
+
+def _both_ways(split: Splitter) -> tuple[Splitter, Splitter]:
+    return split, split
+
+
+# For a new connection: a splitter for what the caller sends, and one for the replies.
+FRAMINGS: dict[Framing, Callable[[ChannelSpec], tuple[Splitter, Splitter]]] = {
+    "lines": lambda spec: _both_ways(_split_lines),
+    "u32": lambda spec: _both_ways(partial(_split_by_length, spec)),  # "length" with its defaults
+    "length": lambda spec: _both_ways(partial(_split_by_length, spec)),
+    "json": lambda spec: _both_ways(_split_json),
+    "http1": _http1,
+    "http2": _http2,
+    "opaque": lambda spec: _both_ways(split_opaque),
+}

@@ -1,0 +1,104 @@
+"""Finds the messages in HTTP/1.1, with h11 as a bystander that only reads.
+
+A request or response of a known length is one message. One that streams, such as a watch, is a
+message for its head and one for each chunk, because each chunk is news of its own:
+
+    POST /v3/watch ... {"key": ...}     "POST /v3/watch"
+    HTTP/1.1 200 OK ... chunked         "200 /v3/watch"
+    5c {"result": ...}                  "chunk /v3/watch"
+"""
+
+from collections import deque
+
+import h11
+
+from winnow.testbed.channels.pieces import FramingError, Piece, Split, Splitter
+
+_CHUNK_END_BYTES = len(b"\r\n")
+_MAX_LABEL_CHARS = 120
+
+
+def http1_splitters() -> tuple[Splitter, Splitter]:
+    unanswered: deque[h11.Request] = deque()
+    return _Reader(unanswered, is_reply=False).split, _Reader(unanswered, is_reply=True).split
+
+
+class _Reader:
+    def __init__(self, unanswered: deque[h11.Request], is_reply: bool) -> None:
+        self._unanswered = unanswered
+        self._is_reply = is_reply
+        # One for each message, since h11 would not read a request until the last was answered.
+        self._parser: h11.Connection | None = None
+        self._fed_bytes = 0  # of what was left over
+        self._ends: deque[tuple[int, str]] = deque()  # of pieces, some perhaps yet to come
+        self._label = self._path = ""
+        self._is_chunked = self._has_length = False
+
+    def split(self, stream: bytes) -> Split:
+        try:
+            self._parse(stream[self._fed_bytes :], len(stream))
+        except h11.ProtocolError as error:
+            raise FramingError(f"it is not plain HTTP/1.1: {error}") from error
+        pieces = []
+        start = 0
+        while self._ends and self._ends[0][0] <= len(stream):
+            end, label = self._ends.popleft()
+            if end > start:
+                pieces.append(Piece(stream[start:end], label[:_MAX_LABEL_CHARS]))
+                start = end
+        self._ends = deque((end - start, label) for end, label in self._ends)
+        self._fed_bytes = len(stream) - start
+        return pieces, stream[start:]
+
+    def _parse(self, unread: bytes, stream_bytes: int) -> None:
+        while unread:
+            parser = self._parser = self._parser or self._new_parser()
+            parser.receive_data(unread)
+            unread = b""
+            while self._parser and (event := parser.next_event()) is not h11.NEED_DATA:
+                self._take(event, stream_bytes - len(parser.trailing_data[0]))
+                if isinstance(event, h11.EndOfMessage):
+                    self._parser, unread = None, parser.trailing_data[0]
+
+    def _new_parser(self) -> h11.Connection:
+        if not self._is_reply:
+            return h11.Connection(h11.SERVER)
+        # Whether a response has a body depends on the request's method.
+        request = self._unanswered.popleft() if self._unanswered else None
+        self._path = _path_of(request) if request else ""
+        parser = h11.Connection(h11.CLIENT)
+        method = request.method if request else b"GET"
+        parser.send(h11.Request(method=method, target="/", headers=[("host", "winnow")]))
+        parser.send(h11.EndOfMessage())
+        return parser
+
+    def _take(self, event: object, end: int) -> None:
+        match event:
+            case h11.Request():
+                self._unanswered.append(event)
+                self._path = _path_of(event)
+                self._take_head(event.method.decode(), dict(event.headers), end)
+            case h11.Response():
+                self._take_head(str(event.status_code), dict(event.headers), end)
+            case h11.InformationalResponse():
+                self._ends.append((end, f"{event.status_code} {self._path}"))
+            case h11.Data() if self._is_chunked and event.chunk_end:
+                self._ends.append((end + _CHUNK_END_BYTES, f"chunk {self._path}"))
+            case h11.Data() if not (self._is_chunked or self._has_length):
+                self._ends.append((end, f"chunk {self._path}"))  # it ends with the connection
+            case h11.EndOfMessage():
+                self._ends.append((end, f"end {self._path}" if self._is_chunked else self._label))
+            case h11.PAUSED:
+                raise FramingError("it changes to another protocol")
+
+    def _take_head(self, word: str, headers: dict[bytes, bytes], end: int) -> None:
+        self._label = f"{word} {self._path}"
+        self._is_chunked = b"transfer-encoding" in headers
+        self._has_length = b"content-length" in headers
+        # With "Expect: 100-continue", the body is not sent until the head has been answered.
+        if self._is_chunked or not self._has_length or b"expect" in headers:
+            self._ends.append((end, self._label))
+
+
+def _path_of(request: h11.Request) -> str:
+    return request.target.partition(b"?")[0].decode(errors="replace")

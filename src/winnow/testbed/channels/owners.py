@@ -1,0 +1,45 @@
+"""Asks the kernel which process holds the other end of a loopback connection.
+
+This is for a caller that its keeper could not mark. It comes too late for one that has sent its
+message and closed the socket already, which is why it is not the first choice.
+"""
+
+import os
+import socket
+import struct
+from collections.abc import Iterable
+from contextlib import suppress
+
+# See sock_diag(7).
+_NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _REQUEST = 4, 20, 1
+_HEADER = struct.Struct("=IHH8x")
+_ANY_STATE, _ANY_COOKIE = b"\xff" * 4, b"\xff" * 8
+_INODE_AT = _HEADER.size + 68
+
+
+def far_inode(connection: socket.socket) -> int:
+    """Of the socket at the other end. 0 if it is closed, or the kernel will not say."""
+    try:
+        (far_host, far_port), (host, port) = connection.getpeername(), connection.getsockname()
+        hosts = socket.inet_aton(far_host), socket.inet_aton(host)
+        query = bytes((socket.AF_INET, socket.IPPROTO_TCP, 0, 0)) + _ANY_STATE
+        query += struct.pack(">HH16s16s4x", far_port, port, *hosts) + _ANY_COOKIE
+        with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, _NETLINK_SOCK_DIAG) as kernel:
+            size = _HEADER.size + len(query)
+            kernel.send(_HEADER.pack(size, _SOCK_DIAG_BY_FAMILY, _REQUEST) + query)
+            answer = kernel.recv(1024, socket.MSG_DONTWAIT)
+    except OSError:
+        return 0
+    is_found = _HEADER.unpack_from(answer)[1] == _SOCK_DIAG_BY_FAMILY
+    return int(struct.unpack_from("=I", answer, _INODE_AT)[0]) if is_found else 0
+
+
+def holds_socket(pids: Iterable[int], inode: int) -> bool:
+    link = f"socket:[{inode}]"
+    for pid in pids:
+        with suppress(OSError), os.scandir(f"/proc/{pid}/fd") as descriptors:
+            for descriptor in descriptors:
+                with suppress(OSError):
+                    if os.readlink(descriptor.path) == link:  # noqa: PTH115
+                        return True
+    return False

@@ -1,0 +1,142 @@
+"""TLS on Winnow's side of a connection, so that it sees and records the messages in the clear.
+
+A switch is a TLS client. Between two of the target's processes Winnow is both: to the caller it
+shows the certificate of the one that was called, and the other way round. It verifies nobody, since
+it knows whom it has dialled; the target's own checks are as strict as ever.
+"""
+
+import socket
+import ssl
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+from winnow.testbed.errors import StartError
+from winnow.testbed.poller import OpenWire, Poller, Wire
+from winnow.testbed.ports import LOOPBACK
+from winnow.trace.placeholders import expand
+from winnow.trace.processes import TlsKeys
+
+_READ_BYTES = 1 << 16
+
+
+def make_keys(folder: Path) -> dict[str, str]:
+    """The {tls_...} placeholders: a new authority, and one certificate of its for all ends."""
+    import trustme  # it takes 50 ms, which a target without TLS should not pay
+
+    authority = trustme.CA()
+    certificate = authority.issue_cert(LOOPBACK, "localhost", common_name="winnow")
+    blobs = {
+        "tls_ca": authority.cert_pem,
+        "tls_cert": certificate.cert_chain_pems[0],
+        "tls_key": certificate.private_key_pem,
+    }
+    for name, blob in blobs.items():
+        blob.write_to_path(folder / f"{name}.pem")
+    return {name: str(folder / f"{name}.pem") for name in blobs}
+
+
+def tls_context(
+    keys: TlsKeys, values: Mapping[str, str], *, is_server: bool, is_http2: bool = False
+) -> ssl.SSLContext:
+    """`values` are the placeholders of the machine that Winnow stands in for."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    if is_http2:
+        context.set_alpn_protocols(["h2"])
+    files = (keys.cert, keys.key)
+    if keys.client_cert and not is_server:
+        files = (keys.client_cert, keys.client_key or keys.client_cert)
+    cert, key = (Path(values["here"], expand(path, values)) for path in files)
+    try:
+        context.load_cert_chain(cert, key, password="")  # or OpenSSL would ask on the terminal
+    except OSError as error:
+        raise StartError(
+            f"cannot use {files[0]} and {files[1]} for TLS: {error.strerror} "
+            "(they must be PEM files, and the key must have no password)"
+        ) from error
+    return context
+
+
+class TlsWire(Wire):
+    """A Wire whose user reads and writes in the clear. It may write before the handshake."""
+
+    def __init__(
+        self,
+        poller: Poller,
+        connection: socket.socket,
+        on_data: Callable[[bytes], None],
+        on_end: Callable[[], None],
+        context: ssl.SSLContext,
+        on_error: Callable[[str], None],
+        *,
+        is_urgent: bool = False,
+    ) -> None:
+        super().__init__(poller, connection, self._decrypt, on_end, is_urgent=is_urgent)
+        self._on_clear_data = on_data
+        self._on_error = on_error
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
+        self._unencrypted = b""
+        self._has_shaken_hands = False
+        self._decrypt(b"")  # a client speaks first
+
+    @property
+    def has_unsent(self) -> bool:
+        return super().has_unsent or bool(self._unencrypted and self._is_reading)
+
+    def write(self, data: bytes) -> None:
+        self._unencrypted += data
+        self._encrypt()
+
+    def end_writing(self) -> None:
+        with suppress(ssl.SSLError):
+            self._tls.unwrap()  # says goodbye, and does not wait for the answer
+        self._encrypt()
+        self.flush()
+        super().end_writing()
+
+    def _encrypt(self) -> None:
+        if self._unencrypted and self._has_shaken_hands:
+            with suppress(ssl.SSLError):  # the reader finds out, as with any broken connection
+                self._tls.write(self._unencrypted)
+            self._unencrypted = b""
+        if self._outgoing.pending:
+            super().write(self._outgoing.read())
+
+    def _decrypt(self, data: bytes) -> None:
+        self._incoming.write(data)
+        clear, has_ended = b"", True
+        try:
+            if not self._has_shaken_hands:
+                self._tls.do_handshake()
+                self._has_shaken_hands = True
+            while piece := self._tls.read(_READ_BYTES):
+                clear += piece
+        except ssl.SSLWantReadError:
+            has_ended = False
+        except ssl.SSLZeroReturnError:
+            pass
+        except ssl.SSLError as error:
+            self._on_error(str(error.reason).lower().replace("_", " "))
+        self._encrypt()
+        if clear:
+            self._on_clear_data(clear)
+        if has_ended and self.is_open:
+            self._end()
+
+
+def switch_wires(
+    keys: TlsKeys, values: Mapping[str, str], poller: Poller, warn: Callable[[str], None]
+) -> OpenWire:
+    """For the switches' connections to the replica that has these placeholders."""
+    # Not before the first connection, since `prepare` or the controller may make the keys.
+    context = cache(lambda: tls_context(keys, values, is_server=False))
+
+    def complain(reason: str) -> None:
+        warn(f"TLS failed between a switch and replica {values['replica']}: {reason}")
+
+    return lambda end, on_data, on_end: TlsWire(poller, end, on_data, on_end, context(), complain)

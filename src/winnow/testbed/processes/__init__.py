@@ -1,0 +1,1 @@
+"""The target's programs: how they are started, watched, paused and killed."""

@@ -1,0 +1,186 @@
+"""Leads a process's connections to its fellows through Winnow, and marks them as its own.
+
+Every process is told the same addresses, and they are the ones that the others really listen on:
+etcd derives its cluster's id from the list, and OVSDB listens on the address that it advertises.
+So the way to Winnow has to be taken inside `connect`:
+
+    etcd 1 calls      connect(fd, 127.0.0.1:21000)          the raft port of etcd 0
+    its keeper does   bind(fd, 127.1.1.1:0)                 "process 1 of machine 1"
+                      connect(fd, 127.0.0.1:28713)          where Winnow answers for port 21000
+    and etcd 1 gets the result, as if it had made the call itself.
+
+The kernel stops each `connect` for the keeper (seccomp_unotify(2)), and lends it the socket
+(pidfd_getfd(2)). That needs no root, no namespace and no library in the process, so it reaches Go
+and static programs too. No other call is stopped. journal/sitting-between-processes.md has the
+alternatives.
+
+The keeper loads this file, so it uses the standard library only, and the quicker half of that.
+"""
+
+import ctypes
+import fcntl
+import os
+import struct
+import sys
+
+# The keeper is told "SOURCE_ADDRESS PORT:WINNOWS_PORT ..." in this variable.
+ROUTES_VARIABLE = "WINNOW_ROUTES"
+# Set it to 0 to do without, as on a machine that does not allow it.
+SWITCH_VARIABLE = "WINNOW_DIVERT"
+COMPLAINT = "winnow: a connection may have gone past Winnow"
+
+# For each processor: its AUDIT_ARCH, and the numbers of `connect` and `seccomp`.
+_NUMBERS = {"x86_64": (0xC000003E, 42, 317), "aarch64": (0xC00000B7, 203, 277)}
+_PIDFD_GETFD = 438
+_PR_SET_NO_NEW_PRIVS = 38
+_SET_MODE_FILTER, _GET_ACTION_AVAIL = 1, 2
+_SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE = 4, 8, 32
+_ALLOW, _NOTIFY = 0x7FFF0000, 0x7FC00000
+_RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
+_NOTICE = struct.Struct("=QI20xQQQ24x")  # its id, the thread, and connect's three arguments
+_ANSWER = struct.Struct("=QqiI")  # its id, the result, the error, flags
+_INET, _INET6, _SOL_SOCKET, _SO_TYPE, _STREAM = 2, 10, 1, 3, 1
+_V4_IN_V6 = bytes(10) + b"\xff\xff"
+_LOOPBACK = bytes((127, 0, 0, 1))
+# The keeper is under the filter too. It passes this as a sixth argument, to be let through.
+_OWN_CALL = 0x57494E4E
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def _syscall(*arguments: object) -> int:
+    """The result, or the error's number negated."""
+    words = [ctypes.c_long(each) if isinstance(each, int) else each for each in arguments]
+    result: int = _libc.syscall(*words)
+    return -ctypes.get_errno() if result < 0 else result
+
+
+def is_possible() -> bool:
+    """It takes Linux 5.6. A container's default profile may forbid `pidfd_getfd`."""
+    numbers = _NUMBERS.get(os.uname().machine)
+    if numbers is None or os.environ.get(SWITCH_VARIABLE) == "0" or _is_ptrace_forbidden():
+        return False
+    if _syscall(numbers[2], _GET_ACTION_AVAIL, 0, struct.pack("=I", _NOTIFY)) < 0:
+        return False
+    try:
+        with open(os.devnull) as any_file:  # noqa: PTH123
+            os.close(_borrow(os.getpid(), any_file.fileno()))
+    except OSError:
+        return False
+    return True
+
+
+def _is_ptrace_forbidden() -> bool:
+    try:
+        with open("/proc/sys/kernel/yama/ptrace_scope") as setting:  # noqa: PTH123
+            return int(setting.read()) > 1  # at 1, a parent still may
+    except OSError:
+        return False
+
+
+def _borrow(pid: int, descriptor: int) -> int:
+    process = os.pidfd_open(pid)
+    copy = _syscall(_PIDFD_GETFD, process, descriptor, 0)
+    os.close(process)
+    if copy < 0:
+        raise OSError(-copy, os.strerror(-copy))
+    return copy
+
+
+class Diverter:
+    """From its making on, the `connect`s of this process's children wait for `serve`."""
+
+    def __init__(self, routes: str) -> None:
+        source, *pairs = routes.split()
+        self._source = bytes(map(int, source.split(".")))
+        self._ports = {int(pair.split(":")[0]): int(pair.split(":")[1]) for pair in pairs}
+        architecture, self._connect, seccomp = _NUMBERS[os.uname().machine]
+        load, jump_if_equal, answer = 0x20, 0x15, 0x06
+        instructions = (
+            (load, 0, 0, 4),
+            (jump_if_equal, 0, 5, architecture),
+            (load, 0, 0, 0),
+            (jump_if_equal, 0, 3, self._connect),
+            (load, 0, 0, 56),  # the sixth argument
+            (jump_if_equal, 1, 0, _OWN_CALL),
+            (answer, 0, 0, _NOTIFY),
+            (answer, 0, 0, _ALLOW),
+        )
+        code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *i) for i in instructions))
+        program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+        _libc.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_long, (1, 0, 0, 0)))
+        # Since Linux 5.19, a signal need not interrupt a call that the keeper is working on.
+        for more_flags in (_WAIT_KILLABLE, 0):
+            flags = _NEW_LISTENER | _SPEC_ALLOW | more_flags
+            self.descriptor = _syscall(seccomp, _SET_MODE_FILTER, flags, program)
+            if self.descriptor >= 0:
+                return
+        sys.exit(
+            f"cannot divert connections: {os.strerror(-self.descriptor)} "
+            f"(set {SWITCH_VARIABLE}=0 to do without)"
+        )
+
+    def serve(self) -> None:
+        """Answers one waiting call."""
+        notice = bytearray(_NOTICE.size)
+        try:
+            fcntl.ioctl(self.descriptor, _RECEIVE, notice)
+            call, thread, descriptor, address_at, _ = _NOTICE.unpack(notice)
+            error = self._connect_for(thread, descriptor & 0xFFFFFFFF, address_at)
+            answer = (0, _CONTINUE) if error is None else (error, 0)
+            fcntl.ioctl(self.descriptor, _SEND, bytearray(_ANSWER.pack(call, 0, *answer)))
+        except OSError:
+            return  # the caller has died meanwhile
+
+    def _connect_for(self, thread: int, descriptor: int, address_at: int) -> int | None:
+        """0, or an error's number negated. None if the call is no business of Winnow's."""
+        try:
+            wanted = _address_in(thread, address_at)
+            if wanted is None or wanted[1] not in self._ports:
+                return None
+            copy = _borrow(_process_of(thread), descriptor)
+        except PermissionError as error:
+            os.write(2, f"{COMPLAINT}: {error.strerror}\n".encode())
+            return None
+        except (OSError, OverflowError):
+            return None  # a bad argument, which the kernel will report
+        family, port = wanted
+        try:
+            if not _is_stream(copy):
+                return None
+            # This fails if the caller has bound it. Winnow then looks its owner up instead.
+            source = _sockaddr(family, self._source, 0)
+            _libc.bind(copy, source, len(source))
+            front = _sockaddr(family, _LOOPBACK, self._ports[port])
+            return _syscall(self._connect, copy, front, len(front), 0, 0, _OWN_CALL)
+        finally:
+            os.close(copy)
+
+
+def _address_in(thread: int, address_at: int) -> tuple[int, int] | None:
+    """The family and the port of a `struct sockaddr`, if it leads to this machine's loopback."""
+    memory = os.open(f"/proc/{thread}/mem", os.O_RDONLY)
+    try:
+        address = os.pread(memory, 24, address_at)
+    finally:
+        os.close(memory)
+    family, port = int.from_bytes(address[:2], sys.byteorder), int.from_bytes(address[2:4])
+    host = address[4:8] if family == _INET else address[8:24].removeprefix(_V4_IN_V6)
+    is_local = int.from_bytes(host) <= 1 or (len(host) == 4 and host[0] == _LOOPBACK[0])
+    return (family, port) if family in (_INET, _INET6) and is_local else None
+
+
+def _sockaddr(family: int, host: bytes, port: int) -> bytes:
+    head = family.to_bytes(2, sys.byteorder) + port.to_bytes(2)
+    return head + (host + bytes(8) if family == _INET else bytes(4) + _V4_IN_V6 + host + bytes(4))
+
+
+def _process_of(thread: int) -> int:
+    with open(f"/proc/{thread}/status", "rb") as status:  # noqa: PTH123
+        return int(status.read().partition(b"\nTgid:")[2].split()[0])
+
+
+def _is_stream(descriptor: int) -> bool:
+    kind, size = ctypes.c_int(), ctypes.c_int(4)
+    _libc.getsockopt(descriptor, _SOL_SOCKET, _SO_TYPE, ctypes.byref(kind), ctypes.byref(size))
+    return kind.value == _STREAM

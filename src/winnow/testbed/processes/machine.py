@@ -1,0 +1,77 @@
+"""The processes that share a state folder: those of one replica, or of a chassis, say."""
+
+import sys
+
+from msgspec.structs import replace
+
+from winnow.testbed.channels.addresses import Addresses, ProcessId
+from winnow.testbed.processes.member import Member, Surroundings
+from winnow.testbed.workspace import Workspace
+from winnow.trace.layout import Layout
+
+
+class Machine:
+    def __init__(
+        self,
+        number: int,
+        layout: Layout,
+        workspace: Workspace,
+        addresses: Addresses,
+        around: Surroundings,
+    ) -> None:
+        self.number = number
+        shared = {"python": sys.executable} | workspace.placeholders(number)
+        shared |= addresses.placeholders(number)
+        self.members: dict[str, Member] = {}
+        for spec in layout.processes_on(number):
+            if spec.name == layout.controller:
+                spec = replace(spec, logs=spec.logs + around.target.logs)
+            own = {"data_dir": str(workspace.data_dir(number, spec.name))}
+            routes = addresses.routes_for(ProcessId(number, spec.name))
+            self.members[spec.name] = Member(number, spec, shared | own, routes, around)
+        # It speaks OpenFlow, if this is a replica. Commands for the machine run as if they were it.
+        self.main = self.members.get(layout.controller) or next(iter(self.members.values()))
+
+    def named(self, process: str | None) -> list[Member]:
+        """The members that an input's `process` means."""
+        return [each for name, each in self.members.items() if process in (None, name)]
+
+    @property
+    def is_alive(self) -> bool:
+        """As a switch sees it."""
+        return self.main.is_alive
+
+    @property
+    def is_running(self) -> bool:
+        """No process of it is down or paused."""
+        members = self.members.values()
+        return all((each.is_alive or each.is_due) and not each.is_paused for each in members)
+
+    @property
+    def is_ready(self) -> bool:
+        return all(each.is_ready for each in self.members.values())
+
+    @property
+    def log_tail(self) -> str:
+        if len(self.members) == 1:
+            return self.main.log_tail
+        # A reader looks at the end for what went wrong.
+        in_order = sorted(
+            self.members.values(),
+            key=lambda each: (bool(each.process and each.process.exit_status), each is self.main),
+        )
+        return "\n".join(f"--- {each.id.name} ---\n{each.log_tail}" for each in in_order)
+
+    def pids(self) -> list[int]:
+        return [pid for each in self.members.values() for pid in each.pids()]
+
+    def is_idle(self, heard: int) -> bool:
+        return all(each.is_idle(heard) for each in self.members.values())
+
+    def may_start(self, member: Member) -> bool:
+        has_its_needs = all(self.members[name].is_ready for name in member.spec.needs)
+        return member.is_due and not member.is_paused and has_its_needs
+
+    def close(self) -> None:
+        for member in self.members.values():
+            member.close()

@@ -1,0 +1,163 @@
+"""Faults on the connections between processes, as the processes themselves see them."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
+from winnow.trace.events import Connection, Input, Message, StateChange, Trace
+from winnow.trace.processes import ChannelSpec, OpenFlowSpec, ProcessSpec, Readiness
+from winnow.trace.target import StatePattern, Target, TargetFile
+
+OWN_KEYS = "{tls_ca} {tls_cert} {tls_key}"
+LINES, OPAQUE = ChannelSpec("lines"), ChannelSpec("opaque")
+EVERY_PAIR = {(one, other) for one in range(3) for other in range(3) if one != other}
+
+
+def counting(channel: ChannelSpec, **env: str) -> Target:
+    target = toy(3)
+    counter = ProcessSpec(
+        "counter",
+        ("{python}", "{here}/counter.py", "{replica}", "{count_addresses}"),
+        env=env,
+        ports={"count": channel},
+        ready=Readiness(log="heard"),
+    )
+    states = (
+        StatePattern("heard", r"heard (?P<sender>\d) say (?P<number>\d+)", "counter"),
+        StatePattern("gap", "gap from"),
+        StatePattern("peers", "peers are (?P<peers>.*)"),
+    )
+    program = TargetFile("counter.py", Path(__file__).with_name("counter.py").read_bytes())
+    return replace(target, processes=(counter,), states=states, files=(*target.files, program))
+
+
+def changes(trace: Trace, name: str) -> list[StateChange]:
+    return [each for each in all_of(trace, StateChange) if each.name == name]
+
+
+def heard_pairs(
+    trace: Trace, since_us: int, until_us: float = float("inf")
+) -> set[tuple[int, int]]:
+    """Who was heard by whom, of what Winnow passed on in that time."""
+    sent = {
+        (~each.dest, line)
+        for each in all_of(trace, Message)
+        if each.route and each.route.channel == "count" and since_us < each.time_us < until_us
+        for line in each.data.decode().splitlines()
+    }
+    heard = {
+        (each.replica, " ".join(dict(each.groups).values())) for each in changes(trace, "heard")
+    }
+    return {(int(line[0]), receiver) for receiver, line in sent & heard}
+
+
+def cut_and_heal(folder: Path, target: Target, **fields: object) -> Trace:
+    cut = {"do": "partition", "replica": 0, "wait": 0.2, **fields}
+    heal = {"do": "heal", "replica": 0, "wait": 0.5}
+    return run(folder, target, cut, heal, SETTLE | {"wait": 0.3})
+
+
+def unheard(trace: Trace) -> set[tuple[int, int]]:
+    cut, heal = all_of(trace, Input)
+    assert heard_pairs(trace, heal.time_us) == EVERY_PAIR
+    return EVERY_PAIR - heard_pairs(trace, cut.time_us, heal.time_us)
+
+
+@pytest.mark.parametrize(
+    ("fields", "pairs"),
+    [
+        ({}, {(0, 1), (1, 0), (0, 2), (2, 0)}),
+        ({"peer": 2}, {(0, 2), (2, 0)}),
+        ({"way": "out"}, {(0, 1), (0, 2)}),
+        ({"peer": 1, "way": "in", "process": "counter"}, {(1, 0)}),
+        ({"channel": "peer"}, set()),
+    ],
+)
+def test_a_partition_cuts_just_what_it_names(
+    tmp_path: Path, fields: dict[str, object], pairs: set[tuple[int, int]]
+) -> None:
+    trace = cut_and_heal(tmp_path, counting(LINES), **fields)
+    assert unheard(trace) == pairs
+    assert len(changes(trace, "gap")) == len(pairs)
+    assert len({each.groups for each in changes(trace, "peers")}) == 1
+
+
+@pytest.mark.parametrize("channel", [OPAQUE, ChannelSpec("lines", reliable=True)])
+def test_a_partition_stalls_a_reliable_stream_and_it_loses_no_byte(
+    tmp_path: Path, channel: ChannelSpec
+) -> None:
+    trace = cut_and_heal(tmp_path, counting(channel), way="out")
+    assert unheard(trace) == {(0, 1), (0, 2)}
+    assert not changes(trace, "gap")
+
+
+def test_a_drop_resets_an_opaque_stream_and_leaves_no_hole_in_it(tmp_path: Path) -> None:
+    drop = {"do": "drop", "from": 0, "to": 1, "channel": "count"}
+    trace = run(tmp_path, counting(OPAQUE), drop, SETTLE | {"wait": 0.5})
+    assert len(connections(trace, 0, 1)) == 2 and len(connections(trace, 0, 2)) == 1
+    assert not changes(trace, "gap")
+
+
+def connections(trace: Trace, sender: int, receiver: int) -> set[int]:
+    between = (
+        each for each in all_of(trace, Message) if (~each.source, ~each.dest) == (sender, receiver)
+    )
+    return {each.route.connection for each in between if each.route and not each.route.is_reply}
+
+
+def test_a_caller_that_has_hung_up_already_is_still_known(tmp_path: Path) -> None:
+    trace = cut_and_heal(tmp_path, counting(LINES, ONCE="1"), peer=1)
+    assert unheard(trace) == {(0, 1), (1, 0)}
+    assert not trace.summary.warnings
+
+
+def test_callers_are_known_where_connections_cannot_be_diverted(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("WINNOW_DIVERT", "0")
+    trace = cut_and_heal(tmp_path, counting(LINES, PORT="{count_port}"), peer=1)
+    assert unheard(trace) == {(0, 1), (1, 0)}
+    assert len({each.groups for each in changes(trace, "peers")}) == 1
+
+
+def test_a_reset_ends_the_named_connections_and_no_others(tmp_path: Path) -> None:
+    of_peers = {"do": "channel-reset", "replica": 1, "peer": 2}
+    of_switch = {"do": "channel-reset", "replica": 1, "switch": 3}
+    trace = run(
+        tmp_path, counting(LINES), of_peers | {"wait": 0.2}, of_switch, SETTLE | {"wait": 0.5}
+    )
+    assert [len(connections(trace, *pair)) for pair in ((1, 2), (2, 1), (1, 0))] == [2, 2, 1]
+    closed, opened = all_of(trace, Connection)[-2:]
+    assert [(each.switch, each.is_open) for each in (closed, opened)] == [(3, False), (3, True)]
+
+
+def test_a_slow_channel_makes_its_messages_late_and_loses_none(tmp_path: Path) -> None:
+    slow = {"do": "channel-slow", "replica": 0, "switch": 1, "delay": 0.2}
+    answered = {"switch": 1, "type": "FLOW_MOD"}
+    restore = {"do": "channel-restore", "replica": 0, "after": answered}
+    trace = run(tmp_path, toy(), slow, LINK_DOWN, restore)
+    (late,), (prompt,) = flow_mods(trace, 1), flow_mods(trace, 2)
+    assert late.time_us - all_of(trace, Input)[1].time_us > 400_000
+    assert prompt.time_us < late.time_us
+
+
+def test_with_the_keys_winnow_reads_and_cuts_what_goes_over_tls(tmp_path: Path) -> None:
+    trace = cut_and_heal(tmp_path, counting(ChannelSpec("lines", tls=True), TLS=OWN_KEYS), peer=1)
+    assert unheard(trace) == {(0, 1), (1, 0)}
+    assert not trace.summary.warnings
+
+
+def test_without_the_keys_tls_is_opaque_and_survives_a_partition(tmp_path: Path) -> None:
+    trace = cut_and_heal(tmp_path, counting(OPAQUE, TLS=OWN_KEYS))
+    assert len(connections(trace, 0, 1)) == 1 and not changes(trace, "gap")
+    assert changes(trace, "heard")[-1].time_us > all_of(trace, Input)[-1].time_us
+
+
+def test_switches_speak_openflow_over_tls_with_a_certificate_of_their_own(tmp_path: Path) -> None:
+    target = replace(toy(TLS=OWN_KEYS), openflow=OpenFlowSpec(tls=True))
+    reboot = [{"do": f"switch-{way}", "switch": 1} for way in ("down", "up")]
+    trace = run(tmp_path, target, *reboot, SETTLE, LINK_DOWN)
+    assert flow_mods(trace, 1) and trace.summary.violation is None
+    assert not (trace.summary.warnings or trace.summary.unjudged)

@@ -1,0 +1,140 @@
+"""Replicas of several processes, among them a real etcd cluster."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.testbed.toys import SETTLE, all_of, run
+from winnow.testbed.errors import StartError
+from winnow.trace.events import Input, Message, Settle, StateChange, Trace
+from winnow.trace.target import Target
+from winnow.trace.target_file import load_target
+
+TOY = """
+command = ["{python}", "{here}/toy.py", "{replica}", "{openflow_port}", "{peer_port}", "{peers}"]
+[check]
+invariants = ["crash"]
+"""
+
+ETCD = """
+[lists]
+cluster = "r{replica}=http://{raft_address}"
+
+[[process]]
+name = "etcd"
+command = ["etcd", "--name", "r{replica}", "--data-dir", "{data_dir}",
+           "--initial-cluster", "{cluster}",
+           "--listen-peer-urls", "http://127.0.0.1:{raft_port}",
+           "--initial-advertise-peer-urls", "http://{raft_address}",
+           "--listen-client-urls", "http://127.0.0.1:{store_port}",
+           "--advertise-client-urls", "http://{store_address}", "--pre-vote"]
+ports = { raft = "opaque", store = "http2" }
+ready = { log = "ready to serve client requests" }
+
+[[process]]
+name = "watcher"
+needs = ["etcd"]
+command = ["etcdctl", "--endpoints", "{store_address}", "watch", "--rev=1", "news"]
+state = [{ name = "read", pattern = '^(?P<value>v\\d)$' }]
+"""
+
+# It counts its starts in its own folder, and takes a moment to get ready.
+AGENT = """
+[[process]]
+name = "agent"
+prepare = ["sh", "-c", "echo prepared > {data_dir}/starts"]
+command = ["sh", "-c", '''echo started >> {data_dir}/starts; echo $$ > {state_dir}/pid; sleep 0.3
+                          echo history $(cat {data_dir}/starts); exec sleep 3600''']
+ready = { log = "history" }
+state = [{ name = "history", pattern = "history (?P<history>.*)" }]
+"""
+
+
+def target_of(folder: Path, *tables: str, replicas: int = 1) -> Target:
+    shutil.copy(Path(__file__).with_name("toy.py"), folder)
+    (folder / "target.toml").write_text("\n".join((f"replicas = {replicas}", TOY, *tables)))
+    return load_target(folder)
+
+
+def values(trace: Trace, replica: int = 0) -> list[str]:
+    return [each.groups[0][1] for each in all_of(trace, StateChange) if each.replica == replica]
+
+
+def of_agent(do: str) -> dict[str, object]:
+    return {"do": f"controller-{do}", "replica": 0, "process": "agent"}
+
+
+def test_etcd_forms_a_cluster_survives_its_faults_and_its_calls_are_labelled(
+    tmp_path: Path,
+) -> None:
+    def put(value: str) -> dict[str, object]:
+        script = f"until etcdctl --endpoints 127.0.0.1:{{store_port}} put news {value}; do :; done"
+        return {"do": "run", "replica": 1, "command": ["sh", "-c", script]}
+
+    member = {"replica": 2, "process": "etcd"}
+    read_at_0 = {"state": "read", "replica": 0}
+    trace = run(
+        tmp_path,
+        target_of(tmp_path, ETCD, replicas=3),
+        {"do": "partition", "replica": 0},
+        put("v1"),
+        {"do": "heal", "replica": 0, "wait": 0.5},
+        {"do": "controller-crash", **member, "after": read_at_0, "within": 30},
+        {"do": "controller-start", **member},
+        SETTLE,
+        put("v2"),
+        SETTLE | {"after": {"state": "read", "replica": 2}, "within": 30},
+    )
+    assert trace.summary.violation is None and not trace.summary.warnings
+    assert [values(trace, replica)[-1] for replica in range(3)] == ["v2"] * 3
+    healed_us = all_of(trace, Input)[2].time_us
+    assert all(each.time_us > healed_us for each in all_of(trace, StateChange) if not each.replica)
+    news = [each for each in all_of(trace, Message) if each.label and b"v2" in each.data]
+    assert {(each.label, each.route and each.route.receiver) for each in news} == {
+        ("DATA /etcdserverpb.Watch/Watch", "watcher")
+    }
+
+
+def test_a_process_restarts_alone_and_a_settle_waits_until_it_is_ready(tmp_path: Path) -> None:
+    trace = run(tmp_path, target_of(tmp_path, AGENT), of_agent("crash"), of_agent("start"), SETTLE)
+    assert values(trace) == ["prepared started", "prepared started started"]
+    assert all_of(trace, StateChange)[-1].time_us < all_of(trace, Settle)[1].time_us
+    assert all(each.time_us < all_of(trace, Input)[0].time_us for each in all_of(trace, Message))
+
+
+@pytest.mark.parametrize("line", [of_agent("wipe"), {"do": "controller-wipe", "replica": 0}])
+def test_a_wiped_process_is_prepared_again_and_remembers_nothing(
+    tmp_path: Path, line: object
+) -> None:
+    assert values(run(tmp_path, target_of(tmp_path, AGENT), line)) == ["prepared started"] * 2
+
+
+def test_the_exit_of_any_process_is_a_crash_that_names_it(tmp_path: Path) -> None:
+    kill = {"do": "run", "replica": 0, "command": ["sh", "-c", "kill $(cat {state_dir}/pid)"]}
+    violation = run(tmp_path, target_of(tmp_path, AGENT), kill).summary.violation
+    assert violation and violation.witnesses[0].text.startswith("process agent of replica 0 exited")
+
+
+@pytest.mark.parametrize(
+    ("ready", "complaint"),
+    [
+        ('log = "serving"', "no line of its log has matched 'serving'"),
+        ('port = "rpc"', "nothing listens on {rpc_port}"),
+        ('command = ["sh", "-c", "echo no leader; exit 1"]', "exited with status 1: no leader"),
+    ],
+)
+def test_a_process_that_never_gets_ready_is_shown_with_its_log(
+    tmp_path: Path, ready: str, complaint: str
+) -> None:
+    agent = AGENT.replace('log = "history"', ready) + 'ports = { rpc = "json" }'
+    with pytest.raises(StartError, match="process agent of replica 0 was not ready") as error:
+        run(tmp_path, target_of(tmp_path, "startup = 2", agent))
+    assert complaint in str(error.value) and "history prepared" in str(error.value)
+
+
+def test_a_machine_that_is_no_replica_is_numbered_after_them(tmp_path: Path) -> None:
+    target = target_of(tmp_path, "[machines]\nchassis = 2", AGENT + 'on = "chassis"')
+    restart = [{"do": f"controller-{what}", "replica": 2} for what in ("crash", "start")]
+    trace = run(tmp_path, target, *restart)
+    assert [len(values(trace, machine)) for machine in range(3)] == [0, 1, 2]
