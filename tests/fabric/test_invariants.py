@@ -6,6 +6,7 @@ from tests.fabric.rig import EDGE, MACS, SPARE, Rig
 from winnow.fabric.invariants import Checker
 from winnow.fabric.view import NetworkView
 from winnow.trace.errors import BadInputError
+from winnow.trace.openflow_types import type_of
 from winnow.trace.target import INVARIANTS
 from winnow.trace.violation import Hop, Witness
 
@@ -173,3 +174,22 @@ def test_a_users_invariant_that_raises_is_bad_input(rig: Rig) -> None:
     checker = Checker(rig.network, [], {"rules.py:typo": lambda network: network.hosts["x"].name})
     with pytest.raises(BadInputError, match=r"rules\.py:typo: the invariant raised KeyError"):
         checker.check()
+
+
+def test_a_host_on_a_port_that_is_down_is_owed_nothing_until_it_comes_up(rig: Rig) -> None:
+    rig.network.outbox.clear()
+    assert rig.network.set_edge_port(2, EDGE, False, 0.0)
+    assert [type_of(message) for _, _, message in rig.network.outbox][:1] == ["PORT_STATUS"]
+    assert not rig.network.host_send("red2", "red1", 0.0)
+    rig.route("red2", 2)
+    assert rig.faults() == []
+    assert rig.network.set_edge_port(2, EDGE, True, 0.0)
+    assert rig.faults() == [("blackhole", "drop-entry", "switch 2")]
+
+
+def test_an_edge_port_stays_down_through_a_reboot(rig: Rig) -> None:
+    rig.network.set_edge_port(2, EDGE, False, 0.0)
+    rig.network.set_switch(2, False, 0.0)
+    rig.network.set_switch(2, True, 0.0)
+    assert rig.network.wiring.port_states(2)[EDGE] is False
+    assert rig.faults() == []

@@ -28,6 +28,7 @@ _FATES = {
     "no-entry": "matches no entry at {place}",
     "drop-entry": "is dropped by an entry at {place}",
     "ingress-port": "is sent back out of the port that it came in by at {place}, which drops it",
+    "dead-port": "is sent to {place}, which is down",
     "empty-port": "leaves by {place}, where no host is",
     "wrong-host": "reaches {host} at {place} instead",
     "leak": "reaches {host}, of another tenant, at {place}",
@@ -94,7 +95,7 @@ class Checker:
         wiring = self._network.wiring
         for pair, walk in self._network.paths.lost.items():
             sender, addressee = wiring.hosts[pair[0]], wiring.hosts[pair[1]]
-            if walk.loss and wiring.joined(sender.switch, addressee.switch):
+            if walk.loss and wiring.joined_hosts(sender, addressee):
                 yield pair, walk.loss
 
 

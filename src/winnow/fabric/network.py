@@ -121,14 +121,28 @@ class Network:
         self.paths.note_host(host)
         self.paths.note_port(old.switch, old.port)
         self.paths.note_port(switch, port)
-        if self.is_up(switch):
+        if self.wiring.is_attached(self.wiring.hosts[host]):
             self._absorb(switch, self.switches[switch].set_port(port, True))
             self._enter((switch, port, self.wiring.announcement_of(host)), now_s)
         return True
 
+    def set_edge_port(self, switch: int, port: int, up: bool, now_s: float) -> bool:
+        """A host whose port comes back announces itself, as it does when it gets a link."""
+        if not self.wiring.set_edge_port(switch, port, up):
+            return False
+        self.revision += 1
+        self.paths.note_port(switch, port)
+        if self.is_up(switch):
+            self._absorb(switch, self.switches[switch].set_port(port, up))
+        if host := self.wiring.host_at.get((switch, port)):
+            self.paths.note_host(host.name)
+            if self.wiring.is_attached(host):
+                self._enter((switch, port, self.wiring.announcement_of(host.name)), now_s)
+        return True
+
     def host_send(self, host: str, to: str, now_s: float) -> bool:
         sender = self.wiring.hosts.get(host)
-        if sender is None or to not in self.wiring.hosts or not self.is_up(sender.switch):
+        if sender is None or to not in self.wiring.hosts or not self.wiring.is_attached(sender):
             return False
         frame = self.wiring.frame_between(host, to)
         self._enter((sender.switch, sender.port, frame), now_s)
@@ -195,7 +209,9 @@ class Network:
             far_end = self.wiring.far_ends[switch][port]
             if far_end is not None:
                 arrivals.append((*far_end, frame))
-            elif (host := self.wiring.host_at.get((switch, port))) is not None:
+            elif (host := self.wiring.host_at.get((switch, port))) and self.wiring.is_attached(
+                host
+            ):
                 self.frames_received[host.name] += 1
                 if (answer := self.wiring.answer_of(host.name, frame)) is not None:
                     arrivals.append((switch, port, answer))

@@ -66,7 +66,7 @@ class NetworkView:
     def joined(self, one_host: str, other_host: str) -> bool:
         """Whether live links and switches lead from one to the other."""
         hosts = self._wiring.hosts
-        return self._wiring.joined(hosts[one_host].switch, hosts[other_host].switch)
+        return self._wiring.joined_hosts(hosts[one_host], hosts[other_host])
 
     def tables(self, switch: int) -> list[Flow]:
         """A switch's entries, by table and then from the highest priority down."""

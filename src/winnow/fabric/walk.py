@@ -32,6 +32,7 @@ LOSSES = (
     "no-entry",
     "drop-entry",
     "ingress-port",
+    "dead-port",
     "empty-port",
     "wrong-host",
 )
@@ -84,7 +85,7 @@ def walk(
     past_loops: bool,
 ) -> Walk:
     """Without `past_loops`, it ends at its first loop, and only that loop is to be trusted."""
-    if sender.switch in wiring.down_switches:
+    if not wiring.is_attached(sender):
         return Walk()
     walker = _Walker(wiring, sender, probe)
     walker.run(Trail((sender.switch, sender.port, frame), None), past_loops)
@@ -168,7 +169,9 @@ class _Walker:
 
     def _leave_network(self, trail: Trail, place: tuple[int, int], rule: Rule | None) -> None:
         host = self._wiring.host_at.get(place)
-        if host is None:
+        if place in self._wiring.down_ports:
+            self._lose("dead-port", "port {}:{}", place, trail, rule)
+        elif host is None:
             kind = "empty-port" if place[1] in self._wiring.far_ends[place[0]] else "no-port"
             self._lose(kind, "port {}:{}", place, trail, rule)
         elif host.name not in self.result.reached:

@@ -22,6 +22,7 @@ class Wiring:
         self.link_count = len(topology.links)
         self.down_switches: set[int] = set()
         self.down_links: set[LinkEnds] = set()
+        self.down_ports: set[Place] = set()  # edge ports
         # For each switch, where each port leads: None for an edge port.
         self.far_ends: dict[int, dict[int, Place | None]] = {
             switch: {} for switch in topology.switches
@@ -47,6 +48,10 @@ class Wiring:
     def is_up(self, switch: int) -> bool:
         return switch in self.far_ends and switch not in self.down_switches
 
+    def is_attached(self, host: Host) -> bool:
+        """Whether the host can send and receive at all."""
+        return self.is_up(host.switch) and (host.switch, host.port) not in self.down_ports
+
     def carries(self, switch: int, neighbour: int) -> bool:
         """Whether a live switch sees its link to this neighbour as up."""
         return (
@@ -55,7 +60,7 @@ class Wiring:
         )
 
     def port_states(self, switch: int) -> dict[int, bool]:
-        states = dict.fromkeys(self.far_ends[switch], True)
+        states = {port: (switch, port) not in self.down_ports for port in self.far_ends[switch]}
         if self.down_links or self.down_switches:
             for neighbour, port in self.port_towards[switch].items():
                 states[port] = self.carries(switch, neighbour)
@@ -74,6 +79,14 @@ class Wiring:
             return False
         self.down_switches ^= {switch}
         self._islands.clear()
+        return True
+
+    def set_edge_port(self, switch: int, port: int, up: bool) -> bool:
+        ports = self.far_ends.get(switch, {})
+        is_edge = port in ports and ports[port] is None
+        if not is_edge or ((switch, port) not in self.down_ports) == up:
+            return False
+        self.down_ports ^= {(switch, port)}
         return True
 
     def move_host(self, name: str, switch: int, port: int) -> Host | None:
@@ -97,6 +110,10 @@ class Wiring:
         if one not in self._islands:
             self._explore_from(one)
         return self._islands[one] == self._islands.get(other)
+
+    def joined_hosts(self, one: Host, other: Host) -> bool:
+        are_attached = self.is_attached(one) and self.is_attached(other)
+        return are_attached and self.joined(one.switch, other.switch)
 
     def frame_between(self, sender: str, addressee: str) -> Frame:
         return ipv4_frame(*self._addresses[sender], *self._addresses[addressee])

@@ -19,6 +19,8 @@ def act(testbed: Testbed, line: Line) -> bool:
             return network.set_link(one_end, other_end, line.do == "link-up", now_s)
         case Line(do="switch-down" | "switch-up", switch=int(switch)):
             return _set_switch(testbed, switch, line.do == "switch-up")
+        case Line(do="port-down" | "port-up", switch=int(switch), port=int(port)):
+            return network.set_edge_port(switch, port, line.do == "port-up", now_s)
         case Line(do="controller-crash", replica=int(replica)):
             return bool(testbed.supervisor.crash(replica, line.process))
         case Line(do="controller-start", replica=int(replica)):
