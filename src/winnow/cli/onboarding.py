@@ -84,9 +84,7 @@ def install(
 @app.command(epilog=example("winnow check target.toml --topology leaf-spine:8"))
 def check(
     target_path: TargetArgument,
-    topology_spec: Annotated[
-        str, typer.Option("--topology", "-t", help=TOPOLOGY_HELP)
-    ] = "leaf-spine:3",
+    topology_spec: Annotated[str, typer.Option("--topology", "-t", help=TOPOLOGY_HELP)] = "",
     env: EnvOption = None,
     speed: SpeedOption = None,
     as_json: JsonFlag = False,
@@ -97,12 +95,14 @@ def check(
     faults, with 2 if the controller does not start or speaks no OpenFlow 1.3, and with 4 if it
     never finishes its work.
     """
-    from winnow.onboarding.advice import remarks_on
+    from winnow.onboarding.advice import logs_in_words, remarks_on
     from winnow.onboarding.checkup import check_up
-    from winnow.trace.topology_file import load_topology
+    from winnow.trace.topology_file import NO_TOPOLOGY, load_topology
 
     try:
         target = with_speed(load_target_with(target_path, env), speed)
+        default = NO_TOPOLOGY if target.openflow.own_switches else "leaf-spine:3"
+        topology_spec = topology_spec or default
         topology = load_topology(topology_spec)
         install_aloud(target)
         note(f"Checking {target.name} on {topology_spec}.")
@@ -115,12 +115,12 @@ def check(
         words = shlex.join(["winnow", "fuzz", str(target_path), "-t", topology_spec])
         verdict, status = f"Ready. Next: {words} -o run.trace", Status.DONE
     else:
-        has_spoken = all(replica.switches for replica in checkup.replicas)
         verdict = "Not ready: mend what is marked FAIL."
         status = Status.VIOLATION if checkup.violation else Status.NOT_CERTIFIED
-        status = status if has_spoken else Status.BAD_INPUT
+        status = status if checkup.has_spoken else Status.BAD_INPUT
+    logs = logs_in_words(checkup)  # first, so that the verdict is what stays on the screen
     result = {"ok": checkup.is_ok, **asdict(checkup), "remarks": remarks}
-    finish("\n".join([*map(_laid_out, remarks), verdict]), result, as_json, status)
+    finish("\n".join([*logs, *map(_laid_out, remarks), verdict]), result, as_json, status)
 
 
 def _laid_out(remark: "Remark") -> str:

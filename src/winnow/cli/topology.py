@@ -10,7 +10,8 @@ app = typer.Typer()
 
 TOPOLOGY_HELP = (
     "A topology file, or fat-tree:N, leaf-spine:N, tree:N, ring:N or mesh:N for N switches. "
-    'Add ",hosts=H" to choose the count of hosts.'
+    'Add ",hosts=H" to choose the count of hosts. '
+    '"none" is for a target that brings its own switches.'
 )
 
 

@@ -10,6 +10,7 @@ import re
 from msgspec.structs import replace
 
 from winnow.trace.errors import BadInputError
+from winnow.trace.layout import Layout
 from winnow.trace.target import INVARIANTS, RECORDED_FILES, Target
 
 # The share of the smaller build's lines that the other must have too. A kindred name lowers it,
@@ -60,6 +61,15 @@ def _obstacle(recorded: Target, build: Target) -> str:
             f'its replicas\' framing is "{build.peers.framing}" and was "{recorded.peers.framing}",'
             " so their messages could not be put in the recorded order"
         )
+    old, new = Layout(recorded), Layout(build)
+    for name, process in old.processes.items():
+        if name not in new.processes or new.processes[name].on != process.on:
+            return f'it has no process "{name}", so a fault of that process would do nothing'
+    for port, channel in old.channels.items():
+        if port not in new.channels or replace(new.channels[port], tls=channel.tls) != channel:
+            return f'its port "{port}" is gone or framed otherwise, so faults on it would differ'
+    if (old.groups, recorded.openflow.own_switches) != (new.groups, build.openflow.own_switches):
+        return "its [machines] or its switches are not those of the trace"
     return ""
 
 
@@ -69,7 +79,11 @@ def _is_one_controller(recorded: Target, build: Target) -> bool:
     is_kindred = names[0][:1] == names[1][:1]
     old_lines, new_lines = _source_lines(recorded), _source_lines(build)
     if not (old_lines and new_lines):
-        return is_kindred or (recorded.command, recorded.files) == (build.command, build.files)
+        return is_kindred or (recorded.command, recorded.processes, recorded.files) == (
+            build.command,
+            build.processes,
+            build.files,
+        )
     shared = len(old_lines & new_lines) / min(len(old_lines), len(new_lines))
     return shared >= (_SHARED_UNDER_ONE_NAME if is_kindred else _SHARED_UNDER_TWO_NAMES)
 

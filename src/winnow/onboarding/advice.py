@@ -1,11 +1,13 @@
 """A checkup in words: what works, what is missing, and what to do about it."""
 
+import textwrap
 from collections import Counter
 from collections.abc import Iterator
 from typing import Literal
 
 from msgspec import Struct
 
+from winnow.onboarding.channels import ChannelReport
 from winnow.onboarding.checkup import Checkup
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
@@ -22,7 +24,6 @@ _REMEDIES = {
     "loop": "If it floods, and has no spanning tree, give it a topology without cycles.",
     "isolation": 'If it knows nothing of tenants, take "isolation" out of `invariants`.',
     "blackhole": "Does it install a table-miss entry, and can it route on this topology?",
-    "crash": "`winnow record` and `winnow show --logs` give the end of its log.",
 }
 
 
@@ -36,18 +37,30 @@ def remarks_on(checkup: Checkup, target: Target, topology: Topology) -> list[Rem
     return [
         *_start_up(checkup, target),
         *_warm_up(checkup, target),
-        *_connections(checkup, len(topology.switches)),
-        *_messages(checkup),
-        *_replication(checkup, target),
+        *(_connections(checkup, target, len(topology.switches)) if topology.switches else ()),
+        *(_messages(checkup) if topology.switches else ()),
+        *_warnings(checkup),
+        *_channels(checkup, target),
+        *_states(checkup),
         *_invariants(checkup, target),
         Remark("ok", "volatile", _listing(["xid", *checkup.volatile])),
         Remark("ok", "periodic", _listing(_periodic_names(checkup.periodic))),
     ]
 
 
+def logs_in_words(checkup: Checkup) -> list[str]:
+    """To be shown as they are, whenever something is wrong."""
+    if checkup.is_ok:
+        return []
+    return [
+        f"The end of replica {number}'s log:\n{textwrap.indent(log or '(empty)', '  ')}"
+        for number, log in enumerate(checkup.logs)
+    ]
+
+
 def _start_up(checkup: Checkup, target: Target) -> Iterator[Remark]:
     listening_s = max(replica.listening_seconds or 0.0 for replica in checkup.replicas)
-    text = f"listening after {listening_s:.2f} s"
+    text = f"listening after {listening_s:.2f} s" if checkup.expects_switches else "ready"
     is_broken = checkup.violation and checkup.violation.after_input is None
     if checkup.startup_seconds and not (is_broken or checkup.unjudged):
         text += f", settled after {checkup.startup_seconds:.2f} s"
@@ -68,13 +81,15 @@ def _warm_up(checkup: Checkup, target: Target) -> Iterator[Remark]:
         yield Remark("note", "start-up", text)
 
 
-def _connections(checkup: Checkup, switches: int) -> Iterator[Remark]:
+def _connections(checkup: Checkup, target: Target, switches: int) -> Iterator[Remark]:
     for number, replica in enumerate(checkup.replicas):
         text = f"replica {number} shook hands with {replica.switches} of {switches} switches"
         if replica.hang_ups:
             text += f", and hung up {replica.hang_ups} times (the switches dial again)"
         if replica.switches == 0:
-            advice = "It sent no FEATURES_REQUEST. It must speak OpenFlow 1.3, without TLS."
+            advice = "It sent no FEATURES_REQUEST. It must speak OpenFlow 1.3."
+            if not target.openflow.tls:
+                advice += " If it expects TLS, set `tls = true` under [openflow]."
             yield Remark("FAIL", "connections", f"{text}\n{advice}")
         else:
             yield Remark("ok" if replica.switches == switches else "note", "connections", text)
@@ -83,22 +98,51 @@ def _connections(checkup: Checkup, switches: int) -> Iterator[Remark]:
 def _messages(checkup: Checkup) -> Iterator[Remark]:
     counts = Counter(checkup.messages).most_common()
     sent = _listing([f"{count:,} {name}" for name, count in counts])
+    praise = "" if checkup.warnings else "\nThe switches supported all of them."
+    yield Remark("ok", "messages", sent + praise)
+
+
+def _warnings(checkup: Checkup) -> Iterator[Remark]:
     if checkup.warnings:
-        yield Remark("ok", "messages", sent)
         yield Remark("note", "warnings", "\n".join(checkup.warnings[:_WARNINGS_SHOWN]))
-    else:
-        yield Remark("ok", "messages", f"{sent}\nThe switches supported all of them.")
 
 
-def _replication(checkup: Checkup, target: Target) -> Iterator[Remark]:
+def _channels(checkup: Checkup, target: Target) -> Iterator[Remark]:
+    declared = {port for process in target.processes for port in process.ports}
+    for report in checkup.channels:
+        if report.port in declared:
+            yield _channel(report, f'port "{report.port}"', "its table under `ports`")
+        elif report.messages:
+            yield _channel(report, "{peers}", "[peers]")
     if target.replicas > 1 and not checkup.peer_messages:
         text = "no message passed between replicas. If they talk, they must use {peers} for it."
-        yield Remark("note", "peers", text)
-    elif target.replicas > 1 and target.peers.framing == "opaque":
-        text = "their traffic has no `framing`, so the fuzzer will drop none of it"
-        yield Remark("note", "peers", text)
-    elif target.replicas > 1:
-        yield Remark("ok", "peers", f"{checkup.peer_messages:,} messages between replicas")
+        yield Remark("note", "channels", text)
+    for pair in checkup.unseen_connections:
+        text = (
+            f"{pair} have a TCP connection that Winnow cannot touch. Name its port under `ports`, "
+            "and use {NAME_port} and {NAME_address} for it."
+        )
+        yield Remark("note", "channels", text)
+
+
+def _channel(report: ChannelReport, name: str, place: str) -> Remark:
+    if not report.messages:
+        advice = f"If it should have been, its callers must use {{{report.port}_address}}."
+        return Remark("note", "channels", f"{name} was not used. {advice}")
+    text = f"{name} carried {report.messages:,} messages"
+    if report.framing != "opaque":
+        return Remark("ok", "channels", f'{text}, as "{report.framing}"')
+    if report.is_encrypted:
+        advice = f"It is TLS. To see through it, give the keys as `tls` in {place}."
+    elif report.suggestion:
+        advice = f"It fits this, which goes in {place}:\n{report.suggestion}"
+    else:
+        advice = "No framing that Winnow knows fits it."
+    loss = "Without a framing it can be stalled and reset, but no one message can be aimed at."
+    return Remark("note", "channels", f"{text}. {loss} {advice}")
+
+
+def _states(checkup: Checkup) -> Iterator[Remark]:
     for name, count in checkup.states.items():
         if count:
             yield Remark("ok", "states", f'"{name}" was seen in {count:,} of its lines')
@@ -114,7 +158,8 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
         text = f"with no faults, {_described(checkup.violation)}\n{remedy}"
         yield Remark("FAIL", "invariants", text.strip())
         return
-    if checkup.unjudged or not any(replica.switches for replica in checkup.replicas):
+    is_unheard = checkup.expects_switches and not any(each.switches for each in checkup.replicas)
+    if checkup.unjudged or is_unheard:
         why = checkup.unjudged or "no switch was taken on"
         yield Remark("FAIL", "invariants", f"they could not be judged: {why}")
         return
@@ -125,7 +170,7 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
         advice = "That is either your first bug, or `grace` is too short for this controller."
         text = f"after some mild faults, {describe_violation(checkup.violation_after_faults)}"
         yield Remark("note", "faults", f"{text}\n{advice}")
-    else:
+    elif checkup.expects_switches:
         yield Remark(
             "ok", "faults", "they also hold after a link failure, a reboot and a host's move"
         )

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from winnow.onboarding.channels import ChannelReport, channel_reports, unseen_connections
 from winnow.replay.learning import learn
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
@@ -41,6 +42,8 @@ class Checkup(Struct, frozen=True):
     has_master: bool
     messages: dict[str, int]  # that the controller sent to switches, by type
     peer_messages: int
+    channels: list[ChannelReport]
+    unseen_connections: list[str]
     states: dict[str, int]  # how often each pattern was found
     warnings: tuple[str, ...]  # unsupported messages, above all
     violation: Violation | None  # with no faults
@@ -48,11 +51,16 @@ class Checkup(Struct, frozen=True):
     unjudged: str  # why a settle came to no verdict, if one did
     volatile: list[str]
     periodic: list[str]
+    logs: tuple[str, ...]  # the end of each replica's
+    expects_switches: bool  # False if it brings its own
+
+    @property
+    def has_spoken(self) -> bool:
+        return not self.expects_switches or all(replica.switches for replica in self.replicas)
 
     @property
     def is_ok(self) -> bool:
-        has_spoken = all(replica.switches for replica in self.replicas)
-        return has_spoken and not (self.violation or self.unjudged)
+        return self.has_spoken and not (self.violation or self.unjudged)
 
 
 def check_up(target: Target, topology: Topology) -> Checkup:
@@ -78,6 +86,8 @@ def check_up(target: Target, topology: Topology) -> Checkup:
         ),
         messages=dict(Counter(type_of(each.data) for each in messages if each.dest >= 0)),
         peer_messages=sum(each.dest < 0 for each in messages),
+        channels=channel_reports(trace),
+        unseen_connections=scenario.unseen_connections,
         states={state.name: states[state.name] for state in target.states},
         warnings=summary.warnings,
         violation=None if had_faults else summary.violation,
@@ -85,6 +95,8 @@ def check_up(target: Target, topology: Topology) -> Checkup:
         unjudged=summary.unjudged,
         volatile=sorted(lore.volatile),
         periodic=sorted(lore.periodic),
+        logs=summary.log_tails,
+        expects_switches=not target.openflow.own_switches,
     )
 
 
@@ -93,16 +105,22 @@ class _Scenario:
         self._topology = topology
         self._watch_s = min(max(target.check.grace_s, _LEAST_WATCH_S), _MOST_WATCH_S)
         self.faults_began_at: int | None = None  # a position in the trace
+        self.unseen_connections: list[str] = []
 
     def lines(self, testbed: Testbed) -> Iterator[Line]:
         yield Line("settle", wait_s=self._watch_s)
         yield from self._traffic()
+        self.unseen_connections = unseen_connections(testbed)
         self.faults_began_at = testbed.recording.next_position
         for link in self._topology.links[-1:]:
             yield from (Line("link-down", a=link.a, b=link.b), SETTLE)
             yield from (Line("link-up", a=link.a, b=link.b), SETTLE)
-        switch = self._topology.switches[-1]
-        yield from (Line("switch-down", switch=switch), Line("switch-up", switch=switch), SETTLE)
+        for switch in self._topology.switches[-1:]:
+            yield from (
+                Line("switch-down", switch=switch),
+                Line("switch-up", switch=switch),
+                SETTLE,
+            )
         yield from self._traffic()
         yield from self._broadcast()
 

@@ -50,8 +50,21 @@ replicas = %(replicas)d
 # PYTHONPATH = "{installed}"
 
 [peers]
-# How the traffic between replicas is cut into messages: "lines", "u32" or "opaque".
+# How the traffic between replicas is cut into messages: "lines", "u32", "length", "json", "http1",
+# "http2" (gRPC) or "opaque". Leave it at first, and `winnow check` will suggest one.
 framing = "opaque"
+
+[openflow]
+# If it wants TLS. Give it {tls_cert} and {tls_key}, and {tls_ca} to check the switches with.
+# tls = true
+
+# Each other process of a replica, such as a store. docs/several-processes.md has one for etcd.
+# The controller reaches this one at {store_address}, and all of them at {store_addresses}.
+# [[process]]
+# name = "store"
+# command = ["my-store", "--listen", "127.0.0.1:{store_port}", "--data", "{data_dir}"]
+# ports = { store = "opaque" }
+# ready = { port = "store" }
 
 # A line of the log that tells of a change of state. The fuzzer aims its faults at these.
 # [[state]]
@@ -67,6 +80,7 @@ startup = 30.0  # the seconds that it may take to start
 
 [fuzz]
 # Switch off the faults that it never claimed to survive.
+# A restart with an empty state folder (controller-wipe) is off unless you give it a weight.
 # weights = { drop = 0, host-move = 0 }
 # Commands for the fuzzer to run now and then, such as a reload.
 # commands = [["sh", "-c", "kill -HUP {pid}"]]

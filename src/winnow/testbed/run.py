@@ -12,6 +12,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from winnow.testbed import inputs
+from winnow.testbed.errors import FloodError, StartError
 from winnow.testbed.installs import install
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
@@ -31,6 +32,7 @@ from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation, fault_made_by
 
+_WARNINGS_IN_AN_ERROR = 5
 _NEVER = 2**31 - 1
 
 
@@ -160,7 +162,7 @@ class Run:
             quiet_s=self.quiet_s,
             violation=self.violation,
             unjudged=self._unjudged,
-            warnings=(*testbed.recording.warnings, *testbed.network.warnings),
+            warnings=testbed.warnings,
             log_tails=tuple(machine.log_tail for machine in testbed.machines),
         )
 
@@ -201,7 +203,18 @@ def open_run(
         testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
         # Only now, so that building the testbed can still set off a collection of earlier runs.
         resources.enter_context(_without_full_collections())
-        yield Run(header, testbed, writer, quiet_s)
+        try:
+            yield Run(header, testbed, writer, quiet_s)
+        except FloodError as error:
+            logs = (
+                f"The end of replica {each.number}'s log:\n{each.log_tail}"
+                for each in testbed.machines
+            )
+            raise FloodError("\n".join([str(error), *logs])) from error
+        except StartError as error:
+            # A wrong framing or a failed handshake is often why, and no log may tell of it.
+            warnings = [f"Warning: {each}" for each in testbed.warnings[:_WARNINGS_IN_AN_ERROR]]
+            raise StartError("\n".join([*warnings, str(error)])) from error
 
 
 @contextmanager

@@ -155,6 +155,8 @@ def _is_judged(testbed: Testbed) -> bool:
 
 
 def _lacks_master(testbed: Testbed) -> bool:
+    if testbed.target.openflow.own_switches:
+        return False  # their roles cannot be seen
     master = testbed.network.leading_replica()
     return testbed.has_majority() and (master is None or not testbed.is_healthy(master))
 
@@ -165,7 +167,8 @@ def _why_unconnected(testbed: Testbed) -> str:
         for member in testbed.supervisor.unready():
             return f"{member} was not ready: {member.why_unready}"
         return "the switches could not stay connected to a majority of the replicas"
-    if not any(port.has_spoken for port in testbed.control_ports):
+    has_spoken = any(port.has_spoken for port in testbed.control_ports)
+    if not (has_spoken or testbed.target.openflow.own_switches):
         return "the controller has said nothing in OpenFlow 1.3"
     return ""
 

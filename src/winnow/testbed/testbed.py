@@ -27,6 +27,7 @@ from winnow.testbed.recording import Recording
 from winnow.testbed.spinning import SpinWatch
 from winnow.testbed.switch_processes import make_network
 from winnow.testbed.workspace import Workspace
+from winnow.trace.errors import BadInputError
 from winnow.trace.layout import Layout
 from winnow.trace.processes import keys_of
 from winnow.trace.target import Target
@@ -52,6 +53,8 @@ class Testbed:
         recording: Recording,
         resources: ExitStack,
     ) -> None:
+        if target.openflow.own_switches and topology.switches:
+            raise BadInputError("this target brings its own switches (use --topology none)")
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         self.target = target
@@ -306,6 +309,10 @@ class Testbed:
                     f"`prepare` {run.ending} for {member}. The end of its output:\n"
                     + "\n".join(run.tail)
                 )
+
+    @property
+    def warnings(self) -> tuple[str, ...]:
+        return (*self.recording.warnings, *self.proxy.complaints(), *self.network.warnings)
 
     def stop(self) -> None:
         self.poller.urgent.clear()  # what the replicas say from now on is no part of the run

@@ -56,6 +56,8 @@ class ChannelSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
 
 class OpenFlowSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     tls: bool | TlsKeys = False  # the keys are the switches'
+    # Its switches are among its own processes, so it has no use for Winnow's.
+    own_switches: bool = False
 
 
 class Readiness(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

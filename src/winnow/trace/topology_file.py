@@ -15,10 +15,13 @@ from winnow.trace.topology import Host, Topology
 
 MAX_PORT = 0xFFFFFF00  # OFPP_MAX
 MAX_DATAPATH_ID = 2**64 - 1
+NO_TOPOLOGY = "none"  # for a target that brings its own switches
 
 
 def load_topology(spec: str) -> Topology:
     """From a file's path, or from a generator such as `fat-tree:400`."""
+    if spec == NO_TOPOLOGY:
+        return Topology(switches=())
     path = Path(spec)
     if not path.exists() and (spec in GENERATORS or re.match(r"[\w-]+:", spec)):
         return generate(spec)

@@ -72,6 +72,9 @@ class Proxy:
             relay.reset()
         return bool(relays)
 
+    def complaints(self) -> list[str]:
+        return sorted({relay.complaint for relay in self._relays} - {""})
+
     def tend(self) -> None:
         if not all([relay.tend() for relay in self._relays]):  # noqa: C419 (each must be tended)
             self._relays = [relay for relay in self._relays if relay.is_open]

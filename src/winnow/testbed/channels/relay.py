@@ -20,6 +20,7 @@ from winnow.trace.events import Route
 from winnow.trace.processes import ChannelSpec
 
 MAX_MESSAGE_BYTES = 16 << 20
+_STUCK_AFTER_S = 1.0  # over loopback, no message takes that long to write
 
 
 class _Flow:
@@ -37,20 +38,29 @@ class _Flow:
         self._exchange = exchange
         self._on_misfit = on_misfit
         self._unframed = b""
+        self._waiting_since_us = 0  # for the rest of a message
         self.sender_is_done = False
         self.receiver_was_told = False
 
     def read(self, data: bytes) -> None:
+        if not self._unframed:
+            self._waiting_since_us = self._exchange.now_us
         self._unframed += data
         try:
             pieces, self._unframed = self._split(self._unframed)
         except FramingError as error:
             return self._on_misfit(str(error))
         for piece in pieces:
+            self._waiting_since_us = self._exchange.now_us
             self._exchange.send(self.channel, piece.data, label=piece.label)
         if len(self._unframed) > MAX_MESSAGE_BYTES:
             self._on_misfit(f"over {MAX_MESSAGE_BYTES:,} bytes make no whole message")
         return None
+
+    @property
+    def is_stuck(self) -> bool:
+        waited_us = self._exchange.now_us - self._waiting_since_us
+        return bool(self._unframed) and waited_us > _STUCK_AFTER_S * 1e6
 
     def stop_framing(self) -> None:
         self._split = split_opaque
@@ -121,6 +131,17 @@ class Relay:
         for flow in self._flows:
             flow.channel.reset = self.reset  # its pieces are no longer whole messages
             flow.stop_framing()
+
+    @property
+    def complaint(self) -> str:
+        """With the wrong framing, bytes wait for an end that never comes."""
+        if not (self.is_open and any(flow.is_stuck for flow in self._flows)):
+            return ""
+        return (
+            f'what was sent on port "{self._port_name}" makes no whole message, and has not been '
+            f'passed on; is `framing = "{self._spec.framing}"` right? With "opaque", '
+            "`winnow check` suggests one"
+        )
 
     def tend(self) -> bool:
         """Carries on with connecting or closing. False once it is closed."""

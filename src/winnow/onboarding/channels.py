@@ -1,0 +1,68 @@
+"""What a checkup finds out about the connections between a target's processes."""
+
+import os
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import Struct
+
+from winnow.onboarding.sniffing import as_toml, is_tls, suggest_framing
+from winnow.testbed.testbed import Testbed
+from winnow.trace.events import Message, Trace
+from winnow.trace.layout import Layout
+
+_ESTABLISHED = "01"
+
+
+class ChannelReport(Struct, frozen=True):
+    port: str
+    framing: str
+    messages: int
+    is_encrypted: bool  # to Winnow, which was given no keys
+    suggestion: str  # keys of the target file, if it has no framing and one would fit
+
+
+def channel_reports(trace: Trace) -> list[ChannelReport]:
+    messages = [each for each in trace.records if isinstance(each, Message)]
+    reports = []
+    for port, spec in Layout(trace.header.target).channels.items():
+        reads = [each for each in messages if each.route and each.route.channel == port]
+        is_encrypted = not spec.tls and is_tls(reads)
+        fitting = suggest_framing(reads) if spec.framing == "opaque" and not is_encrypted else None
+        suggestion = as_toml(fitting) if fitting else ""
+        reports.append(ChannelReport(port, spec.framing, len(reads), is_encrypted, suggestion))
+    return reports
+
+
+def unseen_connections(testbed: Testbed) -> list[str]:
+    """Pairs of processes that have a TCP connection just now, with no Winnow in between."""
+    owners = {
+        inode: member.id
+        for member in testbed.supervisor.members
+        for pid in member.pids()
+        for inode in _sockets_of(pid)
+    }
+    ends = {ports: owners[inode] for ports, inode in _tcp_connections() if inode in owners}
+    pairs = {
+        tuple(sorted((owner.name, other.name)))
+        for (near, far), owner in ends.items()
+        if (other := ends.get((far, near), owner)) != owner
+    }
+    return sorted(f"{one} and {other}" for one, other in pairs)
+
+
+def _sockets_of(pid: int) -> Iterator[str]:
+    with suppress(OSError):
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(OSError):
+                yield os.fspath(descriptor.readlink()).removeprefix("socket:[").rstrip("]")
+
+
+def _tcp_connections() -> Iterator[tuple[tuple[str, str], str]]:
+    """The near and the far port of each, and its inode. See proc_net(5)."""
+    for table in ("/proc/net/tcp", "/proc/net/tcp6"):
+        with suppress(OSError):
+            for row in map(str.split, Path(table).read_text().splitlines()[1:]):
+                if row[3] == _ESTABLISHED:
+                    yield (row[1].partition(":")[2], row[2].partition(":")[2]), row[9]

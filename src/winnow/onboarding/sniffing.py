@@ -1,0 +1,96 @@
+"""Suggests a framing for a port, from what was recorded on it without one. No I/O.
+
+Without a framing, each recorded message is what one read returned. Programs mostly write whole
+messages, so the right framing is one that parses every connection, and whose messages end where the
+reads did:
+
+    reads                    00 03 a b c | 00 01 d 00 02 e f
+    length of 2 bytes        00 03 a b c | 00 01 d | 00 02 e f      both reads end with a message
+    length of 1 byte         00 | 03 a b c | 00 | 01 d | ...        so they do here, so wider wins
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import product
+
+import msgspec
+
+from winnow.testbed.channels.framing import FRAMINGS
+from winnow.testbed.channels.pieces import FramingError
+from winnow.trace.events import Message
+from winnow.trace.processes import ChannelSpec
+from winnow.trace.shapes import is_text
+
+_READS_SAMPLED = 400
+_LEAST_READS = 4  # to believe in a length field, which random bytes can pass for once or twice
+_ALIGNED_SHARE = 0.8
+_WIDTHS = (8, 4, 3, 2, 1)
+_OFFSETS = range(13)
+_MOST_UNCOUNTED = 24
+_TLS_HANDSHAKE = b"\x16\x03"
+
+
+def is_tls(reads: Sequence[Message]) -> bool:
+    return bool(reads) and reads[0].data.startswith(_TLS_HANDSHAKE)
+
+
+def suggest_framing(reads: Sequence[Message]) -> ChannelSpec | None:
+    """`reads` are all that went to and from one port, from the start of the run."""
+    sample = reads[:_READS_SAMPLED]
+    return next((spec for spec in _candidates(sample) if _fits(spec, sample)), None)
+
+
+def as_toml(spec: ChannelSpec) -> str:
+    """The keys that differ from their defaults, as in 'framing = "length", width = 2'."""
+    fields = msgspec.to_builtins(spec).items()
+    return ", ".join(f"{key} = {msgspec.json.encode(value).decode()}" for key, value in fields)
+
+
+def _candidates(reads: Sequence[Message]) -> Iterator[ChannelSpec]:
+    """Those that are hardest to fit by chance come first."""
+    if not reads:
+        return
+    yield from (ChannelSpec("http2"), ChannelSpec("http1"))
+    if all(is_text(each.data) for each in reads):
+        # JSON that is spread over several lines must not be cut at each of them.
+        lines, values = (_count(ChannelSpec(name), reads) for name in ("lines", "json"))
+        yield ChannelSpec("json" if values and values != lines else "lines")
+    yield ChannelSpec("json")
+    if len(reads) < _LEAST_READS:
+        return
+    yield ChannelSpec("u32")
+    # If all messages are as long, any constant byte plus the right number would pass for a length.
+    others = range(1, _MOST_UNCOUNTED) if len({len(each.data) for each in reads}) > 2 else ()
+    for uncounted in (None, 0, *others):
+        for width, offset, is_big in product(_WIDTHS, _OFFSETS, (True, False)):
+            yield ChannelSpec("length", offset, width, "big" if is_big else "little", uncounted)
+
+
+def _fits(spec: ChannelSpec, reads: Sequence[Message]) -> bool:
+    return _count(spec, reads) > 0
+
+
+def _count(spec: ChannelSpec, reads: Sequence[Message]) -> int:
+    """How many messages the framing finds. 0 if it does not fit."""
+    messages, ragged = 0, 0
+    try:
+        for found, is_aligned in _split(spec, reads):
+            messages += found
+            ragged += not is_aligned
+            if ragged > (1 - _ALIGNED_SHARE) * len(reads):
+                return 0
+    except FramingError:
+        return 0
+    return messages
+
+
+def _split(spec: ChannelSpec, reads: Iterable[Message]) -> Iterator[tuple[int, bool]]:
+    """For each read, how many messages it completes, and whether it ends with one."""
+    splitters = {}
+    rests: dict[tuple[int, bool], bytes] = {}
+    for read in reads:
+        assert read.route
+        connection, is_reply = way = read.route.connection, read.route.is_reply
+        if connection not in splitters:
+            splitters[connection] = FRAMINGS[spec.framing](spec)
+        pieces, rests[way] = splitters[connection][is_reply](rests.get(way, b"") + read.data)
+        yield len(pieces), not rests[way]

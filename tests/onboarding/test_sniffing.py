@@ -1,0 +1,40 @@
+import random
+import struct
+from collections.abc import Callable
+
+import pytest
+
+from winnow.onboarding.sniffing import as_toml, suggest_framing
+from winnow.trace.events import NO_CAUSE, Fate, Message, Route
+
+WRITERS: dict[str, Callable[[bytes], bytes]] = {
+    'framing = "lines"': lambda body: b'{"data": "%s"}\n' % body.hex().encode(),
+    'framing = "json"': lambda body: b'{\n "data": "%s"\n}\n' % body.hex().encode(),
+    'framing = "u32"': lambda body: struct.pack(">I", len(body)) + body,
+    'framing = "length", width = 2, byte_order = "little"': (
+        lambda body: struct.pack("<H", len(body)) + body
+    ),
+    'framing = "length", offset = 2, width = 2, uncounted = 0': (
+        lambda body: struct.pack(">BBH", 4, 14, len(body) + 4) + body
+    ),
+    'framing = "length", offset = 1, uncounted = 9': (
+        lambda body: struct.pack(">BII", 7, len(body), 0xCAFE0001) + body
+    ),
+    'framing = "http1"': (
+        lambda body: b"PUT / HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n" % len(body) + body
+    ),
+    "": lambda body: body,
+}
+
+
+@pytest.mark.parametrize("expected", WRITERS)
+def test_the_framing_that_wrote_a_stream_is_the_one_suggested(expected: str) -> None:
+    chance = random.Random(1)
+    route = Route("peer", "controller", "controller", 0, False)
+    reads = []
+    for _ in range(30):
+        bodies = [chance.randbytes(chance.randint(1, 300)) for _ in range(chance.choice((1, 1, 3)))]
+        data = b"".join(map(WRITERS[expected], bodies))
+        reads.append(Message(0, ~0, ~1, data, NO_CAUSE, Fate.DELIVERED, route))
+    suggestion = suggest_framing(reads)
+    assert (as_toml(suggestion) if suggestion else "") == expected
