@@ -10,6 +10,7 @@ coordinator.json needs a webhook with a secret, at a free port of the clients' m
 """
 
 import argparse
+import json
 import random
 import subprocess
 import sys
@@ -41,6 +42,8 @@ def serve(role: str, name: str, config: Path, disk: Disk, notes: Path) -> None:
     if role == "worker":
         _STARTS.touch()
         _STARTS.chmod(0o666)
+        settings = json.loads((config / "worker.json").read_text()) | {"writable": [str(_STARTS)]}
+        (config / "worker.json").write_text(json.dumps(settings))
         for followed in (disk.folder / "replays.jsonl", _STARTS):
             _follow(followed, notes / f"{name}.{followed.name}")
     with (notes / f"{name}.log").open("ab") as log:

@@ -76,6 +76,7 @@ class Lab:
         self.groups = [self.stores[first : first + 5] for first in range(0, 5 * groups, 5)]
         self.coordinators = self._add("coordinator", 3)
         self.workers = self._add("worker", workers)
+        self.starts = folder.resolve() / "tripwire-starts"  # where controllers note each start
         self._configure()
         self.access = read_access(folder / "config")
 
@@ -176,6 +177,9 @@ class Lab:
         host = network.gateway_of(1) if self.is_isolated else "127.0.0.1"
         webhook = {"url": f"http://{host}:{port + _PORTS - 1}/", "secret": secrets.token_hex()}
         _add_setting(config / "coordinator.json", "webhook", webhook)
+        self.starts.touch()
+        self.starts.chmod(0o666)
+        _add_setting(config / "worker.json", "writable", [str(self.starts)])
 
 
 def _add_setting(path: Path, key: str, value: object) -> None:

@@ -1,6 +1,5 @@
 """One run, from an empty folder to a history."""
 
-import tempfile
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -16,17 +15,13 @@ _OUTBOX_PATIENCE_S = 60
 
 def run(lab: Lab, mix: Mix, seed: int, rounds: Iterable[str]) -> None:
     recorder = Recorder(lab.folder / FILE_NAME)
-    # Of all that the sandbox lets a controller write to, only /tmp outlasts it.
-    with tempfile.NamedTemporaryFile(dir="/tmp", prefix="tripwire-starts-") as starts_file:
-        starts = Path(starts_file.name)
-        starts.chmod(0o666)
-        load = Load(lab.access, recorder, mix, seed, starts)
-        try:
-            with load.receiver.listening(), lab.running(recorder):
-                _strike_under_load(lab, load, recorder, seed, rounds)
-                _audit(lab, load, recorder, starts)
-        finally:
-            recorder.close()
+    load = Load(lab.access, recorder, mix, seed, lab.starts)
+    try:
+        with load.receiver.listening(), lab.running(recorder):
+            _strike_under_load(lab, load, recorder, seed, rounds)
+            _audit(lab, load, recorder, lab.starts)
+    finally:
+        recorder.close()
 
 
 def _strike_under_load(

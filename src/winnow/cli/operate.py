@@ -260,11 +260,24 @@ def _describe(farm: "LocalFarm") -> dict[str, object]:
 def _announce(farm: "LocalFarm", as_json: bool) -> None:
     described = _describe(farm)
     workers = sum(node.role == "worker" for node in farm.nodes())
+    if workers and (warning := _sandbox_warning(farm)):
+        note(f"Warning: {warning}. Install bubblewrap, and allow user namespaces.")
     note(f"The farm in {farm.folder} is up, with {counted(workers, 'worker')}.")
     if as_json:
         print_json(described)
     else:
         say(f"export WINNOW_URL={described['url']}\nexport WINNOW_TOKEN={described['token']}")
+
+
+def _sandbox_warning(farm: "LocalFarm") -> str:
+    import tempfile
+
+    from winnow.farm.operate.configure import WORKER_FILE
+    from winnow.farm.worker.sandbox import sandbox_for
+
+    with tempfile.TemporaryDirectory() as folder:
+        config_path = farm.config_folder / WORKER_FILE
+        return sandbox_for(farm.config().worker, config_path, Path(folder)).warning
 
 
 def _wait_while_running(farm: "LocalFarm") -> None:

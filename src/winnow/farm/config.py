@@ -116,7 +116,10 @@ class CoordinatorConfig(Section, frozen=True):
 class WorkerConfig(Section, frozen=True):
     access: Access
     sandbox: str = "auto"
-    hide: tuple[str, ...] = ()  # folders with secrets, which controllers must not see
+    # What controllers see besides the system's programs, and what they must not see even in those.
+    readable: tuple[str, ...] = ()
+    writable: tuple[str, ...] = ()
+    hide: tuple[str, ...] = ()
     # Whether to run a target's `install` command, which needs the network. See docs/farm.md.
     may_install: bool = False
 

@@ -1,7 +1,9 @@
 import os
 import shutil
+import socket
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -64,3 +66,44 @@ def test_a_user_who_may_not_run_winnow_s_python_is_no_sandbox(
     monkeypatch.setattr(sys, "executable", str(out_of_reach))
     monkeypatch.setenv("PYTHONPATH", str(Path(winnow.__file__).parents[1]))
     assert Sandbox("user:nobody", (), tmp_path / "worker").flaw()
+
+
+@pytest.mark.parametrize("kind", ["bubblewrap", "unshare"])
+def test_a_controller_has_only_the_systems_files_and_those_declared(
+    kind: str, secret: Path, tmp_path: Path
+) -> None:
+    with (
+        tempfile.TemporaryDirectory(dir="/tmp") as temporary,
+        tempfile.NamedTemporaryFile("w", dir=Path.home()) as at_home,
+        socket.create_server(f"{temporary}/admin", family=socket.AF_UNIX),
+        socket.create_server(("127.0.0.1", 0)) as service,
+    ):
+        (tmp_path / "link").symlink_to(secret.parent)
+        secret.with_name("manual").write_text("declared\n")
+        sandbox = Sandbox(kind, (secret,), tmp_path / "worker", readable=(tmp_path / "link",))
+        assert sandbox.flaw() is None
+        connect = "import socket, sys; socket.socket(socket.AF_UNIX).connect(sys.argv[1])"
+        attack = f"""
+            mkdir -p {temporary}; touch {temporary}/planted
+            {sys.executable} -c "{connect}" {temporary}/admin && echo socket
+            echo > /dev/tcp/127.0.0.1/{service.getsockname()[1]} && echo network
+            ls {at_home.name} /etc/shadow /run /sys/class/net
+            touch /planted && echo root
+            touch {tmp_path}/link/planted && echo written
+            cat {tmp_path}/link/worker.json {tmp_path}/link/manual
+        """
+        scratch = sandbox.make_scratch()
+        command = sandbox.command(scratch, ["bash", "-c", attack])
+        ran = subprocess.run(command, env=sandbox.environment(scratch), capture_output=True)
+        assert ran.stdout == b"declared\n"
+        assert not Path(temporary, "planted").exists()
+
+
+def test_with_no_sandbox_a_worker_runs_only_if_its_operator_says_so(
+    secret: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("PATH", str(tmp_path))  # so none of the programs is found
+    with pytest.raises(BadInputError, match="does not work"):
+        choose_sandbox("auto", [secret], tmp_path / "worker")
+    for wanted in ("none", "if-possible"):
+        assert "NO SANDBOX" in choose_sandbox(wanted, [secret], tmp_path / "worker").warning

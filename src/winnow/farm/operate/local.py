@@ -97,7 +97,10 @@ class LocalFarm:
                 first_port=ports.claim_block(self.config_folder),
                 tls=tls,
             )
-            worker = structs.replace(farm.worker, hide=(str(self.folder),), may_install=True)
+            # It listens on loopback, so whoever submits can run programs here anyway.
+            worker = structs.replace(
+                farm.worker, sandbox="if-possible", hide=(str(self.folder),), may_install=True
+            )
             configure.save_farm(structs.replace(farm, worker=worker), self.config_folder)
 
     def folder_of(self, name: str) -> Path:

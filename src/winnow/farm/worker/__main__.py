@@ -15,7 +15,7 @@ from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.node import Worker
 from winnow.farm.worker.performer import SandboxedPerformer
-from winnow.farm.worker.sandbox import Sandbox, choose_sandbox
+from winnow.farm.worker.sandbox import Sandbox, sandbox_for
 from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
@@ -30,6 +30,8 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             raise BadInputError(f"{folder}: another worker uses it (give each its own)") from None
         shutil.rmtree(folder / "scratch", ignore_errors=True)
         sandbox = await _wait_for_sandbox(config, config_path, folder)
+        if sandbox.warning:
+            logger.warning(sandbox.warning)
         async with connect(config.access, folder) as storage:
             worker = Worker(new_session(name), storage.bus, random.Random())
             logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
@@ -49,7 +51,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
 async def _wait_for_sandbox(config: WorkerConfig, config_path: Path, folder: Path) -> Sandbox:
     while True:
         try:
-            return choose_sandbox(config.sandbox, [config_path, *map(Path, config.hide)], folder)
+            return sandbox_for(config, config_path, folder)
         except OSError as error:
             logger.warning("this worker must wait: %s", error)
             await asyncio.sleep(5)

@@ -1,6 +1,7 @@
 """Gives a worker the software that a target needs, which a replay cannot fetch for itself."""
 
 import asyncio
+import dataclasses
 import os
 import shutil
 from collections.abc import Mapping, Sequence
@@ -64,6 +65,9 @@ class Installer:
     def _install(self, target: Target) -> None:
         sandbox, scratch = self._sandbox, self._sandbox.make_scratch()
         env = {name: os.environ[name] for name in os.environ if name.upper().startswith(_PASSED_ON)}
+        # Such as a folder of wheels, or a file of certificates.
+        named = (Path(word) for value in env.values() for word in value.split() if word[0] == "/")
+        sandbox = dataclasses.replace(sandbox, readable=(*sandbox.readable, *named))
 
         def confine(folder: Path, words: Sequence[str]) -> tuple[list[str], Mapping[str, str]]:
             sandbox.hand_over(folder)

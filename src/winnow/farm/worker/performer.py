@@ -31,7 +31,7 @@ from winnow.farm.worker.disk import BlobCache, Outbox, ReplayLog
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.node import Permit
-from winnow.farm.worker.sandbox import Sandbox
+from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.farm.worker.spare import Spare
 from winnow.fixes.comparable import comparable_build
 from winnow.report.shape import MAX_SHAPE_LENGTH
@@ -46,6 +46,10 @@ MAX_EXPLANATION_BYTES = 2**20
 MAX_REASON_LENGTH = 2000
 SAVE_PATIENCE_S = 20.0
 ROOM_CHECK_S = 0.25
+_HIDDEN_FILES_ADVICE = (
+    "(Workers show a controller only its own files and the system's. "
+    "List others in the target's `files`, or under `readable` in worker.json.)"
+)
 
 
 class SandboxedPerformer:
@@ -92,7 +96,10 @@ class SandboxedPerformer:
                     return await self._fuzz(task, task.work)
         except (BadInputError, ChildFailedError) as error:
             self._sandbox.require_room()
-            return Failed(str(error)[-MAX_REASON_LENGTH:], "task")
+            reason = str(error)
+            if self._sandbox.kind in TIGHT and "No such file or directory" in reason:
+                reason += f"\n{_HIDDEN_FILES_ADVICE}"
+            return Failed(reason[-MAX_REASON_LENGTH:], "task")
 
     async def close(self) -> None:
         booth, self._booth = self._booth, None

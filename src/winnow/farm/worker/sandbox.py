@@ -1,7 +1,6 @@
-"""Starts a command where it cannot read the farm's secrets. See docs/farm.md."""
+"""Starts a command where it has neither the machine's files nor its network. See docs/farm.md."""
 
 import errno
-import logging
 import os
 import pwd
 import shutil
@@ -12,19 +11,19 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-import winnow
+from winnow.farm.config import WorkerConfig
 from winnow.farm.worker import confine
+from winnow.farm.worker.mounts import SCRATCH_INSIDE, Mounts, python_paths, system_paths
 from winnow.trace.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.errors import BadInputError
 
-logger = logging.getLogger(__name__)
-
 LEAST_FREE_BYTES = 16 * 2**20
 
-_AUTOMATIC = ("bubblewrap", "unshare", "user:nobody")
+# The kinds that hide the machine's files and its network.
+TIGHT = ("bubblewrap", "unshare")
+_TRIED_FOR = {"auto": TIGHT, "if-possible": (*TIGHT, "user:nobody", "none")}
+_OTHER_ROLES_FILES = ("coordinator.json", "store.json", "authority.key")
 _PASSED_ON = ("PATH", "LANG", "LC_ALL", "TZ", "PYTHONPATH", "LD_LIBRARY_PATH")
-# Short, since a controller may put a Unix socket in its folder.
-_SCRATCH_INSIDE = "/var/tmp"
 
 
 @dataclass(frozen=True)
@@ -32,6 +31,15 @@ class Sandbox:
     kind: str
     secrets: tuple[Path, ...]
     folder: Path  # the worker's own
+    readable: tuple[Path, ...] = ()
+    writable: tuple[Path, ...] = ()
+
+    @property
+    def warning(self) -> str:
+        if self.kind in TIGHT:
+            return ""
+        files = "every file of the worker's" if self.kind == "none" else "all that anyone may read"
+        return f"NO SANDBOX ({self.kind}): a controller can use the network, and read {files}"
 
     def require_room(self) -> None:
         for folder in (self.folder, tempfile.gettempdir()):
@@ -53,7 +61,7 @@ class Sandbox:
             shutil.chown(folder, self.kind.removeprefix("user:"))
 
     def environment(self, scratch: Path) -> dict[str, str]:
-        home = _SCRATCH_INSIDE if self.kind in ("bubblewrap", "unshare") else str(scratch)
+        home = SCRATCH_INSIDE if self.kind in TIGHT else str(scratch)
         passed_on = {name: os.environ[name] for name in _PASSED_ON if name in os.environ}
         return passed_on | {"HOME": home, "TMPDIR": home, INSTALLS_VARIABLE: str(installs_folder())}
 
@@ -61,14 +69,14 @@ class Sandbox:
         self, scratch: Path, inner: Sequence[str], filling: Path | None = None
     ) -> list[str]:
         """An install, which is `filling` a folder, may write there and use the network."""
-        mounts = self._mounts(scratch, filling)
+        mounts = self._mounts(scratch, filling) if self.kind in TIGHT else []
         if self.kind == "bubblewrap":
             walls = "--unshare-all --unshare-user --die-with-parent --cap-drop ALL --chdir /"
             walls += " --share-net" if filling else ""
-            base = "--ro-bind / / --dev /dev --proc /proc"
-            return ["bwrap", *walls.split(), *base.split(), *mounts, "--", *inner]
+            walls += " --dev /dev --proc /proc"
+            return ["bwrap", *walls.split(), *mounts, "--remount-ro", "/", "--", *inner]
         if self.kind == "unshare":
-            walls = "--user --map-root-user --mount --pid --ipc --fork --kill-child"
+            walls = "--user --map-root-user --mount --pid --ipc --uts --fork --kill-child"
             walls += "" if filling else " --net"
             setup = [sys.executable, "-I", "-S", confine.__file__, *mounts]
             return ["unshare", *walls.split(), *setup, "--", *inner]
@@ -79,26 +87,15 @@ class Sandbox:
         return list(inner)
 
     def _mounts(self, scratch: Path, filling: Path | None) -> list[str]:
-        """In bubblewrap's words, the outermost first. The rest is there, read-only."""
-        mounts = {
-            "/tmp": ["--bind", "/tmp"],
-            "/run": ["--tmpfs"],
-            _SCRATCH_INSIDE: ["--bind", str(scratch)],
-        }
-        for code in (sys.base_prefix, sys.prefix, Path(winnow.__file__).parent):
-            path = str(Path(code).resolve())
-            mounts[path] = ["--ro-bind", path]
-        if installs_folder().is_dir():
-            mounts[str(installs_folder())] = ["--ro-bind", str(installs_folder())]
-        if filling:
-            mounts[str(filling)] = ["--bind", str(filling)]
-            # The resolver's configuration is often a link into /run, which is hidden.
-            if (resolver := Path("/etc/resolv.conf").resolve()).is_file():
-                mounts[str(resolver)] = ["--ro-bind", str(resolver)]
+        mounts = Mounts(scratch)
+        system = system_paths(for_an_install=filling is not None)
+        for path in (*system, *python_paths(), installs_folder(), *self.readable):
+            mounts.show(path)
+        for path in (*self.writable, *filter(None, [filling])):
+            mounts.show(path, is_writable=True)
         for secret in (self.folder, *self.secrets):
-            if secret.exists():
-                mounts[str(secret)] = ["--tmpfs"] if secret.is_dir() else ["--ro-bind", os.devnull]
-        return [word for path in sorted(mounts, key=len) for word in (*mounts[path], path)]
+            mounts.hide(secret)
+        return mounts.words()
 
     def flaw(self) -> str | None:
         """Tries it out: it must run Winnow, and must keep the secrets."""
@@ -128,22 +125,36 @@ for path in sys.argv[1:]:
 """
 
 
-def choose_sandbox(wanted: str, secrets: Sequence[Path], folder: Path) -> Sandbox:
-    if wanted not in ("auto", "bubblewrap", "unshare", "none") and not wanted.startswith("user:"):
-        raise BadInputError(f"sandbox {wanted!r}: use auto, bubblewrap, unshare, user:NAME or none")
+def sandbox_for(config: WorkerConfig, config_path: Path, folder: Path) -> Sandbox:
+    # The other roles' files, with their tokens and keys, are often kept beside the worker's.
+    neighbours = map(config_path.with_name, _OTHER_ROLES_FILES)
+    secrets = [config_path, *neighbours, *map(Path, config.hide)]
+    readable, writable = list(map(Path, config.readable)), list(map(Path, config.writable))
+    return choose_sandbox(config.sandbox, secrets, folder, readable, writable)
+
+
+def choose_sandbox(
+    wanted: str,
+    secrets: Sequence[Path],
+    folder: Path,
+    readable: Sequence[Path] = (),
+    writable: Sequence[Path] = (),
+) -> Sandbox:
+    """Raises BadInputError unless what is wanted works. It settles for less only if told to."""
+    if wanted not in (*_TRIED_FOR, *TIGHT, "none") and not wanted.startswith("user:"):
+        raise BadInputError(
+            f"sandbox {wanted!r}: use auto, bubblewrap, unshare, user:NAME, none or if-possible"
+        )
     resolved = tuple(path.resolve() for path in secrets)
     flaws = []
-    for kind in _AUTOMATIC if wanted == "auto" else (wanted,):
-        sandbox = Sandbox(kind, resolved, folder.resolve())
+    for kind in _TRIED_FOR.get(wanted, (wanted,)):
+        sandbox = Sandbox(kind, resolved, folder.resolve(), tuple(readable), tuple(writable))
         if (flaw := sandbox.flaw()) is None:
             return sandbox
         sandbox.require_room()  # a full disk is no reason to settle for less
         flaws.append(f"{kind}: {flaw}")
-    if wanted != "auto":
-        raise BadInputError(f"the sandbox does not work on this machine: {flaws[0]}")
-    logger.warning(
-        "NO SANDBOX works here, so controllers can read this worker's credential (%s). "
-        "Install bubblewrap; or name a sandbox in the configuration, to refuse to run without it.",
-        "; ".join(flaws),
+    raise BadInputError(
+        f"the sandbox does not work on this machine ({'; '.join(flaws)}). Install bubblewrap and "
+        'allow user namespaces; or set "sandbox": "none" in the configuration, if all who may '
+        "submit may also read this worker's files and use its network"
     )
-    return Sandbox("none", resolved, folder.resolve())

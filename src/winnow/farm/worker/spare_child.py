@@ -7,7 +7,9 @@ does the imports, and the main thread, from which the controllers inherit, stays
 import importlib
 import os
 import threading
+import time
 from contextlib import suppress
+from pathlib import Path
 
 _CHILD = "winnow.farm.worker.child"
 
@@ -22,4 +24,7 @@ if __name__ == "__main__":
     importer = threading.Thread(target=_import_humbly)
     importer.start()
     importer.join()
+    # `join` returns a moment before the kernel's thread has ended.
+    while Path(f"/proc/self/task/{importer.native_id}").exists():
+        time.sleep(0.001)
     importlib.import_module(_CHILD).main()

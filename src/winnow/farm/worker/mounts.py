@@ -1,0 +1,102 @@
+"""What a sandboxed controller sees of the machine's files: nothing that is not listed here.
+
+A list of what to hide is never complete, so the sandbox starts from an empty root. The result is in
+bubblewrap's words, which confine.py takes too:
+
+    --ro-bind /usr /usr  --symlink usr/bin /bin  --bind SCRATCH /tmp  --tmpfs /usr/local/secrets
+"""
+
+import functools
+import os
+import subprocess
+import sys
+from collections.abc import Iterable
+from pathlib import Path
+
+import winnow
+
+# Short, since a controller may put a Unix socket in its folder.
+SCRATCH_INSIDE = "/var/tmp"
+
+_PROGRAMS = ("usr", "bin", "sbin", "lib", "lib32", "lib64", "libx32", "nix/store")
+# Runtimes size their thread pools and heaps by these.
+_HARDWARE = ("sys/devices/system/cpu", "sys/devices/system/node", "sys/kernel/mm", "sys/fs/cgroup")
+# The rest of /etc is where passwords and keys are kept.
+_SETTINGS = """
+    alternatives ld.so.cache ld.so.conf ld.so.conf.d passwd group nsswitch.conf hosts host.conf
+    gai.conf protocols services localtime timezone os-release debian_version mime.types
+    ssl/certs ssl/openssl.cnf pki/ca-trust pki/tls/certs crypto-policies java* python3* perl
+"""
+_FOR_INSTALLS = ("etc/resolv.conf", "etc/pip.conf", "etc/npmrc", "etc/uv")
+_MOST_LINKS = 40  # in one path, as in the kernel
+
+
+class Mounts:
+    def __init__(self, scratch: Path) -> None:
+        self._by_place: dict[Path, list[str]] = {
+            Path(place): ["--bind", str(scratch)] for place in ("/tmp", SCRATCH_INSIDE)
+        }
+        self._shown: list[Path] = []
+
+    def show(self, path: Path, *, is_writable: bool = False) -> None:
+        """With the links that lead to it, since a program knows it by that name."""
+        if not path.exists():
+            return
+        for link in _links_on_the_way(path.absolute()):
+            self._by_place[link] = ["--symlink", str(link.readlink())]
+        real = path.resolve()
+        if is_writable or not self._is_shown(real):
+            self._by_place[real] = ["--bind" if is_writable else "--ro-bind", str(real)]
+        self._shown.append(real)
+
+    def hide(self, path: Path) -> None:
+        """Call this last. It matters only for what lies inside a folder that is shown."""
+        if path.exists() and self._is_shown(path):
+            self._by_place[path] = ["--tmpfs"] if path.is_dir() else ["--ro-bind", os.devnull]
+            # What was asked for by name stays, even inside a hidden folder.
+            for inner in self._shown:
+                if path in inner.parents:
+                    self._by_place.setdefault(inner, ["--ro-bind", str(inner)])
+
+    def words(self) -> list[str]:
+        """The outermost first."""
+        # A link inside a folder that is shown is there already.
+        places = [
+            place
+            for place, (option, *_) in self._by_place.items()
+            if option != "--symlink" or not self._is_shown(place)
+        ]
+        places.sort(key=lambda place: len(place.parts))
+        return [word for place in places for word in (*self._by_place[place], str(place))]
+
+    def _is_shown(self, path: Path) -> bool:
+        return any(path.is_relative_to(folder) for folder in self._shown)
+
+
+def system_paths(*, for_an_install: bool) -> list[Path]:
+    patterns = [*_PROGRAMS, *_HARDWARE, *(f"etc/{name}" for name in _SETTINGS.split())]
+    patterns += _FOR_INSTALLS if for_an_install else ()
+    return [path for pattern in patterns for path in sorted(Path("/").glob(pattern))]
+
+
+@functools.cache
+def python_paths() -> tuple[Path, ...]:
+    """Asked of a fresh Python, since this one's path may include the folder it was started in."""
+    asked = [sys.executable, "-P", "-s", "-c", "import sys; print(*sys.path, sep='\\n')"]
+    searched = subprocess.run(asked, capture_output=True, text=True).stdout.splitlines()
+    own = (sys.base_prefix, sys.prefix, *searched, *winnow.__path__, sys.executable)
+    return tuple(map(Path, own))
+
+
+def _links_on_the_way(path: Path) -> Iterable[Path]:
+    here, ahead, links = Path("/"), list(path.parts[1:]), 0
+    while ahead and links < _MOST_LINKS:
+        name = ahead.pop(0)
+        step = here.parent if name == ".." else here / name
+        if step.is_symlink():
+            yield step
+            links += 1
+            # An absolute target begins with "/", which takes `here` back to the root.
+            ahead = [*step.readlink().parts, *ahead]
+        else:
+            here = step
