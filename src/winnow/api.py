@@ -188,7 +188,7 @@ def _lines_of(
         else:
             path.write_text("".join(f"{json.dumps(dict(line))}\n" for line in scenario))
         states = [state.name for state in target.states]
-        return load_scenario(path, topology, target.replicas, states)
+        return load_scenario(path, topology, target.replicas, states, target)
 
 
 def _traced(out: PathLike | None, run: Callable[[Path], object]) -> Trace:

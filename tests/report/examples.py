@@ -53,8 +53,8 @@ def trace_of(*lines: Line, words: str = "plain", topology: str = "leaf-spine:6")
     return Trace(header, records, summary)
 
 
-def result_of(trace: Trace) -> bytes:
-    """As if all five replays had gone just like the trace."""
+def result_of(trace: Trace, last: Trace | None = None) -> bytes:
+    """As if all five replays had gone just like the trace; or the last of them like `last`."""
     violation = trace.summary.violation
     assert violation is not None
     kept = Subsequence(tuple(range(trace.summary.inputs)))
@@ -62,7 +62,9 @@ def result_of(trace: Trace) -> bytes:
     for number in range(1, 6):
         attempt = Attempt("reproduced", kept.identity(), f"{number:032}", violation=violation)
         header = replace(trace.header, run_id=attempt.run_id, made_by="replay")
-        log = replace(trace, header=header, attachments={ATTEMPT: msgpack.encode(attempt)})
+        run = last if last and number == 5 else trace
+        attachments = {**run.attachments, ATTEMPT: msgpack.encode(attempt)}
+        log = replace(run, header=header, attachments=attachments)
         attempts.append(NumberedAttempt(number, attempt))
         logs[number] = encode_trace(log)
     original = Original(trace.header.run_id, 2000, 160_000, 6, violation)

@@ -35,14 +35,10 @@ def test_a_result_is_told_drawn_and_proved_on_one_page(tmp_path: Path) -> None:
         assert "winnow replay bug.trace" in page.inner_text("#reproduce")
         assert page.locator(".sketch .link.down").count() == 1
         assert page.locator(".sketch .frame").count() == 2
-        assert "switch 3" in (page.text_content(".lanes") or "")
-
-        race = page.locator(".timeline .race rect").bounding_box()
-        assert race is not None
-        for selector in (".state.marked .diamond", ".input:has-text('Link 1-3') > rect"):
-            box = page.locator(selector).bounding_box()
-            assert box is not None
-            assert race["y"] <= box["y"] <= race["y"] + race["height"]
+        assert "s3" in page.inner_text(".lanes")
+        race = page.locator(".timeline .race").all_inner_texts()
+        assert "step 2 comes just after this" in race[0]
+        assert "Link 1-3 goes down" in race[-1]
 
 
 def test_text_from_a_controller_is_shown_and_never_run(tmp_path: Path) -> None:

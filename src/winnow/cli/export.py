@@ -102,20 +102,30 @@ def report(
         Path | None,
         typer.Option("--output", "-o", metavar="PATH", help="By default TRACE, ending in .html."),
     ] = None,
+    beside: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="TRACE", help="A run that passes, to compare with, as from `replay --logs`."
+        ),
+    ] = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Explain a bug on one HTML page, which needs no farm and loads nothing.
 
-    It has the story, the network with its broken path, a space-time diagram with the race marked,
-    and the five replays. Of a trace that has not been minimized, it shows the end.
+    It has the story, the network with its broken path, where the run parts from one that passes,
+    who wrote the entry at fault, a space-time diagram with the race marked, and the five replays.
+    Of a trace that has not been minimized, it shows the end.
     """
     from winnow.minimize.certificate import CertificateError
     from winnow.report.page.explanation import explain
     from winnow.report.page.render import page_of
     from winnow.trace.file import read_trace
 
+    passing = read_trace(beside) if beside else None
+    if passing and passing.summary.violation:
+        raise BadInputError(f"--beside {beside}: that run fails too (give one that passes)")
     try:
-        explanation = explain(read_trace(trace_path))
+        explanation = explain(read_trace(trace_path), passing)
     except CertificateError as error:
         raise BadInputError(f"{trace_path}: not certified: {error}") from error
     out = out or trace_path.with_name(f"{trace_path.stem}.html")

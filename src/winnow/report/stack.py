@@ -24,6 +24,28 @@ def stack_of(trace: Trace) -> list[str]:
     return []
 
 
+def crash_output_of(trace: Trace) -> tuple[list[str], list[str]]:
+    """The last lines of a replica that crashed: those before its error, and those that tell it."""
+    violation = trace.summary.violation
+    if violation is None or violation.invariant != "crash":
+        return [], []
+    witness, tails = violation.witnesses[0], trace.summary.log_tails
+    who, _, error = witness.text.partition(f"{witness.kind}: ")
+    error = error.strip()
+    telling = [tail for tail in tails if error and error in tail]
+    named = [tail for at, tail in enumerate(tails) if f"replica {at} " in who]
+    lines = next(
+        iter([tail for tail in named if tail in telling] or telling or named), ""
+    ).splitlines()
+    start = max(
+        (at for at, line in enumerate(lines) if error and error in line), default=len(lines)
+    )
+    # Python prints its stack above the error, indented under a heading. Most others print it below.
+    if start and lines[start - 1].startswith(" ") and lines[start:]:
+        start = max((at for at in range(start) if not lines[at].startswith(" ")), default=0)
+    return lines[:start], lines[start:]
+
+
 def _python_frames(before_error: str) -> list[str]:
     """Only the indented lines just above the error, and not those of one that it lived through."""
     lines = takewhile(lambda line: line.startswith(" "), reversed(before_error.splitlines()))

@@ -109,7 +109,7 @@ def test_the_night_leads_to_a_bug_and_its_minimal_trace(farm: Served) -> None:
         for section in ("new", "ongoing", "fixed", "unsorted"):
             expect(page.locator(f"#{section} td a")).to_have_count(1)
         page.click("#new td a")
-        expect(page.locator(".timeline .race")).to_have_count(1)
+        expect(page.locator(".timeline .input.race")).to_have_count(1)
         assert page.locator("#logs .log").count() == 5
         assert f"winnow fixed {CRASH}" in page.inner_text("#reproduce")
         with page.expect_download() as download:

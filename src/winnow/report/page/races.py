@@ -1,11 +1,13 @@
 """Finds a result's orderings among the records of its run, so that a diagram can mark them."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from winnow.replay.driver import stored_plan
 from winnow.replay.plan import Await, Stage
+from winnow.report.why.happenings import ToldRun
 from winnow.trace.events import Fate, Input, Message, Outcome, Record
 from winnow.trace.selecting import selects
 
@@ -24,6 +26,32 @@ class Window(Struct, frozen=True):
 class Marks(Struct, frozen=True):
     windows: list[Window]
     overtakings: list[tuple[int, int]]  # two messages that must arrive in this order
+
+
+def races_of(run: ToldRun, steps: Mapping[int, int]) -> list[dict[int, str]]:
+    """Each race as the positions of its records, with a remark for those that are not inputs."""
+    records, plan = run.trace.records, stored_plan(run.trace)
+    types = dict.fromkeys(range(run.start, len(records)), "")
+    types |= {
+        each.position: each.type
+        for each in run.happenings
+        if each.kind != "log" and not each.is_periodic
+    }
+    marks = find_marks(records, types, plan.stages if plan else ())
+    races = [
+        {first: "must arrive first", second: "must arrive second"}
+        for first, second in marks.overtakings
+    ]
+    for window in marks.windows:
+        record = records[window.input]
+        step = steps.get(record.number, 0) if isinstance(record, Input) else 0
+        remarks = {
+            window.input: "",
+            window.after: f"step {step} comes just after this",
+            window.before: f"must not arrive before step {step}",
+        }
+        races.append({at: remark for at, remark in remarks.items() if at is not None})
+    return races
 
 
 def find_marks(records: Sequence[Record], types: dict[int, str], stages: Iterable[Stage]) -> Marks:

@@ -11,6 +11,7 @@ from jinja2 import BaseLoader, ChoiceLoader, Environment, PackageLoader, StrictU
 
 from winnow.report.page.explanation import Explanation
 from winnow.report.page.sketch import WIDTH, Point
+from winnow.report.page.timeline import Timeline
 
 
 @cache
@@ -31,6 +32,7 @@ def make_environment(*loaders: BaseLoader) -> Environment:
     environment.filters |= {
         "counted": counted,
         "duration": duration,
+        "lanes_in": _lanes_in,
         "sentence": lambda text: text[:1].upper() + text[1:],
         "shell_word": shlex.quote,
         "thousands": "{:,}".format,
@@ -62,6 +64,10 @@ def duration(seconds: float) -> str:
     if seconds < 6000:
         return f"{seconds / 60:.0f} min"
     return f"{seconds / 3600:.0f} h" if seconds < 172_800 else f"{seconds / 86_400:.0f} days"
+
+
+def _lanes_in(nodes: set[int], timeline: Timeline) -> list[int]:
+    return sorted({timeline.lane_of.get(node, len(timeline.lanes) - 1) for node in nodes})
 
 
 def _arrow_between(start: Point, end: Point, clearance: float, aside: float) -> str:

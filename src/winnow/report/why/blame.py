@@ -1,0 +1,157 @@
+"""Links the entry at fault to the FLOW_MOD that wrote it, and to what led to that.
+
+A replica's own reasons cannot be seen from outside. So "what led to it" is what that replica last
+heard, said and logged before it wrote. If that was nothing for a long while, a timer did it.
+"""
+
+import re
+from collections.abc import Mapping
+
+from msgspec import Struct
+
+from winnow.report.why.happenings import Happening, ToldRun
+from winnow.report.why.rows import Row, RowMaker, Said
+from winnow.report.why.suspects import Suspects
+from winnow.trace.events import Connection, Fate, Input, Message, Outcome
+from winnow.trace.openflow_types import type_of
+from winnow.trace.words import describe_node
+
+_TOLD_TYPES = ("FLOW_MOD", "FLOW_REMOVED", "GROUP_MOD", "ROLE_REQUEST", "ROLE_REPLY", "ERROR")
+_MOST_CHANGES = 16
+_MOST_CAUSES = 7
+# Longer than a batching delay or a round of replication, and shorter than most timeouts.
+_TIMER_S = 0.3
+
+
+class Change(Struct, frozen=True):
+    """Something that happened to a switch of the witness."""
+
+    position: int
+    step: int  # the last before it; 0 if there was none among those that are shown
+    time_s: float  # since that step
+    said: Said
+    fate: str = ""  # "lost" or "refused", if it had no effect
+
+
+class Blame(Struct, frozen=True):
+    switch: int
+    entry: str  # empty if the fault is that none matches, or that there is no master
+    writer: Change | None  # what wrote the entry; or with no entry, what last took one away
+    causes: list[Row]
+    silence_s: float  # for which the writer had heard only periodic messages, if that was long
+    history: list[Change]  # oldest first
+    earlier: int  # changes before those
+
+
+def blame_of(run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> Blame | None:
+    """None if the violation is not one of a switch, as a crash is not."""
+    if not suspects.switches or suspects.witness.kind == "custom":
+        return None
+    history = _history(run, suspects, steps)
+    writer, switch = _writer_in(history, run, suspects)
+    causes, silence_s = _causes_of(writer, run, suspects, steps) if writer else ([], 0.0)
+    shown = [each for each in history[:-_MOST_CHANGES] if each is writer] + history[-_MOST_CHANGES:]
+    entry = run.wording.of_openflow(suspects.witness.entry, switch)
+    return Blame(switch, entry, writer, causes, silence_s, shown, len(history) - len(shown))
+
+
+def _history(run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> list[Change]:
+    """From the very start, since an entry may be at fault for never having been changed."""
+    records = run.trace.records
+    outcomes = {each.message: each.fate for each in records if type(each) is Outcome}
+    history, step, step_us = [], 0, 0
+    for position, record in enumerate(records):
+        said, fate = None, ""
+        if isinstance(record, Input):
+            if position >= run.start:
+                step, step_us = steps.get(record.number, step), record.time_us
+            if record.line.do == "switch-down" and record.line.switch in suspects.switches:
+                said = Said(f"switch {record.line.switch}", "goes down, and loses all its entries")
+        elif isinstance(record, Connection):
+            # The connections that close at the end are the run's own tearing down.
+            is_told = position <= (run.happenings[-1].position if run.happenings else 0)
+            text = f"connection {'opens' if record.is_open else 'closes'}"
+            if is_told and suspects.is_at_a_switch(record.switch, text):
+                said = Said(f"switch {record.switch} → replica {record.replica}", text)
+        elif isinstance(record, Message):
+            switch = max(record.source, record.dest)
+            if switch in suspects.switches and type_of(record.data) in _TOLD_TYPES:
+                text = run.text_at(position)
+                if suspects.is_at_a_switch(switch, text):
+                    said = Said(
+                        f"{describe_node(record.source)} → {describe_node(record.dest)}", text
+                    )
+                    is_lost = outcomes.get(position, record.fate) is not Fate.DELIVERED
+                    fate = "lost" if is_lost else "refused" if _is_refused(run, position) else ""
+        if said:
+            history.append(Change(position, step, (record.time_us - step_us) / 1e6, said, fate))
+    return history
+
+
+def _is_refused(run: ToldRun, position: int) -> bool:
+    """A switch answers at once, as it does when a slave tries to write."""
+    return any(
+        isinstance(each, Message)
+        and each.cause == position
+        and each.source >= 0
+        and type_of(each.data) == "ERROR"
+        for each in run.trace.records[position + 1 : position + 3]
+    )
+
+
+def _writer_in(
+    history: list[Change], run: ToldRun, suspects: Suspects
+) -> tuple[Change | None, int]:
+    """With its switch. The entry of a loop is that of the hop before the last."""
+    entry = suspects.witness.entry
+    is_loop = suspects.witness.kind == "loop" and len(suspects.switches) > 1
+    switch = suspects.switches[-2 if is_loop else -1]
+    if suspects.is_about_roles:
+        return None, switch
+    for change in reversed(history):
+        if change.fate or not re.search(rf"switch {switch}\b", change.said.who):
+            continue
+        text = re.sub(r" \([^)]*\)", "", change.said.text)
+        if entry and text.startswith(("FLOW_MOD add", "FLOW_MOD modify")):
+            # A plain modify names no priority.
+            if f"{entry[entry.find('match=') :]} " in f"{text} " and f"{entry.split()[0]} " in text:
+                return change, switch
+        elif not entry and text.startswith(("FLOW_MOD delete", "FLOW_REMOVED", "goes down")):
+            return change, switch
+    return None, switch
+
+
+def _causes_of(
+    writer: Change, run: ToldRun, suspects: Suspects, steps: Mapping[int, int]
+) -> tuple[list[Row], float]:
+    written = run.trace.records[writer.position]
+    if not isinstance(written, Message) or written.source >= 0 or writer.position < run.start:
+        return [], 0.0
+
+    def is_cause(each: Happening) -> bool:
+        """The other writes of the same reaction, and their barriers, are effects too."""
+        is_effect = each.kind == "openflow" and (each.source < 0 or each.type == "BARRIER_REPLY")
+        is_its_own = written.source in (each.source, each.dest) and each.kind != "settle"
+        return each.kind == "input" or (is_its_own and not is_effect and not each.is_periodic)
+
+    # A line that was logged just before the write may be read just after it.
+    before = [
+        each
+        for each in run.happenings
+        if is_cause(each)
+        and (
+            each.position <= writer.position
+            or (each.kind in ("log", "state") and each.time_us - written.time_us < 1000)
+        )
+    ]
+    heard_us = max(
+        (
+            each.time_us
+            for each in before
+            if each.kind not in ("log", "state") and each.source != written.source
+        ),
+        default=written.time_us,
+    )
+    silence_s = (written.time_us - heard_us) / 1e6
+    rows = RowMaker(run, suspects, steps).rows(before, {}, {})[-_MOST_CAUSES:]
+    return rows, silence_s if silence_s >= _TIMER_S else 0.0

@@ -1,0 +1,133 @@
+"""Messages and log lines in words, with the fields that carry meaning and no ids or clocks.
+
+    {"type":"beat","from":1,"seq":8812,"at":1799120259549038,"digest":4108050209}
+    type:beat from:1 seq:· at:· digest:4108050209
+
+Nothing is known of the controller, so a value is taken for an id or a clock if it is the time of
+day in some unit, if it is a long random word, or if it is another each time that a message is
+repeated. Addresses and ports get the names of their hosts and neighbours.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Iterable
+from contextlib import suppress
+
+from winnow.fabric.describe import describe_message
+from winnow.trace.events import Message, Trace
+
+HIDDEN = "\N{MIDDLE DOT}"
+LONGEST_TEXT = 2000
+
+_VALUE = re.compile(r"(?<![\w.])(?:0x)?[0-9a-f.-]*\d[0-9a-f]*(?!\w)")
+_RANDOM_WORD = re.compile(r"(?=.*[a-f])(0x)?[0-9a-f-]{16,}")
+_ADDRESS = re.compile(r"\b(?:[0-9a-f]{2}(?::[0-9a-f]{2}){5}|\d+(?:\.\d+){3})(?![\w/])")
+_PORT = re.compile(r"(?:output:|\bport |in_port=)(\d{1,10})\b")
+_PRINTABLE = re.compile(rb"[ -~]{4,}")
+# As in "2027-01-05 03:37:39,639", "[03:33:12.988]", "Jan 05 03:37:39" or "I0105 03:37:39.639".
+_TIME_OF_DAY = re.compile(
+    r"\[?(?:\d{4}[-/]\d\d[-/]\d\d[ T]|[A-Z][a-z]{2} +\d\d? |(?<=^[IWEF])\d{4} )?"
+    r"\b\d\d:\d\d:\d\d(?![:\da-f])(?:[.,]\d+)?(?:Z|[+-]\d\d:?\d\d)?\]?"
+)
+_DAY_S = 86_400
+_UNITS_IN_A_SECOND = (1, 1e3, 1e6, 1e9)
+# In a message that is not periodic, a short number that always changes is a term or an index, and
+# tells the order of things.
+_SHORTEST_ID = 9
+_SHOWN_BYTES = 48
+
+
+class Wording:
+    def __init__(self, trace: Trace, between_replicas: Iterable[tuple[Message, bool]]) -> None:
+        """It learns from these messages, each of which comes with whether it is periodic."""
+        topology = trace.header.topology
+        self._began_unix_s = trace.header.started_unix_s
+        self._hosts = {each: host.name for host in topology.hosts for each in (host.mac, host.ip)}
+        self._neighbours = {(link.a, link.a_port): link.b for link in topology.links}
+        self._neighbours |= {(link.b, link.b_port): link.a for link in topology.links}
+        self._ticking = _ticking_fields(between_replicas)
+
+    def of_message(self, message: Message) -> str:
+        switch = max(message.source, message.dest)
+        if switch >= 0:
+            return self.of_openflow(describe_message(message.data), switch)
+        text = whole_text_of(message)
+        form, places = form_of(text), iter(range(len(text)))
+
+        def shown(value: re.Match[str]) -> str:
+            is_ticking = (form, next(places)) in self._ticking
+            return HIDDEN if is_ticking or self._is_id_or_clock(value[0]) else value[0]
+
+        return self._with_names(_plainly(_VALUE.sub(shown, text)))
+
+    def of_openflow(self, text: str, switch: int) -> str:
+        def with_neighbour(port: re.Match[str]) -> str:
+            neighbour = self._neighbours.get((switch, int(port[1])))
+            return port[0] if neighbour is None else f"{port[0]} (link {switch}-{neighbour})"
+
+        return self._with_names(_PORT.sub(with_neighbour, text))
+
+    def of_log_line(self, line: str) -> str:
+        """Its place in the run says when it was written."""
+        text = _TIME_OF_DAY.sub("", line, count=1).strip()
+        text = _VALUE.sub(lambda each: HIDDEN if self._is_id_or_clock(each[0]) else each[0], text)
+        return self._with_names(text)
+
+    def _with_names(self, text: str) -> str:
+        def named(address: re.Match[str]) -> str:
+            host = self._hosts.get(address[0])
+            return f"{address[0]} ({host})" if host else address[0]
+
+        return _ADDRESS.sub(named, text)
+
+    def _is_id_or_clock(self, value: str) -> bool:
+        if len(value) < _SHORTEST_ID:
+            return False
+        with suppress(ValueError):
+            times_s = (float(value) / units for units in _UNITS_IN_A_SECOND)
+            return any(abs(each - self._began_unix_s) < _DAY_S for each in times_s)
+        return _RANDOM_WORD.fullmatch(value) is not None
+
+
+def whole_text_of(message: Message) -> str:
+    """Of a message between replicas. Of a binary one: the words in it, or else its first bytes."""
+    data = message.data[:LONGEST_TEXT]
+    if int.from_bytes(data[:4]) == len(message.data) - 4:
+        data = data[4:]
+    text = data.decode(errors="replace").strip()
+    if "\N{REPLACEMENT CHARACTER}" in text or not "".join(text.split()).isprintable():
+        words = b" ".join(_PRINTABLE.findall(data)).decode()
+        text = words or data[:_SHOWN_BYTES].hex(" ")
+        text += f" ({len(message.data):,} bytes)"
+    return " ".join(f"{message.label} {text}".split())
+
+
+def form_of(text: str) -> str:
+    """What is left of a text without its values."""
+    return _VALUE.sub("#", text).replace(HIDDEN, "#")
+
+
+def _plainly(text: str) -> str:
+    """JSON, with less punctuation."""
+    if not text.endswith("}"):
+        return text
+    text = text.replace(', "', " ").replace(',"', " ").replace('"', "")
+    return text[1:-1] if text.startswith("{") else text
+
+
+def _ticking_fields(messages: Iterable[tuple[Message, bool]]) -> set[tuple[str, int]]:
+    """The values, by form and place, that are mostly another than the last time on that channel."""
+    latest: dict[object, list[str]] = {}
+    repeats: Counter[str] = Counter()
+    changes: Counter[tuple[str, int]] = Counter()
+    for message, is_periodic in messages:
+        text = whole_text_of(message)
+        form, values = form_of(text), _VALUE.findall(text)
+        before = latest.get((message.source, message.dest, form))
+        latest[message.source, message.dest, form] = values
+        if before is not None:
+            repeats[form] += 1
+            for place, (old, new) in enumerate(zip(before, values, strict=False)):
+                changes[form, place] += old != new and (is_periodic or len(new) >= _SHORTEST_ID)
+    # One change in a few messages may be just the value that matters.
+    return {field for field, times in changes.items() if times > max(repeats[field[0]] / 2, 3)}

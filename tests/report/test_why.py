@@ -1,0 +1,183 @@
+"""The part of a page that says why a run fails. The runs are written by hand."""
+
+import struct
+from pathlib import Path
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from tests.browsing import PHONE, browsing, too_wide_in
+from tests.report.examples import BARRIER_REQUEST, HOSTILE, result_of, trace_of
+from tests.report.test_page import report
+from winnow.farm.worker.performer import MAX_EXPLANATION_BYTES
+from winnow.report.page.explanation import Explanation, explain
+from winnow.report.why.wording import Wording
+from winnow.trace.events import NO_CAUSE, Fate, Input, Message, Record, Trace
+from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.lines import Line
+from winnow.trace.output import OUTPUT, OutputLine, pack_output
+from winnow.trace.violation import Hop, Violation, Witness
+
+BLANK = trace_of()
+H3 = next(host for host in BLANK.header.topology.hosts if host.name == "h3")
+UP, DOWN = Line("link-up", a=1, b=3), Line("link-down", a=1, b=3)
+ENTRY = f"table=0 priority=5 match=eth_dst={H3.mac} actions=output:1"
+DEAD_LINK = Violation(
+    "blackhole",
+    (Witness("dead-link", "link 1-3", "It is lost.", ("h1", "h3"), (Hop(3, 3),), ENTRY),),
+)
+
+# An input, a line of the master's log, a message, or a pause in seconds.
+Step = Line | str | Message | float
+
+
+def write(port: int, switch: int = 3, mac: str = H3.mac) -> Message:
+    head = struct.pack("!QQBBHHHIIIH2x", 0, 0, 0, 0, 0, 0, 5, *[2**32 - 1] * 3, 0)
+    match = struct.pack("!HHI6s2x", 1, 14, 0x80000606, bytes.fromhex(mac.replace(":", "")))
+    body = head + match + struct.pack("!HH4xHHIH6x", 4, 24, 0, 16, port, 0)
+    data = struct.pack("!BBHI", 4, 14, 8 + len(body), 1) + body
+    return Message(0, ~0, switch, data, NO_CAUSE, Fate.DELIVERED)
+
+
+def peer(text: str) -> Message:
+    return Message(0, ~0, ~1, f"{text}\n".encode(), NO_CAUSE, Fate.DELIVERED)
+
+
+def run_of(*steps: Step, violation: Violation | None = DEAD_LINK) -> Trace:
+    records: list[Record] = []
+    lines, time_us, inputs = [], 0, 0
+    for step in steps:
+        time_us += int(step * 1e6) if isinstance(step, float) else 100
+        if isinstance(step, Line):
+            records.append(Input(time_us, inputs, step, 0, True))
+            inputs += 1
+        elif isinstance(step, str):
+            lines.append(OutputLine(len(records), time_us, 0, f"12:00:01.250 {step}"))
+        elif isinstance(step, Message):
+            records.append(replace(step, time_us=time_us))
+    summary = replace(BLANK.summary, inputs=inputs, violation=violation)
+    return Trace(BLANK.header, records, summary, {OUTPUT: pack_output(lines)})
+
+
+def with_passing(result: bytes, passing: Trace) -> bytes:
+    trace = parse_trace(result)
+    trace.attachments["log/passing/0"] = encode_trace(passing)
+    return encode_trace(trace)
+
+
+def differences(told: Explanation) -> list[tuple[str, int, str]]:
+    return [
+        (each.mark, each.step, said.text)
+        for each in told.comparisons[0].differences
+        if (said := each.failing or each.passing)
+    ]
+
+
+FAILING = run_of(UP, peer("update"), DOWN, "link 1-3 is up", write(1))
+PASSING = run_of(
+    UP, peer("update"), "link 1-3 is up", write(1), DOWN, "link 1-3 is down", violation=None
+)
+
+
+def test_the_runs_part_where_a_line_is_out_of_order_or_missing() -> None:
+    told = explain(parse_trace(with_passing(result_of(FAILING), PASSING)))
+    assert [each[:2] for each in differences(told)] == [
+        ("reordered", 2),
+        ("missing", 2),
+        ("reordered", 2),
+    ]
+    assert differences(told)[1][2] == "link 1-3 is down"
+
+
+def test_a_write_with_another_action_is_different_and_one_elsewhere_is_chance() -> None:
+    failing = run_of(DOWN, write(1), write(1, switch=4))
+    passing = run_of(DOWN, write(2, switch=5), write(2), violation=None)
+    told = explain(parse_trace(with_passing(result_of(failing), passing)))
+    (only,) = told.comparisons[0].differences
+    assert only.failing and only.passing and only.mark == "different"
+    assert "(h3) actions=output:1 (link 3-1)" in only.failing.text
+    assert "output:2" in only.passing.text
+
+
+def test_what_only_some_failing_runs_have_is_no_difference() -> None:
+    runs = [run_of(DOWN, "resync", "slow disk", write(1)), run_of(DOWN, "resync", write(1))]
+    result = result_of(runs[0], last=runs[1])
+    told = explain(parse_trace(with_passing(result, run_of(DOWN, write(1), violation=None))))
+    assert differences(told) == [("extra", 1, "resync")]
+
+
+def test_the_entry_leads_to_the_last_write_that_took_effect_and_to_what_came_before() -> None:
+    lost = replace(write(2), fate=Fate.LOST)
+    others = write(1, mac="02:00:00:00:00:77")
+    blame = explain(
+        run_of(write(1), DOWN, write(2), 1.0, "hold-down ends", write(1), lost, others)
+    ).blame
+    assert blame and blame.writer
+    assert (blame.writer.position, blame.writer.step, round(blame.silence_s)) == (3, 1, 1)
+    assert blame.causes[-1].lines[0].text == "hold-down ends"
+    assert [(each.step, each.fate) for each in blame.history] == [
+        (0, ""),
+        (1, ""),
+        (1, ""),
+        (1, "lost"),
+    ]
+
+
+def test_ids_and_clocks_are_hidden_and_the_value_that_decides_is_not() -> None:
+    def beat(number: int, digest: int) -> Message:
+        at = int(BLANK.header.started_unix_s * 1e6) + number
+        return peer(f'{{"type":"beat","seq":{number},"at":{at},"digest":{digest},"term":3}}')
+
+    beats = [beat(number, 4108050209 + (number > 6)) for number in range(10)]
+    wording = Wording(BLANK, ((each, True) for each in beats))
+    assert wording.of_message(beats[0]) == "type:beat seq:· at:· digest:4108050209 term:3"
+    line = f"2027-01-05 03:37:39,639 saw {H3.mac} in 9f86d081884c7d659a2f"
+    assert wording.of_log_line(line) == f"saw {H3.mac} (h3) in ·"
+
+
+def test_a_flood_of_writes_and_log_lines_still_fits_a_farms_page() -> None:
+    barrier = Message(0, ~0, 3, BARRIER_REQUEST, NO_CAUSE, Fate.DELIVERED)
+    burst = [
+        each
+        for at in range(300)
+        for each in (write(at), peer(f"x{'y' * at}z " * 9), barrier, "w" * at, 0.02)
+    ]
+    failing, passing = (run_of(*[DOWN, *burst] * 5, violation=each) for each in (DEAD_LINK, None))
+    told = explain(parse_trace(with_passing(result_of(failing), passing)))
+    assert len(msgpack.encode(told)) < MAX_EXPLANATION_BYTES
+
+
+@pytest.mark.parametrize("is_a_phone", [False, True])
+def test_in_a_browser_the_link_leads_to_the_write_and_every_fold_opens(
+    tmp_path: Path, is_a_phone: bool
+) -> None:
+    wave = [write(port, switch=4, mac=f"02:00:00:00:01:{port:02}") for port in range(9)]
+    failing = run_of(UP, peer("update"), DOWN, HOSTILE, "link 1-3 is up", *wave, write(1))
+    url = report(with_passing(result_of(failing), PASSING), tmp_path)
+    with browsing(url) as page:
+        if is_a_phone:
+            page.set_viewport_size(PHONE)
+        page.goto(url)
+        assert "link 1-3 is down" in page.inner_text("#why .differences")
+        assert HOSTILE in page.inner_text("#timeline")
+        page.click("#blame p a")
+        assert "actions=output:1" in page.inner_text("#timeline :target")
+        assert "output:8" not in page.inner_text("#timeline")
+        page.click("#timeline summary:has-text('each of them')")
+        assert "output:8" in page.inner_text("#timeline")
+        assert too_wide_in(page) == []
+
+
+def test_a_crashs_traceback_comes_first(tmp_path: Path) -> None:
+    log = 'serving\nTraceback (most recent call last):\n  File "a.py", line 3, in go\nKeyError: 2'
+    crash = Violation(
+        "crash",
+        (Witness("status 1", "KeyError: #", "replica 1 exited with status 1: KeyError: 2"),),
+    )
+    trace = run_of(DOWN, violation=crash)
+    trace = replace(trace, summary=replace(trace.summary, log_tails=("other", log, "")))
+    url = report(encode_trace(trace), tmp_path)
+    with browsing(url) as page:
+        page.goto(url)
+        assert page.inner_text("section >> nth=0").endswith(log)
