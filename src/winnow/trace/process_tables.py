@@ -123,6 +123,7 @@ def check_processes(target: Target) -> None:
     taken = {*PLACEHOLDERS, *own_placeholders(target)[: 3 * len(layout.channels)]}
     for name in target.lists:
         _claim_name(name, taken, ("lists", name))
+        _check_list(target.lists[name], layout, ("lists", name))
     for index, state in enumerate(target.states):
         if state.process and state.process not in names:
             remedy = suggestion(state.process, names)
@@ -153,6 +154,15 @@ def _check_channel(channel: ChannelSpec, keys: Keys) -> None:
         raise FlawError(keys, 'only `framing = "length"` has an offset, a width and so on')
     if not (1 <= channel.width <= 8 and channel.offset >= 0 and (channel.uncounted or 0) >= 0):
         raise FlawError(keys, "a length is 1 to 8 bytes wide, and no count of bytes is negative")
+
+
+def _check_list(text: str, layout: Layout, keys: Keys) -> None:
+    ports = [port for port, owner in layout.owners.items() if not owner.on]
+    allowed = ["replica", "openflow_port", "api_port"]
+    allowed += [f"{port}_{suffix}" for port in ports for suffix in ("port", "address")]
+    for name in placeholders_in(text):
+        if name not in allowed:
+            raise FlawError(keys, f"a list cannot use {{{name}}} ({suggestion(name, allowed)})")
 
 
 def _check_needs(process: ProcessSpec, layout: Layout, keys: Keys) -> None:
