@@ -90,7 +90,9 @@ class Bench:
 
     def check_from_scratch(self) -> None:
         incremental = self.network.paths
-        self.network.paths = Paths(self.network.wiring, self.network.switches)
+        self.network.paths = Paths(
+            self.network.wiring, self.network.switches, self.network.reachability
+        )
         assert Checker(self.network, INVARIANTS, {}).check() == self.checker.check()
         self.network.paths = incremental
 

@@ -62,6 +62,7 @@ def all_that_a_switch_says() -> list[bytes]:
     rig.send(of.flow_mod(instructions=of.apply(of.output(of.CONTROLLER)), priority=999))
     rig.network.set_link(1, 2, False, 0.0)
     rig.network.move_host("red1", 1, 20, 0.0)
+    rig.network.expect([], ["udp:9", "tcp:22", "icmp", "broadcast"])
     rig.network.host_send("red1", "red2", 0.0)
     return [message for _, replica, message in rig.network.outbox if replica == 0]
 

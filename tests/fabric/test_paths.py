@@ -86,7 +86,10 @@ def verdicts(network: Network) -> list[Violation | None]:
 
 
 def verdicts_from_scratch(network: Network) -> list[Violation | None]:
-    incremental, network.paths = network.paths, Paths(network.wiring, network.switches)
+    incremental, network.paths = (
+        network.paths,
+        Paths(network.wiring, network.switches, network.reachability),
+    )
     with patch.object(paths, "_MIN_STEPS_TO_LEAD", NEVER):
         fresh = verdicts(network)
     assert network.links_in_use() == incremental.links_in_use()

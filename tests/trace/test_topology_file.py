@@ -1,8 +1,11 @@
+import json
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from winnow.trace.errors import BadInputError
+from winnow.trace.reach import ReachRule
 from winnow.trace.topology import EdgePort, Link
 from winnow.trace.topology_file import format_topology, load_topology
 
@@ -71,3 +74,32 @@ def test_a_mistake_gets_its_line_and_a_remedy(
 def test_a_missing_file_is_not_taken_for_a_generator() -> None:
     with pytest.raises(BadInputError, match=r"net\.json: cannot read this topology file"):
         load_topology("net.json")
+
+
+def test_tags_subnets_and_rules_are_written_only_where_there_are_any(tmp_path: Path) -> None:
+    plain = json.loads(format_topology(load_topology("ring:4")))
+    assert list(plain) == ["switches", "links", "hosts", "spare_ports"]
+    assert list(plain["hosts"][0]) == ["name", "mac", "ip", "switch", "port", "tenant"]
+    rule = ReachRule(sender="h4", to="red", traffic="icmp", expect="reach")
+    rich = replace(load_topology("ring:4,tagged,routed"), reach=(rule,))
+    (tmp_path / "rich.json").write_text(format_topology(rich))
+    assert load_topology(str(tmp_path / "rich.json")) == rich
+    assert not rich.restricted_to(frozenset((1, 2, 3))).reach
+
+
+@pytest.mark.parametrize(
+    ("addition", "complaint"),
+    [
+        ({"reach": [{"from": "h9", "expect": "block"}]}, '"h9" is no host or tenant'),
+        ({"reach": [{"traffic": "tcp", "expect": "block"}]}, '"tcp" is no kind of traffic'),
+        ({"subnets": [{"prefix": "10.0.0.1/24", "gateway_mac": ""}]}, "is no IPv4 prefix"),
+        ({"subnets": [{"prefix": "10.0.0.0/24", "gateway_mac": ""}]}, "is no MAC address"),
+    ],
+)
+def test_a_faulty_rule_or_subnet_is_refused(
+    tmp_path: Path, addition: dict[str, object], complaint: str
+) -> None:
+    path = tmp_path / "topology.json"
+    path.write_text(json.dumps(json.loads(format_topology(load_topology("ring:4"))) | addition))
+    with pytest.raises(BadInputError, match=complaint):
+        load_topology(str(path))

@@ -8,13 +8,16 @@ from msgspec import Struct
 
 from winnow.fabric import fields
 from winnow.fabric.fields import VLAN_DEI, VLAN_PCP, VLAN_PRESENT, VLAN_TPID, VLAN_VID, Field
+from winnow.trace.reach import PLAIN_TRAFFIC
 
 ETHERNET_HEADER_BYTES = 14
 MAX_VLAN_TAGS = 8
 _MIN_FRAME_BYTES = 60
 _LONGEST_CACHED_BYTES = 256
 _TAG_MASK = VLAN_VID.mask | VLAN_PCP.mask | VLAN_DEI.mask | VLAN_TPID.mask
-_DISCARD_PORT = 9
+_SOURCE_PORT = 49152
+_TCP_SYN = 2
+_ECHO_REQUEST = 8
 _BROADCAST = b"\xff" * 6
 _ARP_REQUEST, _ARP_REPLY = 1, 2
 
@@ -92,6 +95,11 @@ class Frame(Struct, frozen=True, gc=False, cache_hash=True):
         return bool(self.headers & VLAN_TPID.mask)
 
     @property
+    def vlan(self) -> int | None:
+        """That of the outermost tag."""
+        return VLAN_VID.read(self.headers) & 0xFFF if self.is_tagged else None
+
+    @property
     def size_bytes(self) -> int:
         return len(self.original) + len(self.inner_tags) + 4 * self.is_tagged
 
@@ -106,6 +114,11 @@ class Frame(Struct, frozen=True, gc=False, cache_hash=True):
         """The new tag starts as a copy of the one beneath it."""
         headers = VLAN_TPID.write(self.headers, ethertype) | VLAN_PRESENT << VLAN_VID.shift
         return Frame(headers, self._tags(), self.original)
+
+    def in_vlan(self, vlan: int | None) -> "Frame":
+        if vlan is None:
+            return self
+        return self.with_tag_pushed(0x8100).with_field(VLAN_VID, vlan | VLAN_PRESENT)
 
     def with_tag_popped(self) -> "Frame":
         return _tagged(self.headers & ~_TAG_MASK, self.inner_tags, self.original)
@@ -154,14 +167,34 @@ def _parse(data: bytes) -> Frame:
 _parse_short = lru_cache(maxsize=8192)(_parse)
 
 
-def ipv4_frame(source_mac: bytes, source_ip: bytes, mac: bytes, ip: bytes) -> Frame:
-    """What one host sends another: the smallest UDP datagram, to the discard port."""
-    payload_bytes = _MIN_FRAME_BYTES - ETHERNET_HEADER_BYTES - 28
-    udp = pack("!HHHH", 49152, _DISCARD_PORT, 8 + payload_bytes, 0) + bytes(payload_bytes)
-    start = pack("!BBHIBB", 0x45, 0, 20 + len(udp), 0, 64, fields.PROTO_UDP)
-    checksum = -int.from_bytes(start + source_ip + ip) % 0xFFFF
-    packet = start + checksum.to_bytes(2) + source_ip + ip + udp
+def ipv4_frame(
+    source_mac: bytes, source_ip: bytes, mac: bytes, ip: bytes, traffic: str = PLAIN_TRAFFIC
+) -> Frame:
+    """What one host sends another: the smallest UDP datagram, TCP SYN or ping."""
+    protocol, segment = _segment(traffic, source_ip + ip)
+    start = pack("!BBHIBB", 0x45, 0, 20 + len(segment), 0, 64, protocol)
+    packet = start + _checksum(start + source_ip + ip) + source_ip + ip + segment
     return parse_frame(mac + source_mac + fields.ETHERTYPE_IPV4.to_bytes(2) + packet)
+
+
+def _segment(traffic: str, addresses: bytes) -> tuple[int, bytes]:
+    size_bytes = _MIN_FRAME_BYTES - ETHERNET_HEADER_BYTES - 20
+    name, _, port = traffic.partition(":")
+    if name == "udp":  # which may go without a checksum
+        udp = pack("!HHH", _SOURCE_PORT, int(port), size_bytes)
+        return fields.PROTO_UDP, udp.ljust(size_bytes, b"\0")
+    if name == "tcp":
+        protocol = fields.PROTO_TCP
+        start = pack("!HH8xBBH", _SOURCE_PORT, int(port), 0x50, _TCP_SYN, 0xFFFF)
+        covered = addresses + pack("!HH", protocol, size_bytes) + start
+    else:
+        protocol = fields.PROTO_ICMP
+        covered = start = bytes((_ECHO_REQUEST, 0))
+    return protocol, (start + _checksum(covered)).ljust(size_bytes, b"\0")
+
+
+def _checksum(words: bytes) -> bytes:
+    return (-int.from_bytes(words) % 0xFFFF).to_bytes(2)
 
 
 def gratuitous_arp(mac: bytes, ip: bytes) -> Frame:

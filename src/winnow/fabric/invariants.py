@@ -1,13 +1,13 @@
 """Judges the network as it is now. When to ask, and how long to wait, is the testbed's affair."""
 
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from winnow.fabric.network import Network
-from winnow.fabric.paths import Pair
+from winnow.fabric.paths import Mishap
 from winnow.fabric.view import NetworkView
-from winnow.fabric.walk import Ending
 from winnow.trace.errors import BadInputError
+from winnow.trace.reach import BROADCAST, PLAIN_TRAFFIC
 from winnow.trace.target import INVARIANTS
 from winnow.trace.violation import Violation, Witness
 
@@ -31,6 +31,9 @@ _FATES = {
     "dead-port": "is sent to {place}, which is down",
     "empty-port": "leaves by {place}, where no host is",
     "wrong-host": "reaches {host} at {place} instead",
+    "wrong-tag": "leaves by {place} with a VLAN tag that is not its addressee's",
+    "wrong-address": "leaves by {place} with a MAC address that is not its addressee's",
+    "forbidden": "reaches {host} at {place}, which a rule forbids",
     "leak": "reaches {host}, of another tenant, at {place}",
 }
 
@@ -78,25 +81,17 @@ class Checker:
         )
 
     def _loops(self) -> tuple[Witness, ...]:
-        self._network.paths.refresh(past_loops=False)
-        walks = self._network.paths.looping.items()
-        return _witnesses((pair, walk.loop) for pair, walk in walks if walk.loop)
+        return _witnesses(self._network.paths.loops())
 
     def _leaks(self) -> tuple[Witness, ...]:
-        self._network.paths.refresh(past_loops=True)
-        walks = self._network.paths.leaking.items()
-        return _witnesses((pair, leak) for pair, walk in walks for leak in walk.leaks)
+        return _witnesses(self._network.paths.leaks())
 
     def _blackholes(self) -> tuple[Witness, ...]:
-        self._network.paths.refresh(past_loops=True)
-        return _witnesses(self._avoidable_losses())
+        return _witnesses(filter(self._is_avoidable, self._network.paths.losses()))
 
-    def _avoidable_losses(self) -> Iterator[tuple[Pair, Ending]]:
+    def _is_avoidable(self, loss: Mishap) -> bool:
         wiring = self._network.wiring
-        for pair, walk in self._network.paths.lost.items():
-            sender, addressee = wiring.hosts[pair[0]], wiring.hosts[pair[1]]
-            if walk.loss and wiring.joined_hosts(sender, addressee):
-                yield pair, walk.loss
+        return wiring.joined_hosts(wiring.hosts[loss.sender], wiring.hosts[loss.addressee])
 
 
 def _ask(name: str, invariant: CustomInvariant, view: NetworkView) -> str | None:
@@ -115,26 +110,39 @@ def _ask(name: str, invariant: CustomInvariant, view: NetworkView) -> str | None
     return complaint
 
 
-def _witnesses(endings: Iterable[tuple[Pair, Ending]]) -> tuple[Witness, ...]:
+def _witnesses(mishaps: Iterable[Mishap]) -> tuple[Witness, ...]:
     """One for each kind and place, the commonest first."""
-    by_fault: dict[tuple[str, str], dict[Pair, Ending]] = {}
-    for pair, ending in endings:
-        by_fault.setdefault((ending.kind, ending.place), {})[pair] = ending
+    by_fault: dict[tuple[str, str], list[Mishap]] = {}
+    for mishap in mishaps:
+        by_fault.setdefault((mishap.ending.kind, mishap.ending.place), []).append(mishap)
     commonest = sorted(by_fault, key=lambda fault: (-len(by_fault[fault]), fault))
     return tuple(_witness(by_fault[fault]) for fault in commonest[:MAX_WITNESSES])
 
 
-def _witness(endings: dict[Pair, Ending]) -> Witness:
-    sender, addressee = pair = min(endings)
-    ending = endings[pair]
+def _witness(mishaps: list[Mishap]) -> Witness:
+    first = min(
+        mishaps,
+        key=lambda each: (each.traffic != PLAIN_TRAFFIC, each.sender, each.addressee, each.traffic),
+    )
+    pair, ending = (first.sender, first.addressee), first.ending
+    pairs = {(each.sender, each.addressee) for each in mishaps}
     fate = _FATES[ending.kind].format(place=ending.place, host=ending.host)
-    others = f" ({len(endings)} pairs of hosts in all)" if len(endings) > 1 else ""
+    others = f" ({len(pairs)} pairs of hosts in all)" if len(pairs) > 1 else ""
     return Witness(
         kind=ending.kind,
         place=ending.place,
-        text=f"A frame from {sender} to {addressee} {fate}{others}.",
+        text=f"{_frame_in_words(first)} {fate}{others}.",
         hosts=pair if ending.host in ("", *pair) else (*pair, ending.host),
         path=ending.trail.hops(),
         entry="" if ending.rule is None else str(ending.rule),
-        addressees=tuple(sorted({addressee for _, addressee in endings})[:_MAX_ADDRESSEES]),
+        addressees=tuple(sorted({addressee for _, addressee in pairs})[:_MAX_ADDRESSEES]),
     )
+
+
+def _frame_in_words(mishap: Mishap) -> str:
+    if mishap.traffic != BROADCAST:
+        which = "" if mishap.traffic == PLAIN_TRAFFIC else f" ({mishap.traffic})"
+        return f"A frame{which} from {mishap.sender} to {mishap.addressee}"
+    if mishap.ending.kind == "loop" or mishap.ending.host == mishap.addressee:
+        return f"A broadcast from {mishap.sender}"
+    return f"A broadcast from {mishap.sender}, which {mishap.addressee} should hear,"

@@ -1,15 +1,18 @@
 """Switches, links and hosts, with no I/O: calls in, OpenFlow messages out."""
 
 from collections import Counter, deque
+from collections.abc import Iterable, Sequence
 from math import inf
 
 from winnow.fabric.datapath import Effects
 from winnow.fabric.frame import Frame
 from winnow.fabric.paths import Paths
+from winnow.fabric.reachability import Reachability
 from winnow.fabric.storms import STORM_WARNING, Storms
 from winnow.fabric.switch import MakeSwitch, Switch
 from winnow.fabric.walk import Arrival
-from winnow.fabric.wiring import LinkEnds, Wiring
+from winnow.fabric.wiring import LinkEnds, Place, Wiring
+from winnow.trace.reach import PLAIN_TRAFFIC, ReachRule
 from winnow.trace.target import Switches
 from winnow.trace.topology import Topology
 
@@ -36,7 +39,8 @@ class Network:
             switch: make_switch(switch, self.wiring.port_states(switch), limits)
             for switch in topology.switches
         }
-        self.paths = Paths(self.wiring, self.switches)
+        self.reachability = Reachability(self.wiring, topology.reach, (PLAIN_TRAFFIC,))
+        self.paths = Paths(self.wiring, self.switches, self.reachability)
         # A switch, a replica and one whole message. The caller drains and clears it.
         self.outbox: list[tuple[int, int, bytes]] = []
         # Rises only when a controller's message really changes a switch.
@@ -48,6 +52,9 @@ class Network:
         self.warnings: dict[str, None] = {}
         self.masterless = set(topology.switches)  # live ones only
         self.frames_received: Counter[str] = Counter()  # by host
+        # Edge ports whose host spoke right behind the PORT_STATUS, before they had any entries.
+        # No controller can be blamed for missing that, so the next settle has it speak again.
+        self.new_ports: set[Place] = set()
         self._storms = Storms()
         self._masters: dict[int, int | None] = dict.fromkeys(topology.switches)
         self._mastered_counts = [0] * replicas
@@ -65,8 +72,18 @@ class Network:
         return self._mastered_counts.index(most) if most else None
 
     def links_in_use(self) -> list[LinkEnds]:
-        """The links that frames between hosts of one tenant crossed at the last check."""
+        """The links that frames crossed at the last check, of those that must arrive."""
         return self.paths.links_in_use()
+
+    def expect(self, rules: Sequence[ReachRule], traffic: Sequence[str]) -> None:
+        """Judges by these rules from now on, and by the topology's where they are silent."""
+        self.reachability = Reachability(self.wiring, (*rules, *self.topology.reach), traffic)
+        self.paths = Paths(self.wiring, self.switches, self.reachability)
+        self.revision += 1
+        for name in {
+            name for rule in rules for name in (rule.sender, rule.to)
+        } - self.topology.names_for_hosts():
+            self._warn(f'a rule under `reach` names "{name}", which is no host or tenant here')
 
     def connect(self, switch: int, replica: int) -> None:
         if self.is_up(switch):
@@ -114,16 +131,19 @@ class Network:
 
     def move_host(self, host: str, switch: int, port: int, now_s: float) -> bool:
         """Does nothing if the port is taken. A port that the switch lacks is added to it."""
+        is_new_port = port not in self.wiring.far_ends.get(switch, ())
         old = self.wiring.move_host(host, switch, port)
         if old is None:
             return False
+        if is_new_port:
+            self.new_ports.add((switch, port))
         self.revision += 1
         self.paths.note_host(host)
         self.paths.note_port(old.switch, old.port)
         self.paths.note_port(switch, port)
         if self.wiring.is_attached(self.wiring.hosts[host]):
             self._absorb(switch, self.switches[switch].set_port(port, True))
-            self._enter((switch, port, self.wiring.announcement_of(host)), now_s)
+            self.announce_hosts([(switch, port)], now_s)
         return True
 
     def set_edge_port(self, switch: int, port: int, up: bool, now_s: float) -> bool:
@@ -136,16 +156,25 @@ class Network:
             self._absorb(switch, self.switches[switch].set_port(port, up))
         if host := self.wiring.host_at.get((switch, port)):
             self.paths.note_host(host.name)
-            if self.wiring.is_attached(host):
-                self._enter((switch, port, self.wiring.announcement_of(host.name)), now_s)
+        if up:
+            self.new_ports.add((switch, port))
+            self.announce_hosts([(switch, port)], now_s)
         return True
 
+    def announce_hosts(self, places: Iterable[Place], now_s: float) -> None:
+        for switch, port in sorted(places):
+            host = self.wiring.host_at.get((switch, port))
+            if host and self.wiring.is_attached(host):
+                self._enter((switch, port, self.wiring.announcement_of(host.name)), now_s)
+
     def host_send(self, host: str, to: str, now_s: float) -> bool:
+        """One frame of each kind that the invariants follow, for a controller to react to."""
         sender = self.wiring.hosts.get(host)
         if sender is None or to not in self.wiring.hosts or not self.wiring.is_attached(sender):
             return False
-        frame = self.wiring.frame_between(host, to)
-        self._enter((sender.switch, sender.port, frame), now_s)
+        for traffic in self.reachability.traffic:
+            frame = self.wiring.frame_between(host, to, traffic)
+            self._enter((sender.switch, sender.port, frame), now_s)
         return True
 
     def expire(self, now_s: float) -> None:
@@ -213,7 +242,7 @@ class Network:
                 host
             ):
                 self.frames_received[host.name] += 1
-                if (answer := self.wiring.answer_of(host.name, frame)) is not None:
+                if (answer := self.wiring.answer_of(host, frame)) is not None:
                     arrivals.append((switch, port, answer))
         return arrivals
 

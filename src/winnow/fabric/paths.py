@@ -9,24 +9,43 @@ walk asks each switch which other addressees would hit the same entries there, a
 for which all of them say so: they take its result, and have no steps of their own.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from msgspec import Struct
 
 from winnow.fabric.fields import DESTINATION_MASK
 from winnow.fabric.frame import Frame
 from winnow.fabric.pipeline import Forwarding
+from winnow.fabric.reachability import Reachability
 from winnow.fabric.switch import SwitchLike
 from winnow.fabric.tables import Rule
-from winnow.fabric.walk import Arrival, Walk, walk
+from winnow.fabric.walk import Arrival, Ending, Walk, ending_at, walk
 from winnow.fabric.wiring import LinkEnds, Wiring
-
-Pair = tuple[str, str]  # a sender and an addressee
+from winnow.trace.reach import BROADCAST
 
 # Past this many edits to one switch, sorting them out costs more than it saves.
 _MAX_EDITS = 1024
 # A walk with fewer steps is cheaper to repeat for each addressee than to share.
 _MIN_STEPS_TO_LEAD = 12
+
+
+class Mishap(Struct, frozen=True, gc=False):
+    """A frame that did not fare as it should."""
+
+    sender: str
+    addressee: str  # of a broadcast: the host that it reached or missed, or else any
+    traffic: str
+    ending: Ending
+
+
+class _Source(Struct, eq=False):
+    """Frames that differ only in their destination, so that one may lead the others."""
+
+    sender: str
+    traffic: str
+    is_routed: bool
+    journeys: "list[_Journey]" = []
+    leads: "dict[_Journey, _Lead]" = {}
 
 
 class _Edits(Struct):
@@ -38,10 +57,12 @@ class _Edits(Struct):
 
 
 class _Journey(Struct, eq=False):
-    pair: Pair
+    source: _Source
+    addressee: str  # of a broadcast, any
     frame: Frame
     destination: int  # the frame's headers under DESTINATION_MASK
-    within_tenant: bool
+    must_reach: tuple[str, ...]
+    must_miss: tuple[str, ...]  # of the sender's own tenant; the walk itself notes the others
     steps: "dict[Arrival, _Step]" = {}
     links: list[LinkEnds] = []
 
@@ -63,19 +84,21 @@ class _Lead(Struct, frozen=True):
 
 
 class Paths:
-    def __init__(self, wiring: Wiring, switches: Mapping[int, SwitchLike]) -> None:
+    def __init__(
+        self, wiring: Wiring, switches: Mapping[int, SwitchLike], reachability: Reachability
+    ) -> None:
+        self._reachability = reachability
         self._wiring = wiring
         self._switches = switches
         self._journeys: dict[str, list[_Journey]] = {}  # by sender; made at the first refresh
-        self._leads: dict[str, dict[_Journey, _Lead]] = {host: {} for host in wiring.hosts}
         self._steps_at: dict[int, set[_Step]] = {switch: set() for switch in switches}
         self._edits: dict[int, _Edits] = {}
         self._restarted_hosts = set(wiring.hosts)
         self._cut_short: set[_Journey] = set()  # at a loop
-        # Only the walks that go wrong are kept. Losses between tenants are as they should be.
-        self.looping: dict[Pair, Walk] = {}
-        self.leaking: dict[Pair, Walk] = {}
-        self.lost: dict[Pair, Walk] = {}
+        # Only the walks that may have gone wrong are kept.
+        self._looping: dict[_Journey, Walk] = {}
+        self._leaking: dict[_Journey, Walk] = {}
+        self._lost: dict[_Journey, Walk] = {}
 
     def note_rules(self, switch: int, rules: list[Rule]) -> None:
         if self._steps_at[switch]:
@@ -96,17 +119,45 @@ class Paths:
         """The host's frames now start elsewhere, or its switch went down or came up."""
         self._restarted_hosts.add(host)
 
+    def loops(self) -> Iterator[Mishap]:
+        self.refresh(past_loops=False)
+        for journey, result in self._looping.items():
+            if result.loop:
+                yield _mishap(journey, journey.addressee, result.loop)
+
+    def leaks(self) -> Iterator[Mishap]:
+        """The frames that reach a host that they must not."""
+        self.refresh(past_loops=True)
+        for journey, result in self._leaking.items():
+            sender, traffic = journey.source.sender, journey.source.traffic
+            for leak in result.leaks:
+                addressee = leak.host if traffic == BROADCAST else journey.addressee
+                if not self._reachability.may_overhear(sender, addressee, traffic, leak.host):
+                    yield _mishap(journey, addressee, leak)
+            for name in journey.must_miss:
+                if name in result.reached:
+                    ending = ending_at(self._wiring.hosts[name], "forbidden", *result.reached[name])
+                    yield _mishap(journey, name, ending)
+
+    def losses(self) -> Iterator[Mishap]:
+        """The frames that reach neither a host that they must, nor a controller."""
+        self.refresh(past_loops=True)
+        for journey, result in self._lost.items():
+            for name in journey.must_reach:
+                if result.loss and name not in result.reached:
+                    yield _mishap(journey, name, result.refused.get(name, result.loss))
+
     def refresh(self, *, past_loops: bool) -> None:
-        """Without `past_loops`, only `looping` is to be trusted, unless it is empty."""
+        """Without `past_loops`, only `_looping` is to be trusted, unless it is empty."""
         stale = self._void_altered_steps()
         for sender in self._restarted_hosts:
             stale.update(self._journeys_from(sender))
         self._restarted_hosts.clear()
         if past_loops:
             stale |= self._cut_short
-        leaders = [journey for journey in stale if journey in self._leads[journey.pair[0]]]
+        leaders = [journey for journey in stale if journey in journey.source.leads]
         for leader in leaders:
-            stale.update(self._leads[leader.pair[0]].pop(leader).followers)
+            stale.update(leader.source.leads.pop(leader).followers)
         # Those that led go first: they have the steps that can be reused.
         for journey in (*leaders, *stale.difference(leaders)):
             self._renew(journey, past_loops)
@@ -125,14 +176,33 @@ class Paths:
 
     def _journeys_from(self, sender: str) -> list[_Journey]:
         if sender not in self._journeys:
-            hosts = self._wiring.hosts
-            journeys = self._journeys[sender] = []
-            for addressee in hosts.keys() - {sender}:
-                frame = self._wiring.frame_between(sender, addressee)
-                within_tenant = hosts[sender].tenant == hosts[addressee].tenant
-                destination = frame.headers & DESTINATION_MASK
-                journeys.append(_Journey((sender, addressee), frame, destination, within_tenant))
+            self._journeys[sender] = [
+                journey
+                for traffic in self._reachability.traffic
+                for journey in self._plan_journeys(sender, traffic)
+            ]
         return self._journeys[sender]
+
+    def _plan_journeys(self, sender: str, traffic: str) -> Iterator[_Journey]:
+        hosts = self._wiring.hosts
+        others = [name for name in hosts if name != sender]
+        expected = {name: self._reachability.expected(sender, name, traffic) for name in others}
+        sources = {is_routed: _Source(sender, traffic, is_routed) for is_routed in (False, True)}
+        for addressee in others[:1] if traffic == BROADCAST else others:
+            audience = others if traffic == BROADCAST else [addressee]
+            fellows = [name for name in audience if hosts[name].tenant == hosts[sender].tenant]
+            source = sources[traffic != BROADCAST and self._wiring.is_routed(sender, addressee)]
+            frame = self._wiring.frame_between(sender, addressee, traffic)
+            journey = _Journey(
+                source,
+                addressee,
+                frame,
+                destination=frame.headers & DESTINATION_MASK,
+                must_reach=tuple(name for name in audience if expected[name] == "reach"),
+                must_miss=tuple(name for name in fellows if expected[name] == "block"),
+            )
+            source.journeys.append(journey)
+            yield journey
 
     def _void_altered_steps(self) -> set[_Journey]:
         stale = set()
@@ -146,10 +216,9 @@ class Paths:
         return stale
 
     def _renew(self, journey: _Journey, past_loops: bool) -> None:
-        sender, addressee = pair = journey.pair
         old_steps, journey.steps = journey.steps, {}
         self._cut_short.discard(journey)
-        for lead in self._leads[sender].values():
+        for lead in journey.source.leads.values():
             if journey.destination in lead.destinations:
                 lead.followers.append(journey)
                 result = lead.walk
@@ -158,12 +227,14 @@ class Paths:
             result = self._retrace(journey, old_steps, past_loops)
         for (switch, _, _), step in old_steps.items():
             self._steps_at[switch].remove(step)
-        if journey.within_tenant:
+        if journey.must_reach and journey.source.traffic != BROADCAST:
             journey.links = result.links
-        is_lost = result.loss is not None and addressee not in result.reached
-        _keep_if(result.loop is not None, self.looping, pair, result)
-        _keep_if(bool(result.leaks), self.leaking, pair, result)
-        _keep_if(journey.within_tenant and is_lost, self.lost, pair, result)
+        has_reached = result.reached.__contains__
+        is_lost = result.loss is not None and not all(map(has_reached, journey.must_reach))
+        may_leak = bool(result.leaks) or any(map(has_reached, journey.must_miss))
+        _keep_if(result.loop is not None, self._looping, journey, result)
+        _keep_if(may_leak, self._leaking, journey, result)
+        _keep_if(is_lost, self._lost, journey, result)
 
     def _retrace(
         self, journey: _Journey, old_steps: dict[Arrival, _Step], past_loops: bool
@@ -179,12 +250,19 @@ class Paths:
             journey.steps[arrival] = step
             return step.forwarding
 
-        sender = self._wiring.hosts[journey.pair[0]]
-        result = walk(self._wiring, sender, journey.frame, probe, past_loops=past_loops)
+        source = journey.source
+        result = walk(
+            self._wiring,
+            self._wiring.hosts[source.sender],
+            journey.frame,
+            probe,
+            is_routed=source.is_routed,
+            past_loops=past_loops,
+        )
         if result.loop is not None and not past_loops:
             self._cut_short.add(journey)
         if len(journey.steps) >= _MIN_STEPS_TO_LEAD and (alike := self._alike(journey)):
-            self._leads[sender.name][journey] = _Lead(result, alike)
+            source.leads[journey] = _Lead(result, alike)
         return result
 
     def _alike(self, journey: _Journey) -> set[int]:
@@ -192,7 +270,7 @@ class Paths:
         steps = journey.steps.values()
         if any(step.forwarding.hashes_or_readdresses for step in steps):
             return set()
-        destinations = [other.destination for other in self._journeys[journey.pair[0]]]
+        destinations = [other.destination for other in journey.source.journeys]
         alike = set(destinations) - {journey.destination}
         for step in steps:
             if step.unlike is None:
@@ -204,11 +282,15 @@ class Paths:
         return alike
 
 
-def _keep_if(wanted: bool, walks: dict[Pair, Walk], pair: Pair, result: Walk) -> None:
+def _mishap(journey: _Journey, addressee: str, ending: Ending) -> Mishap:
+    return Mishap(journey.source.sender, addressee, journey.source.traffic, ending)
+
+
+def _keep_if(wanted: bool, walks: dict[_Journey, Walk], journey: _Journey, result: Walk) -> None:
     if wanted:
-        walks[pair] = result
+        walks[journey] = result
     else:
-        walks.pop(pair, None)
+        walks.pop(journey, None)
 
 
 def _altered(steps: set[_Step], edits: _Edits) -> set[_Step]:

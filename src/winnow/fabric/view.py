@@ -6,6 +6,7 @@ from winnow.fabric.network import Network
 from winnow.fabric.pipeline import Forwarding
 from winnow.fabric.walk import Arrival, walk
 from winnow.fabric.wiring import LinkEnds
+from winnow.trace.reach import BROADCAST, PLAIN_TRAFFIC
 from winnow.trace.topology import Host
 from winnow.trace.violation import Hop
 
@@ -83,7 +84,7 @@ class NetworkView:
             for rule in rules
         ]
 
-    def follow(self, sender: str, addressee: str) -> Route:
+    def follow(self, sender: str, addressee: str, traffic: str = PLAIN_TRAFFIC) -> Route:
         hops = []
 
         def probe(arrival: Arrival) -> Forwarding:
@@ -91,8 +92,12 @@ class NetworkView:
             hops.append(Hop(switch, in_port))
             return self._network.switches[switch].probe(in_port, frame)
 
-        frame = self._wiring.frame_between(sender, addressee)
-        result = walk(self._wiring, self._wiring.hosts[sender], frame, probe, past_loops=True)
+        wiring = self._wiring
+        frame = wiring.frame_between(sender, addressee, traffic)
+        is_routed = traffic != BROADCAST and wiring.is_routed(sender, addressee)
+        result = walk(
+            wiring, wiring.hosts[sender], frame, probe, is_routed=is_routed, past_loops=True
+        )
         return Route(
             tuple(hops), tuple(result.reached), result.to_controller, result.loop is not None
         )

@@ -67,11 +67,16 @@ class Ending(Struct, frozen=True, gc=False):
     host: str = ""  # the one that it reached
 
 
+def ending_at(host: Host, kind: str, trail: Trail, rule: Rule | None) -> Ending:
+    return Ending(kind, f"port {host.switch}:{host.port}", trail, rule, host.name)
+
+
 class Walk(Struct, gc=False):
-    reached: list[str] = []
+    reached: dict[str, tuple[Trail, Rule | None]] = {}  # the hosts that took a copy, and its way
+    refused: dict[str, Ending] = {}  # the hosts that were sent a copy that they ignore
     to_controller: bool = False
     loop: Ending | None = None
-    leaks: list[Ending] = []  # copies that reached another tenant
+    leaks: list[Ending] = []  # copies that left by the port of another tenant's host
     loss: Ending | None = None  # to blame if the addressee is not reached; None if a controller is
     links: list[LinkEnds] = []
 
@@ -82,12 +87,13 @@ def walk(
     frame: Frame,
     probe: Callable[[Arrival], Forwarding],
     *,
+    is_routed: bool,
     past_loops: bool,
 ) -> Walk:
     """Without `past_loops`, it ends at its first loop, and only that loop is to be trusted."""
     if not wiring.is_attached(sender):
         return Walk()
-    walker = _Walker(wiring, sender, probe)
+    walker = _Walker(wiring, sender, probe, is_routed)
     walker.run(Trail((sender.switch, sender.port, frame), None), past_loops)
     if not walker.result.to_controller:
         walker.result.loss = walker.worst_loss()
@@ -97,11 +103,12 @@ def walk(
 class _Walker:
     """A depth-first search. Two copies that meet are no loop; one that meets its own trail is."""
 
-    __slots__ = ("_losses", "_probe", "_sender", "_wiring", "result")
+    __slots__ = ("_is_routed", "_losses", "_probe", "_sender", "_wiring", "result")
 
     def __init__(
-        self, wiring: Wiring, sender: Host, probe: Callable[[Arrival], Forwarding]
+        self, wiring: Wiring, sender: Host, probe: Callable[[Arrival], Forwarding], is_routed: bool
     ) -> None:
+        self._is_routed = is_routed
         self._wiring = wiring
         self._sender = sender
         self._probe = probe
@@ -154,7 +161,7 @@ class _Walker:
         switch = trail.arrival[0]
         far_end = wiring.far_ends[switch].get(port)
         if far_end is None:
-            self._leave_network(trail, (switch, port), rule)
+            self._leave_network(trail, (switch, port), frame, rule)
             return None
         neighbour, in_port = far_end
         link = link_between(switch, neighbour)
@@ -167,20 +174,26 @@ class _Walker:
             return (neighbour, in_port, frame)
         return None
 
-    def _leave_network(self, trail: Trail, place: tuple[int, int], rule: Rule | None) -> None:
+    def _leave_network(
+        self, trail: Trail, place: tuple[int, int], frame: Frame, rule: Rule | None
+    ) -> None:
         host = self._wiring.host_at.get(place)
         if place in self._wiring.down_ports:
             self._lose("dead-port", "port {}:{}", place, trail, rule)
         elif host is None:
             kind = "empty-port" if place[1] in self._wiring.far_ends[place[0]] else "no-port"
             self._lose(kind, "port {}:{}", place, trail, rule)
-        elif host.name not in self.result.reached:
-            self.result.reached.append(host.name)
-            # Shown only if no copy reaches the addressee, and then this host is not the addressee.
+            return
+        result = self.result
+        if host.name not in result.reached and host.name not in result.refused:
+            # Shown only if no copy comes to the addressee, and then this host is not the addressee.
             self._lose("wrong-host", "port {}:{}", place, trail, rule)
             if host.tenant != self._sender.tenant:
-                leak = Ending("leak", "port {}:{}".format(*place), trail, rule, host.name)
-                self.result.leaks.append(leak)
+                result.leaks.append(ending_at(host, "leak", trail, rule))
+        if why := self._wiring.why_refused(host, frame, self._is_routed):
+            result.refused.setdefault(host.name, ending_at(host, why, trail, rule))
+        else:
+            result.reached.setdefault(host.name, (trail, rule))
 
     def _loop(self, cycle: list[Arrival], trail: Trail, rule: Rule | None) -> None:
         if self.result.loop is None:

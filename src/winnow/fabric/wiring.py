@@ -1,14 +1,23 @@
 """What is plugged into what, and which links and switches are up."""
 
-from ipaddress import IPv4Address
+from ipaddress import IPv4Address, IPv4Network
 
 from msgspec import structs
 
+from winnow.fabric.fields import ETH_DST
 from winnow.fabric.frame import Frame, arp_reply, gratuitous_arp, ipv4_frame
+from winnow.trace.reach import BROADCAST, PLAIN_TRAFFIC
 from winnow.trace.topology import Host, Topology
 
 Place = tuple[int, int]  # a switch and one of its ports
 LinkEnds = tuple[int, int]  # two switches, the lower first
+
+
+_EVERYONE = (b"\xff" * 6, b"\xff" * 4)
+
+
+def _mac_bytes(mac: str) -> bytes:
+    return bytes.fromhex(mac.replace(":", ""))
 
 
 def link_between(one: int, other: int) -> LinkEnds:
@@ -40,9 +49,16 @@ class Wiring:
             if not spare.late:
                 self.far_ends[spare.switch][spare.port] = None
         self._addresses = {
-            host.name: (bytes.fromhex(host.mac.replace(":", "")), IPv4Address(host.ip).packed)
+            host.name: (_mac_bytes(host.mac), IPv4Address(host.ip).packed)
             for host in topology.hosts
         }
+        self._subnets = {
+            host.name: subnet
+            for subnet in topology.subnets
+            for host in topology.hosts
+            if IPv4Address(host.ip) in IPv4Network(subnet.prefix)
+        }
+        self._has_tagged_hosts = any(host.vlan for host in topology.hosts)
         self._islands: dict[int, int] = {}
 
     def is_up(self, switch: int) -> bool:
@@ -115,14 +131,39 @@ class Wiring:
         are_attached = self.is_attached(one) and self.is_attached(other)
         return are_attached and self.joined(one.switch, other.switch)
 
-    def frame_between(self, sender: str, addressee: str) -> Frame:
-        return ipv4_frame(*self._addresses[sender], *self._addresses[addressee])
+    def is_routed(self, sender: str, addressee: str) -> bool:
+        return sender in self._subnets and self._subnets[sender] != self._subnets.get(addressee)
+
+    def frame_between(self, sender: str, addressee: str, traffic: str = PLAIN_TRAFFIC) -> Frame:
+        """A broadcast is the same for every addressee."""
+        mac, ip = self._addresses[addressee]
+        if traffic == BROADCAST:
+            (mac, ip), traffic = _EVERYONE, PLAIN_TRAFFIC
+        elif self.is_routed(sender, addressee):
+            mac = _mac_bytes(self._subnets[sender].gateway_mac)
+        frame = ipv4_frame(*self._addresses[sender], mac, ip, traffic)
+        return frame.in_vlan(self.hosts[sender].vlan)
 
     def announcement_of(self, host: str) -> Frame:
-        return gratuitous_arp(*self._addresses[host])
+        return gratuitous_arp(*self._addresses[host]).in_vlan(self.hosts[host].vlan)
 
-    def answer_of(self, host: str, frame: Frame) -> Frame | None:
-        return arp_reply(frame, *self._addresses[host])
+    def answer_of(self, host: Host, frame: Frame) -> Frame | None:
+        if frame.vlan != host.vlan:
+            return None
+        answer = arp_reply(frame.with_tag_popped(), *self._addresses[host.name])
+        return None if answer is None else answer.in_vlan(host.vlan)
+
+    def why_refused(self, host: Host, frame: Frame, is_routed: bool) -> str:
+        """Why the host would ignore a frame that comes out of its port. Empty if it takes it.
+
+        Only what the topology asks the controller to rewrite is looked at. Where no host has a tag
+        or a router, a controller may label its frames as it likes.
+        """
+        if self._has_tagged_hosts and (frame.vlan != host.vlan or frame.inner_tags):
+            return "wrong-tag"
+        if is_routed and ETH_DST.read(frame.headers).to_bytes(6) != self._addresses[host.name][0]:
+            return "wrong-address"
+        return ""
 
     def _explore_from(self, start: int) -> None:
         self._islands[start] = start

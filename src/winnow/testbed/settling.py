@@ -13,6 +13,7 @@ loop. If the controller needed a minute, the settle would end unjudged after 8 s
 import os
 from dataclasses import dataclass
 
+from winnow.fabric.wiring import Place
 from winnow.testbed.errors import StartError
 from winnow.testbed.idleness import cpu_waits_s
 from winnow.testbed.testbed import Testbed
@@ -109,6 +110,7 @@ def settle(
     clock = _GraceClock(testbed, max(LONGEST_IN_GRACES * grace_s, 2 * patience_s))
     work = _WorkWatch(testbed, quiet_s)
     violation: Violation | None = None
+    newcomers = _Newcomers(testbed)
     looked_at = None
     violated_since_s = sound_since_s = seen_s = 0.0
     while not testbed.crash:
@@ -118,6 +120,8 @@ def settle(
         is_still = testbed.is_still and not testbed.exchange.holds_any
         is_quiet = is_still and testbed.quiet.pause_s >= quiet_s
         if not (is_quiet or elapsed_s >= min(grace_s, testbed.target.check.grace_s) / 2):
+            continue
+        if newcomers.announce(elapsed_s, is_violated=violation is not None):
             continue
         if looked_at != (testbed.network.changes, testbed.recording.next_position):
             looked_at = (testbed.network.changes, testbed.recording.next_position)
@@ -177,6 +181,36 @@ def _why_cold(testbed: Testbed) -> str:
     opened_s = max(port.last_opened_s for port in testbed.control_ports)
     is_cold = testbed.now_s - opened_s < testbed.target.check.warmup_s
     return "switches kept connecting anew, so its `warmup` never ended" if is_cold else ""
+
+
+class _Newcomers:
+    """Has the hosts on new ports repeat their ARP, at a time when the controller can hear it.
+
+    That is when it has first gone quiet. In case it waits on a timer before it opens a port, they
+    go on repeating it for as long as an invariant is violated.
+    """
+
+    def __init__(self, testbed: Testbed) -> None:
+        self._testbed = testbed
+        self._ports: set[Place] = set()
+        self._due_s = 0.0
+
+    def announce(self, elapsed_s: float, is_violated: bool) -> bool:
+        """Returns whether anyone did."""
+        testbed, network = self._testbed, self._testbed.network
+        is_again = bool(self._ports) and is_violated and elapsed_s >= self._due_s
+        if not (is_again or network.new_ports) or not _is_judged(testbed):
+            return False
+        fresh = {place for place in network.new_ports if network.is_up(place[0])}
+        if not (is_again or fresh):
+            return False
+        network.new_ports -= fresh
+        self._ports |= fresh
+        self._due_s = elapsed_s + testbed.target.check.grace_s / 4
+        network.announce_hosts(self._ports, testbed.now_s)
+        testbed.exchange.send_from_switches(testbed.recording.next_position - 1)
+        testbed.quiet.restart()
+        return True
 
 
 class _WorkWatch:

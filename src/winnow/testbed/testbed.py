@@ -62,6 +62,7 @@ class Testbed:
         self.topology = topology
         self.recording = recording
         self.network: Network = make_network(target, topology, options, resources)
+        self.network.expect(target.check.reach, target.check.traffic)
         self.poller = resources.enter_context(closing(Poller()))
         self.quiet = Quiet(target.check.grace_s / 2, target.check.quiet_s)
         self.exchange = Exchange(

@@ -11,14 +11,13 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from winnow.testbed.installs import installed_folder
 from winnow.trace import bundles
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import INVARIANTS, RECORDED_FILES, Target
 from winnow.trace.target_file import unpack_files, uses_own_keys
 from winnow.trace.topology import Topology
+from winnow.trace.topology_file import format_topology
 
 _PREFIX = "winnow-run-"
 _SURELY_LOCKED_AFTER_S = 60
@@ -38,7 +37,7 @@ class Workspace:
         self._bundle_hold = bundles.hold(target.bundle) if target.bundle else None
         unpack_files(target, self.here)
         self.topology = self.folder / "topology.json"
-        self.topology.write_bytes(msgspec.json.encode(topology))
+        self.topology.write_text(format_topology(topology))
         self._keys: dict[str, str] = {}
         if uses_own_keys(target):
             from winnow.testbed.channels.tls import make_keys

@@ -10,15 +10,19 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import suggestion
-from winnow.trace.topology import EdgePort, Host, Link, Topology
+from winnow.trace.topology import EdgePort, Host, Link, Subnet, Topology
 
 MAX_SWITCHES = 10_000
 MAX_MESH_SWITCHES = 400
 MAX_HOSTS = 10_000
 
 _TENANTS = ("red", "blue", "green", "gold")
+_FIRST_VLAN = 100
+_GATEWAY_MAC = "0e:00:00:00:00:01"
 _MOST_UPLINKS = 4
 _FEWEST_FOR_THREE_TIERS = 12
 
@@ -88,17 +92,19 @@ GENERATORS: dict[str, Callable[[int], _Wiring]] = {
 
 
 def generate(spec: str) -> Topology:
-    """The topology for `NAME:SWITCHES` or `NAME:SWITCHES,hosts=HOSTS`."""
+    """The topology for `NAME:SWITCHES`, followed by any of `,hosts=HOSTS`, `,tagged`, `,routed`."""
     name, _, sizes = spec.partition(":")
     if name not in GENERATORS:
         raise BadInputError(
             f'{spec}: there is no such file, and no generator "{name}" '
             f"({suggestion(name, GENERATORS)})"
         )
+    words = sizes.split(",")
+    sizes = ",".join(word for word in words if word not in ("tagged", "routed"))
     parsed = re.fullmatch(r"([0-9]{1,9})(?:,hosts=([0-9]{1,9}))?", sizes)
     if not parsed:
         raise BadInputError(
-            f"{spec}: give the count of switches, as in {name}:16 or {name}:16,hosts=8"
+            f"{spec}: give the count of switches, as in {name}:16 or {name}:16,hosts=8,tagged"
         )
     size = int(parsed[1])
     largest = MAX_MESH_SWITCHES if name == "mesh" else MAX_SWITCHES
@@ -108,7 +114,31 @@ def generate(spec: str) -> Topology:
     host_count = int(parsed[2]) if parsed[2] else max(4, min(32, len(wiring.edges)))
     if host_count > MAX_HOSTS:
         raise BadInputError(f"{spec}: choose at most {MAX_HOSTS} hosts")
-    return _build(size, wiring, host_count)
+    topology = _build(size, wiring, host_count)
+    topology = _with_tags(topology) if "tagged" in words else topology
+    return _with_subnets(topology) if "routed" in words else topology
+
+
+def _with_tags(topology: Topology) -> Topology:
+    """Every other host of each tenant tags its frames, with a VLAN for each tenant."""
+    seen: Counter[str] = Counter()
+    hosts = []
+    for host in topology.hosts:
+        seen[host.tenant] += 1
+        vlan = _FIRST_VLAN + _TENANTS.index(host.tenant)
+        hosts.append(replace(host, vlan=vlan) if seen[host.tenant] % 2 else host)
+    return replace(topology, hosts=tuple(hosts))
+
+
+def _with_subnets(topology: Topology) -> Topology:
+    """Each tenant gets a subnet: 10.1.0.0/16, 10.2.0.0/16 and so on."""
+    starts = {host.tenant: f"10.{_TENANTS.index(host.tenant) + 1}" for host in topology.hosts}
+    hosts = tuple(
+        replace(host, ip=starts[host.tenant] + host.ip.removeprefix("10.0"))
+        for host in topology.hosts
+    )
+    subnets = tuple(Subnet(f"{start}.0.0/16", _GATEWAY_MAC) for start in starts.values())
+    return replace(topology, hosts=hosts, subnets=subnets)
 
 
 def _build(size: int, wiring: _Wiring, host_count: int) -> Topology:

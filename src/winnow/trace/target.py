@@ -3,6 +3,7 @@
 from msgspec import Struct, field
 
 from winnow.trace.processes import ChannelSpec, OpenFlowSpec, ProcessSpec
+from winnow.trace.reach import PLAIN_TRAFFIC, ReachRule
 
 # In the order in which they are reported, when several are violated at once.
 INVARIANTS = ("crash", "one-master", "loop", "isolation", "blackhole")
@@ -34,6 +35,8 @@ class Check(Struct, frozen=True, forbid_unknown_fields=True):
     quiet_s: float | None = field(default=None, name="quiet")
     # How long its own timers go on setting the network up, once the switches have connected.
     warmup_s: float = field(default=0.0, name="warmup")
+    traffic: tuple[str, ...] = (PLAIN_TRAFFIC,)  # the kinds of frame that the invariants follow
+    reach: tuple[ReachRule, ...] = ()
 
 
 class Switches(Struct, frozen=True, forbid_unknown_fields=True):

@@ -26,6 +26,7 @@ from winnow.trace.process_tables import (
     states_in,
 )
 from winnow.trace.processes import OpenFlowSpec
+from winnow.trace.reach import check_traffic
 from winnow.trace.target import (
     DROPS_PER_BURST,
     INVARIANTS,
@@ -261,6 +262,13 @@ def _check_limits(target: Target) -> None:
 
 
 def _check_invariants(check: Check) -> None:
+    if not check.traffic:
+        raise FlawError(("check", "traffic"), 'list a kind of traffic, such as "udp:9"')
+    for index, traffic in enumerate(check.traffic):
+        check_traffic(traffic, ("check", "traffic", index))
+    for index, rule in enumerate(check.reach):
+        if rule.traffic is not None:
+            check_traffic(rule.traffic, ("check", "reach", index, "traffic"))
     for index, name in enumerate(check.invariants):
         keys = ("check", "invariants", index)
         file, _, function = name.partition(":")

@@ -1,6 +1,9 @@
 """The shape of a network: switches, links and hosts."""
 
 from msgspec import Struct
+from msgspec.structs import replace
+
+from winnow.trace.reach import ANYONE, ReachRule
 
 
 class Link(Struct, frozen=True, forbid_unknown_fields=True):
@@ -17,6 +20,14 @@ class Host(Struct, frozen=True, forbid_unknown_fields=True):
     switch: int
     port: int
     tenant: str = "default"
+    vlan: int | None = None  # the tag on the frames that it sends and takes
+
+
+class Subnet(Struct, frozen=True, forbid_unknown_fields=True):
+    """Its hosts send to any address outside it by way of the router."""
+
+    prefix: str  # "10.0.1.0/24"
+    gateway_mac: str
 
 
 class EdgePort(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -26,18 +37,28 @@ class EdgePort(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
 
 
 class Topology(Struct, frozen=True, forbid_unknown_fields=True):
-    """Encoded as JSON, this is the topology file."""
+    """What the topology file says."""
 
     switches: tuple[int, ...]
     links: tuple[Link, ...] = ()
     hosts: tuple[Host, ...] = ()
     spare_ports: tuple[EdgePort, ...] = ()
+    subnets: tuple[Subnet, ...] = ()
+    reach: tuple[ReachRule, ...] = ()
+
+    def names_for_hosts(self) -> set[str]:
+        """What a rule may have as its `from` and its `to`."""
+        return {ANYONE, *(name for host in self.hosts for name in (host.name, host.tenant))}
 
     def restricted_to(self, switches: frozenset[int]) -> "Topology":
         """The part of the network that lies on these switches."""
-        return Topology(
+        part = replace(
+            self,
             switches=tuple(switch for switch in self.switches if switch in switches),
             links=tuple(link for link in self.links if {link.a, link.b} <= switches),
             hosts=tuple(host for host in self.hosts if host.switch in switches),
             spare_ports=tuple(port for port in self.spare_ports if port.switch in switches),
         )
+        names = part.names_for_hosts()
+        rules = tuple(rule for rule in self.reach if {rule.sender, rule.to} <= names)
+        return replace(part, reach=rules)

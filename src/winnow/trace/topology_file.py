@@ -8,14 +8,16 @@ from pathlib import Path
 import msgspec
 
 from winnow.trace.errors import BadInputError
-from winnow.trace.flaws import FlawError, Keys, convert, read_text
+from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
 from winnow.trace.generators import GENERATORS, generate
 from winnow.trace.positions import json_line
+from winnow.trace.reach import check_traffic
 from winnow.trace.topology import Host, Topology
 
 MAX_PORT = 0xFFFFFF00  # OFPP_MAX
 MAX_DATAPATH_ID = 2**64 - 1
 NO_TOPOLOGY = "none"  # for a target that brings its own switches
+MAX_VLAN = 4094
 
 
 def load_topology(spec: str) -> Topology:
@@ -46,10 +48,18 @@ def load_topology(spec: str) -> Topology:
 
 
 def format_topology(topology: Topology) -> str:
-    """The topology file, with a line for each link, host and spare port."""
+    """The topology file, with a line for each link, host and spare port.
+
+    Controllers read it, and may refuse a key that they do not know. So tags, subnets and rules
+    appear only if there are any.
+    """
     parts = [f'"switches": {json.dumps(topology.switches)}']
-    for key in ("links", "hosts", "spare_ports"):
-        rows = [f"\n  {json.dumps(row)}" for row in msgspec.to_builtins(getattr(topology, key))]
+    extras = [key for key in ("subnets", "reach") if getattr(topology, key)]
+    for key in ("links", "hosts", "spare_ports", *extras):
+        rows = [
+            "\n  " + json.dumps({name: value for name, value in row.items() if value is not None})
+            for row in msgspec.to_builtins(getattr(topology, key))
+        ]
         parts.append(f'"{key}": [{",".join(rows)}]')
     return "{" + ",\n ".join(parts) + "}"
 
@@ -83,13 +93,46 @@ def check_topology(topology: Topology) -> None:
                 )
             taken.add((key, value))
         ports.take(host.switch, host.port, f"host {host.name}", keys)
+    _check_subnets(topology)
+    _check_rules(topology)
+
+
+def _check_subnets(topology: Topology) -> None:
+    networks: list[ipaddress.IPv4Network] = []
+    for index, subnet in enumerate(topology.subnets):
+        keys = ("subnets", index, "prefix")
+        try:
+            network = ipaddress.IPv4Network(subnet.prefix)
+        except ValueError as error:
+            raise FlawError(
+                keys, f'"{subnet.prefix}" is no IPv4 prefix (write it like 10.0.1.0/24)'
+            ) from error
+        if any(network.overlaps(other) for other in networks):
+            raise FlawError(keys, f"{network} overlaps an earlier subnet (keep them apart)")
+        networks.append(network)
+        _check_mac(subnet.gateway_mac, ("subnets", index, "gateway_mac"))
+
+
+def _check_rules(topology: Topology) -> None:
+    names = topology.names_for_hosts()
+    for index, rule in enumerate(topology.reach):
+        for key, name in (("from", rule.sender), ("to", rule.to)):
+            if name not in names:
+                remedy = suggestion(name, sorted(names))
+                raise FlawError(("reach", index, key), f'"{name}" is no host or tenant ({remedy})')
+        if rule.traffic is not None:
+            check_traffic(rule.traffic, ("reach", index, "traffic"))
+
+
+def _check_mac(mac: str, keys: Keys) -> None:
+    if not re.fullmatch(r"[0-9a-fA-F]{2}(:[0-9a-fA-F]{2}){5}", mac):
+        raise FlawError(keys, f'"{mac}" is no MAC address (write it like 02:00:00:00:00:01)')
 
 
 def _check_addresses(host: Host, keys: Keys) -> None:
-    if not re.fullmatch(r"[0-9a-fA-F]{2}(:[0-9a-fA-F]{2}){5}", host.mac):
-        raise FlawError(
-            (*keys, "mac"), f'"{host.mac}" is no MAC address (write it like 02:00:00:00:00:01)'
-        )
+    _check_mac(host.mac, (*keys, "mac"))
+    if host.vlan is not None and not 1 <= host.vlan <= MAX_VLAN:
+        raise FlawError((*keys, "vlan"), f"{host.vlan} is no VLAN id (use 1 to {MAX_VLAN})")
     try:
         ipaddress.IPv4Address(host.ip)
     except ValueError as error:

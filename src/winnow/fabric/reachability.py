@@ -1,0 +1,58 @@
+"""What is expected of each frame: that it reaches its addressee, that it does not, or neither.
+
+With no rules, hosts of one tenant must reach each other, and no frame may reach another tenant.
+Rules make exceptions, and the first that matches decides, as in an ACL:
+
+    from h1   to h3    tcp:23   block      h1 may not telnet to h3, though both are red
+    from red  to blue           reach      a router joins the two tenants
+
+A rule speaks of the frames that are *addressed* to a host. So the first is not broken when a frame
+for h5 is flooded and h3 overhears it, and the second lets a frame for one blue host be flooded
+among the blue. It does not let red's broadcasts out of their subnet.
+"""
+
+from collections.abc import Sequence
+
+from winnow.fabric.wiring import Wiring
+from winnow.trace.reach import ANYONE, BROADCAST, Expectation, ReachRule
+from winnow.trace.topology import Host
+
+
+class Reachability:
+    def __init__(self, wiring: Wiring, rules: Sequence[ReachRule], traffic: Sequence[str]) -> None:
+        self._wiring = wiring
+        self._rules = rules
+        named = (rule.traffic for rule in rules if rule.traffic)
+        self.traffic = tuple(dict.fromkeys((*traffic, *named)))  # the kinds that are followed
+
+    def expected(self, sender: str, addressee: str, traffic: str) -> Expectation:
+        source, destination = self._wiring.hosts[sender], self._wiring.hosts[addressee]
+        within_tenant = source.tenant == destination.tenant
+        rule = self._first_match(source, destination, traffic)
+        expectation: Expectation = rule.expect if rule else "reach" if within_tenant else "block"
+        if traffic != BROADCAST or (rule and rule.traffic == BROADCAST):
+            return expectation
+        # An ACL that names an addressee lets broadcasts through, and one on a port stops them.
+        if self._wiring.is_routed(sender, addressee) or expectation == "block":
+            return "either" if within_tenant else "block"
+        return expectation
+
+    def may_overhear(self, sender: str, addressee: str, traffic: str, bystander: str) -> bool:
+        """Whether a copy of the frame may reach this host, who is not of the sender's tenant."""
+        if not self._rules:
+            return False
+        hosts = self._wiring.hosts
+        is_among_fellows = hosts[bystander].tenant == hosts[addressee].tenant
+        return self.expected(sender, bystander, traffic) != "block" or (
+            is_among_fellows and self.expected(sender, addressee, traffic) != "block"
+        )
+
+    def _first_match(self, source: Host, destination: Host, traffic: str) -> ReachRule | None:
+        for rule in self._rules:
+            if (
+                rule.traffic in (None, traffic)
+                and rule.sender in (ANYONE, source.name, source.tenant)
+                and rule.to in (ANYONE, destination.name, destination.tenant)
+            ):
+                return rule
+        return None

@@ -1,0 +1,32 @@
+"""Rules that say who must and who must not reach whom, as a target or a topology states them."""
+
+import re
+from typing import Literal
+
+from msgspec import Struct, field
+
+from winnow.trace.flaws import FlawError, Keys
+
+Expectation = Literal["reach", "block", "either"]
+
+ANYONE = "*"
+# Kinds of traffic are "udp:PORT", "tcp:PORT", "icmp" and "broadcast".
+PLAIN_TRAFFIC = "udp:9"
+BROADCAST = "broadcast"
+
+
+class ReachRule(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
+    # Each is a host's name, a tenant, or ANYONE.
+    sender: str = field(default=ANYONE, name="from")
+    to: str = ANYONE
+    traffic: str | None = None  # None is every kind
+    expect: Expectation
+
+
+def check_traffic(traffic: str, keys: Keys) -> None:
+    found = re.fullmatch(r"icmp|broadcast|(?:udp|tcp):(0|[1-9][0-9]{0,4})", traffic)
+    if not found or int(found[1] or 0) > 0xFFFF:
+        raise FlawError(
+            keys,
+            f'"{traffic}" is no kind of traffic (write it like udp:53, tcp:22, icmp or broadcast)',
+        )
