@@ -19,6 +19,7 @@ class PlantedBug:
     invariant: str
     inputs: int  # of its shortest trigger
     is_random: bool = False  # planted to fire only now and then, whatever the order of events
+    also_breaks: tuple[str, ...] = ()  # other invariants, as chance has it
 
 
 @dataclass(frozen=True)
@@ -68,7 +69,8 @@ class NotingSubject(Subject):
         harm: Counter[str] = Counter()
         lines = notes.read_text().splitlines() if notes.exists() else []
         for note in map(json.loads, reversed(lines)):
-            if self.bugs[note["bug"]].invariant == invariant:
+            bug = self.bugs[note["bug"]]
+            if invariant in (bug.invariant, *bug.also_breaks):
                 harm[note["bug"]] += 1 if note["what"] == "fired" else -1
         lasting = +harm
         return lasting.most_common(1)[0][0] if lasting else UNKNOWN
@@ -107,6 +109,13 @@ _HERON = {
     "stale-barrier": PlantedBug("blackhole", 4, is_random=True),
 }
 
+_OSPREY = {
+    "late-watch": PlantedBug("blackhole", 2, also_breaks=("loop", "isolation", "one-master")),
+    "stale-reply": PlantedBug("blackhole", 2, also_breaks=("loop", "isolation")),
+    "inherited-key": PlantedBug("one-master", 2),
+    "early-repair": PlantedBug("crash", 3),
+}
+
 SUBJECTS: dict[str, Subject] = {
     "kestrel16": NotingSubject(
         "sample", "kestrel/buggy.toml", "fat-tree:16", 200_000, _KESTREL, "KESTREL"
@@ -115,5 +124,8 @@ SUBJECTS: dict[str, Subject] = {
         "sample", "kestrel/buggy.toml", "fat-tree:400", 200_000, _KESTREL, "KESTREL"
     ),
     "heron": Heron("sample", "heron/heron.toml", "fat-tree:16", 60_000, _HERON),
+    "osprey": NotingSubject(
+        "real", "osprey/buggy.toml", "leaf-spine:8", 100_000, _OSPREY, "OSPREY"
+    ),
     "faucet": Subject("real", "faucet/three-replicas.toml", "leaf-spine:6", 300_000),
 }

@@ -1,0 +1,1 @@
+"""Osprey: an os-ken controller whose replicas share their state through etcd."""

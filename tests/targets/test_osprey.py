@@ -1,0 +1,42 @@
+"""The controller on os-ken and etcd. The first run on a machine installs its libraries."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.cli.test_commands import as_json
+from winnow.trace.target_file import load_target
+
+OSPREY = Path(__file__).parents[2] / "targets" / "osprey"
+BUGS = {
+    "late-watch": "blackhole",
+    "stale-reply": "blackhole",
+    "inherited-key": "one-master",
+    "early-repair": "crash",
+}
+
+pytestmark = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd-server is not installed")
+
+
+def test_the_two_target_files_differ_only_in_their_bugs() -> None:
+    clean, buggy = load_target(OSPREY), load_target(OSPREY / "buggy.toml")
+    assert replace(buggy, env=clean.env) == clean
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_trigger_fires_its_bug(bug: str, tmp_path: Path) -> None:
+    notes = tmp_path / "notes"
+    scenario = ("-t", "leaf-spine:8", "-s", OSPREY / "triggers" / f"{bug}.jsonl")
+    switches = ("--env", f"OSPREY_BUGS={bug}", "--env", f"OSPREY_NOTES={notes}")
+    result = as_json("record", OSPREY, *scenario, *switches, status=1)
+    assert result["violation"]["invariant"] == BUGS[bug]
+    assert {json.loads(line)["bug"] for line in notes.read_text().splitlines()} == {bug}
+
+
+def test_with_no_bug_on_it_survives_every_trigger(tmp_path: Path) -> None:
+    scenario = tmp_path / "all.jsonl"
+    scenario.write_text("".join((OSPREY / "triggers" / f"{bug}.jsonl").read_text() for bug in BUGS))
+    assert as_json("record", OSPREY, "-t", "leaf-spine:8", "-s", scenario)["violation"] is None
