@@ -180,7 +180,8 @@ class _Walker:
         host = self._wiring.host_at.get(place)
         if place in self._wiring.down_ports:
             self._lose("dead-port", "port {}:{}", place, trail, rule)
-        elif host is None:
+            return
+        if host is None:
             kind = "empty-port" if place[1] in self._wiring.far_ends[place[0]] else "no-port"
             self._lose(kind, "port {}:{}", place, trail, rule)
             return
