@@ -14,7 +14,7 @@ from chaos.edits import SHORT_TURNS, edited_copy
 from chaos.history import FILE_NAME, History, read_events
 from chaos.lab import Lab, isolate
 from chaos.load import FLOOD, FULL, LIGHT
-from chaos.nemesis import at_random_groups, random_rounds
+from chaos.nemesis import random_rounds
 from chaos.run import run
 from chaos.verdict import judge
 
@@ -32,7 +32,7 @@ def _arguments() -> argparse.Namespace:
     parser.add_argument(
         "--short-turns", action="store_true", help="set jobs aside after 10 replays"
     )
-    parser.add_argument("--groups", type=int, default=1, help="of five stores each")
+    parser.add_argument("--stores", type=int, default=5, help="those past five hold only blobs")
     parser.add_argument("--folder", type=Path, help="by default, out/chaos/SEED-TIME")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only check an earlier run")
     return parser.parse_args()
@@ -47,10 +47,10 @@ def main() -> int:
     folder = (arguments.folder or default).resolve()
     print(f"seed {arguments.seed}, in {folder}", flush=True)
     ends_s = time.monotonic() + 60 * arguments.minutes
-    endless = at_random_groups(random_rounds(arguments.seed), arguments.groups, arguments.seed)
+    endless = random_rounds(arguments.seed)
     drawn = itertools.takewhile(lambda _: time.monotonic() < ends_s, endless)
     mix = LIGHT if arguments.light else FLOOD if arguments.flood else FULL
-    lab = Lab(folder, mix.workers, is_isolated, arguments.groups)
+    lab = Lab(folder, mix.workers, is_isolated, arguments.stores)
     if arguments.short_turns:
         edited_copy(SHORT_TURNS, folder / "src")
         os.environ["PYTHONPATH"] = str(folder / "src")

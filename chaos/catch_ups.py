@@ -1,9 +1,10 @@
 """Plots in which a store goes down as it fetches what it missed, while two others have bad disks.
 
-If it then counts as damaged, three are bad and the group never recovers. If it has a hole instead,
+If it then counts as damaged, three are bad and the farm never recovers. If it has a hole instead,
 that shows when it is made to answer alone.
 """
 
+import hashlib
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -11,9 +12,9 @@ from contextlib import contextmanager
 from chaos.machine import Machine
 from chaos.stage import Stage, image_of
 
-# Enough that the leader of every stream of blobs drops the log from which it could have been fed.
+# Enough that fetching it takes a while.
 _MISSED_BYTES = 120 * 2**20
-# Traces from before the partition share a block with those that it missed.
+# An interrupted catch-up must not cost what it had before, either.
 _EARLIER_TRACES = 100
 
 
@@ -29,8 +30,9 @@ def kill_it_and_cut_later(stage: Stage) -> None:
     with _a_store_that_lags(stage) as laggard:
         _await_fetching(stage, laggard)
         with stage.killed([laggard]):
-            has_come_to_serve = _watch_for_serving(laggard)
-        _await(has_come_to_serve, patience_s=120)
+            # It says so once it has all that the running stores can give.
+            has_fetched = _watch_for(laggard, b"it may lack blobs that only")
+        _await(has_fetched, patience_s=120)
         _cut_power(stage, laggard)
 
 
@@ -42,25 +44,34 @@ def _a_store_that_lags(stage: Stage) -> Iterator[Machine]:
     first = max(0, len(stage.load.traces) - _EARLIER_TRACES)
     stage.back_up(spoilt)
     with stage.partitioned([laggard], stage.others([laggard])):
-        stage.load.pour(_MISSED_BYTES * len(stage.lab.groups), patience_s=60)
+        stage.load.pour(_MISSED_BYTES * len(stage.lab.stores) // 5, patience_s=60)
         for store in spoilt:
             store.kill()
         stage.note("kill", spoilt)
         stage.spoil(spoilt)
-        missed = stage.load.traces[first:]
+        missed = [each for each in stage.load.traces[first:] if _is_for(stage, laggard, each)]
     yield laggard
-    has_come_to_serve = _watch_for_serving(laggard)
+    has_come_to_serve = _watch_for(laggard, b"it has all its blobs")
     for store in spoilt:
         store.start()
     if _await(has_come_to_serve, patience_s=120):
         # At once, before its scrub can find a hole and mend it.
-        with stage.killed([*spoilt, *sources]):
+        with stage.killed([store for store in stage.lab.stores if store is not laggard]):
             stage.load.probe(missed, patience_s=20)
     # After this, the only disk that was there throughout is the one that was interrupted.
     if stage.await_health():
         with stage.killed(sources, "empty-disk"):
             for store in sources:
                 store.disk.wipe()
+
+
+def _is_for(stage: Stage, store: Machine, trace: str) -> bool:
+    """Whether it is one of the three that must hold the trace, by the rule of docs/blobs.md."""
+
+    def place(each: Machine) -> bytes:
+        return hashlib.sha256(f"{each.name} {trace}".encode()).digest()
+
+    return store in sorted(stage.lab.stores, key=place)[:3]
 
 
 def _cut_power(stage: Stage, store: Machine) -> None:
@@ -71,7 +82,7 @@ def _cut_power(stage: Stage, store: Machine) -> None:
 
 
 def _await_fetching(stage: Stage, store: Machine) -> None:
-    """Until its disk has grown. From its lowest, since it first drops its own log."""
+    """Until its disk has grown. From its lowest, since it may drop some files first."""
     growth_bytes = stage.rng.uniform(0.1, 0.6) * _MISSED_BYTES
     lowest_bytes = store.disk.used_bytes()
 
@@ -84,16 +95,16 @@ def _await_fetching(stage: Stage, store: Machine) -> None:
     _await(has_grown, patience_s=30)
 
 
-def _watch_for_serving(store: Machine) -> Callable[[], bool]:
+def _watch_for(store: Machine, words: bytes) -> Callable[[], bool]:
     """By its log, since what a coordinator says is seconds old."""
     start = store.log.stat().st_size
 
-    def has_come_to_serve() -> bool:
+    def has_said() -> bool:
         with store.log.open("rb") as log:
             log.seek(start)
-            return b"caught up, and serving" in log.read()
+            return words in log.read()
 
-    return has_come_to_serve
+    return has_said
 
 
 def _await(is_so: Callable[[], bool], patience_s: float) -> bool:

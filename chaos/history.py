@@ -20,7 +20,7 @@ FILE_NAME = "history.jsonl.zst"
 
 # The client that reads everything back once the faults are over.
 AUDITOR = "auditor"
-# How a client's name begins if it reads while only one store of a group runs.
+# How a client's name begins if it reads while only one store runs.
 PROBER = "prober"
 
 # Jobs look alike only if their targets have one name, and all such names begin with this. Every

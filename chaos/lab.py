@@ -33,7 +33,7 @@ RESERVE_BYTES = 256 * 2**20
 _INSIDE = "CHAOS_IS_ISOLATED"
 # With its own process namespace, nothing that the run starts can outlive it.
 _ISOLATE = ("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc")
-_LEADER = re.compile(rb"\] (\S+ \S+) \[INF\] JetStream cluster new stream leader for '(\w+)")
+_LEADER = re.compile(rb"\] (\S+ \S+) \[INF\] JetStream cluster new stream leader for 'ledger")
 _LOG_TAIL_BYTES = 2**19
 _PORTS = 50
 _HEALING_S = 180
@@ -63,7 +63,7 @@ def _may_isolate() -> bool:
 
 
 class Lab:
-    def __init__(self, folder: Path, workers: int, is_isolated: bool, groups: int = 1) -> None:
+    def __init__(self, folder: Path, workers: int, is_isolated: bool, stores: int = 5) -> None:
         self.folder = folder
         self.is_isolated = is_isolated
         for part in ("logs", "clocks", "networks"):
@@ -72,8 +72,7 @@ class Lab:
             network.build_router()
         self._is_stuck = False
         self.machines: list[Machine] = []
-        self.stores = self._add("store", 5 * groups)
-        self.groups = [self.stores[first : first + 5] for first in range(0, 5 * groups, 5)]
+        self.stores = self._add("store", stores)
         self.coordinators = self._add("coordinator", 3)
         self.workers = self._add("worker", workers)
         self.starts = folder.resolve() / "tripwire-starts"  # where controllers note each start
@@ -141,17 +140,16 @@ class Lab:
         stores = subprocess.run(command, capture_output=True, text=True)
         return f"not every store is whole: {stores.stdout}" if stores.returncode else None
 
-    def leader(self, of: str, group: int = 1) -> Machine:
-        """The store that last said in its log that it leads the `ledger`, or any of the `blobs`."""
-        of = of if group == 1 else "blobs"  # only the first has a ledger
+    def leader(self) -> Machine:
+        """The store that last said in its log that it leads the ledger."""
 
         def claimed_at(store: Machine) -> bytes:
             with store.log.open("rb") as log:
                 log.seek(max(0, store.log.stat().st_size - _LOG_TAIL_BYTES))
                 claims = _LEADER.findall(log.read())
-            return max((when for when, what in claims if what.decode() == of), default=b"")
+            return max(claims, default=b"")
 
-        return max(self.groups[group - 1], key=claimed_at)
+        return max(self.stores, key=claimed_at)
 
     def _add(self, role: Role, count: int) -> list[Machine]:
         for name in (f"{role}{number + 1}" for number in range(count)):

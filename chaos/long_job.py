@@ -47,7 +47,7 @@ def seconds_to_resume(lab: Lab, recorder: Recorder, seed: int, attempts: int) ->
     while (job := client.submit(data, "long", "long").job) is None:
         time.sleep(1)
     owner = _await_attempts(client, job, attempts).owner or ""
-    lost = [lab.leader("ledger")]
+    lost = [lab.leader()]
     lost += [each for each in lab.coordinators if owner.startswith(f"{each.name}-")]
     stage = Stage(lab, recorder, no_load, rng)
     with stage.powerless(lost) if lab.is_isolated else stage.paused(lost):

@@ -1,8 +1,7 @@
 """Plays rounds of faults, one after another.
 
 A round is the name of a plot, such as `blackout`; or faults for different roles, which overlap,
-such as `old-disk:store+pause:coordinator+kill:worker`. With `@2` after it, it is aimed at the
-second group of stores.
+such as `old-disk:store+pause:coordinator+kill:worker`.
 """
 
 import random
@@ -35,13 +34,6 @@ def random_rounds(seed: int) -> Iterator[str]:
         yield from rng.sample(rounds, len(rounds))
 
 
-def at_random_groups(rounds: Iterable[str], groups: int, seed: int) -> Iterator[str]:
-    """Mostly not the first, which every other run strikes."""
-    rng = random.Random(seed)
-    for name in rounds:
-        yield f"{name}@{rng.randint(2, groups)}" if groups > 1 and rng.random() < 0.7 else name
-
-
 class Nemesis:
     def __init__(self, lab: Lab, load: Load, recorder: Recorder, seed: int) -> None:
         self._lab = lab
@@ -51,27 +43,25 @@ class Nemesis:
 
     def play(self, rounds: Iterable[str]) -> None:
         """Leaves the farm whole, or else writes down why not."""
-        for number, aimed in enumerate(rounds):
-            name, _, suffix = aimed.partition("@")
-            group = int(suffix or 1)
-            lull = self._stage(number, "lull", group)
+        for number, name in enumerate(rounds):
+            lull = self._stage(number, "lull")
             if _needs_a_whole_farm(name) and not lull.await_health():
                 return
-            print(f"{clock(time.time())} {aimed}", flush=True)
+            print(f"{clock(time.time())} {name}", flush=True)
             if name not in PLOTS:
                 with ThreadPoolExecutor() as pool:
                     parts = name.split("+")
-                    list(pool.map(partial(self._strike, number, group), parts))
+                    list(pool.map(partial(self._strike, number), parts))
             elif self._can_do(name, PLOTS[name].needs_root):
-                PLOTS[name].play(self._stage(number, name, group))
+                PLOTS[name].play(self._stage(number, name))
             lull.wait(0, 6)
         self._lab.await_health(self._recorder, self._load.mix.may_starve)
 
-    def _strike(self, number: int, group: int, part: str) -> None:
+    def _strike(self, number: int, part: str) -> None:
         name, role = part.split(":")
         if not self._can_do(name, FAULTS[name].needs_root):
             return
-        stage = self._stage(number, part, group)
+        stage = self._stage(number, part)
         victims = self._victims(role, stage)
         stage.wait(0, 3)
         if stage.rng.random() < 0.5:
@@ -85,9 +75,10 @@ class Nemesis:
         count = rng.choice((1, 2))
         if role == "coordinator":
             return rng.sample(lab.coordinators, count)
-        stores = rng.sample(stage.stores, len(stage.stores))
-        if aim := rng.choice(("ledger", "ledger", "blobs", None)):
-            stores.insert(0, stores.pop(stores.index(stage.leader(aim))))
+        stores = rng.sample(lab.stores, len(lab.stores))
+        # The first store is the one that starts epochs.
+        if aim := rng.choice((lab.leader(), lab.leader(), lab.stores[0], None)):
+            stores.insert(0, stores.pop(stores.index(aim)))
         return stores[:count]
 
     def _can_do(self, name: str, needs_root: bool) -> bool:
@@ -96,9 +87,9 @@ class Nemesis:
             return False
         return True
 
-    def _stage(self, number: int, part: str, group: int) -> Stage:
+    def _stage(self, number: int, part: str) -> Stage:
         rng = random.Random(f"{self._seed} {number} {part}")
-        return Stage(self._lab, self._recorder, self._load, rng, group)
+        return Stage(self._lab, self._recorder, self._load, rng)
 
 
 def _needs_a_whole_farm(name: str) -> bool:

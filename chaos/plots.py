@@ -23,7 +23,7 @@ class Plot(NamedTuple):
 
 
 def _stores_led_by_the_leader(stage: Stage) -> list[Machine]:
-    leader = stage.leader("ledger")
+    leader = stage.lab.leader()
     followers = [store for store in stage.stores if store is not leader]
     return [leader, *stage.rng.sample(followers, len(followers))]
 
@@ -99,11 +99,7 @@ def _lose_the_quorum(stage: Stage) -> None:
     count = stage.rng.choice((3, 3, 3, 4, 5))
     lost = stage.rng.choice((stores[:count], stores[-count:]))
     with _out_of_reach(stage, lost):
-        if stage.group == 1:
-            stage.hold_a_spell("no-quorum", lost, _REFUSING_S)
-        else:
-            # New traces may go to the first group. Those that are away must not seem to be gone.
-            stage.wait(_REFUSING_S, _REFUSING_S)
+        stage.hold_a_spell("no-quorum", lost, _REFUSING_S)
 
 
 def _run_out_of_room(stage: Stage) -> None:
@@ -127,7 +123,7 @@ def _lose_two(stage: Stage) -> None:
 
 
 def _kill_whoever_acknowledged(stage: Stage) -> None:
-    leaders = {stage.leader("ledger"), stage.leader("blobs")}
+    leaders = {stage.lab.leader(), stage.stores[0]}
     stage.await_acknowledgement()
     with stage.killed([*stage.lab.coordinators, *leaders]):
         stage.wait(0, 5)

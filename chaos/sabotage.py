@@ -45,26 +45,25 @@ SABOTAGES = {
     "stores-do-not-sync": Sabotage(
         "traces-survive",
         ("blackout",),
-        (Edit("farm/launcher/server.py", '"sync_interval": "always"', '"sync_interval": "2m"'),),
+        (Edit("farm/blobs/folder.py", "os.fsync(", "bool("),),
     ),
-    "a-store-votes-on-any-disk": Sabotage(
+    "the-ledger-is-not-synced": Sabotage(
+        "accepted-work-is-kept",
+        ("blackout",),
+        (
+            Edit("farm/launcher/copy.py", "synchronous = FULL", "synchronous = OFF"),
+            Edit("farm/blobs/folder.py", "os.fsync(", "bool("),
+        ),
+    ),
+    "a-cold-start-takes-any-disk": Sabotage(
         "accepted-work-is-kept",
         ("destroy-the-holders",) * 3,
-        (
-            Edit(
-                "farm/launcher/admission.py",
-                "    all_answer = ",
-                "    return Decision(Way.OWN_DISK, 'sabotage')\n    all_answer = ",
-            ),
-        ),
+        (Edit("farm/launcher/epochs.py", "return max(held,", "return min(held,"),),
     ),
-    "a-catch-up-is-not-cut-back": Sabotage(
+    "a-store-is-whole-too-soon": Sabotage(
         "stores-have-no-holes",
         ("power-cut-a-catch-up",) * 3,
-        (
-            Edit("farm/launcher/store.py", "await self._trim_unfinished()", "pass"),
-            Edit("farm/launcher/recovery.py", "kept < self._snapshots[name]", "False"),
-        ),
+        (Edit("farm/launcher/blob_keeper.py", "if self._access.has_bucket:", "if True:"),),
     ),
     "a-batch-of-three": Sabotage(
         "results-are-certified",
@@ -123,8 +122,8 @@ SABOTAGES = {
         (
             Edit(
                 "farm/desk.py",
-                "        await self._catalog.refresh()\n        job = self._catalog.get(job_id)",
-                "        job = self._catalog.get(job_id)",
+                "        await self._catalog.refresh()\n        job = self._catalog.find(job_id)",
+                "        job = self._catalog.find(job_id)",
             ),
         ),
     ),
@@ -149,7 +148,9 @@ SABOTAGES = {
         ("empty-disk:store",),
         (
             Edit(
-                "farm/launcher/admission.py", "if is_worth_trying:", "if is_worth_trying & intact:"
+                "farm/launcher/voter.py",
+                "if len(confirmed) < QUORUM:",
+                "if len(confirmed) < QUORUM or not self.copy.head.version:",
             ),
         ),
     ),

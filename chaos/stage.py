@@ -36,18 +36,13 @@ class Stage:
         recorder: Recorder,
         load: Load,
         rng: random.Random,
-        group: int = 1,
     ) -> None:
         self.lab = lab
-        self.group = group  # of stores, at which the faults are aimed
-        self.stores = lab.groups[group - 1]
+        self.stores = lab.stores[:5]  # those that hold the ledger
         self.rng = rng
         self.load = load
         self.await_acknowledgement = load.await_acknowledgement
         self._recorder = recorder
-
-    def leader(self, of: str) -> Machine:
-        return self.lab.leader(of, self.group)
 
     def await_health(self) -> bool:
         return self.lab.await_health(self._recorder, self.load.mix.may_starve)

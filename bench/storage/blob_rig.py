@@ -35,10 +35,7 @@ class BlobRig:
         return connect_blobs((self.farm.worker if worker else self.farm.coordinator).access)
 
     def add_store(self) -> None:
-        stores = self.farm.store.access.stores
-        port = stores[-1].blob_port + 1
-        new = structs.replace(stores[-1], name=f"store{len(stores) + 1}", blob_port=port)
-        self.farm = configure._with_access(self.farm, stores=(*stores, new))
+        self.farm = configure.with_more_stores(self.farm, [configure.LOOPBACK])
 
     async def start(self, *names: str) -> None:
         configure.save_farm(self.farm, self.folder / "config")

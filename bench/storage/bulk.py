@@ -8,7 +8,6 @@ python -m bench.storage.bulk read coordinator.json ids.txt --only store2
 
 import argparse
 import asyncio
-import collections
 import random
 import time
 from collections.abc import Sequence
@@ -22,13 +21,12 @@ from bench.storage import load
 from bench.storage.clients import TRACE_BYTES, access_in, client, in_processes
 from bench.storage.probe import probing
 from bench.storage.rig import patiently
-from winnow.farm.config import Access
-from winnow.farm.store.blobs import good_copy, shelf_of
-from winnow.farm.store.client import ReplicatedStorage
-from winnow.farm.store.links import abandon
+from winnow.farm.blobs.remote import by_preference
+from winnow.farm.config import COPIES, Access
+from winnow.farm.store.bus import stop
 
 PROCESSES = 3  # as there are coordinators
-AT_ONCE = 4  # in one process, for each group
+AT_ONCE = 4  # in one process
 
 
 async def _put_bytes(access: Access, total_bytes: int) -> tuple[load.History, float]:
@@ -40,11 +38,11 @@ async def _put_bytes(access: Access, total_bytes: int) -> tuple[load.History, fl
             asyncio.create_task(
                 load.keep_putting(storage, history, random.Random(), TRACE_BYTES, 0)
             )
-            for _ in range(AT_ONCE * len(storage.groups))
+            for _ in range(AT_ONCE)
         ]
-        while history.blob_bytes < total_bytes and not storage.witness.lack_of_room():
+        while history.blob_bytes < total_bytes and not storage.lookout.lack_of_room():
             await asyncio.sleep(0.05)
-        abandon(tasks)
+        await asyncio.gather(*map(stop, tasks))
         return history, time.monotonic() - began_s
 
 
@@ -60,48 +58,27 @@ async def fill(access: Access, total_bytes: int, processes: int = PROCESSES) -> 
     return [blob_id for history in histories for blob_id in history.blobs]
 
 
-async def _groups_with(storage: ReplicatedStorage, blob_id: str) -> list[int]:
-    numbers = []
-    for group in storage.groups:
-        shelf = shelf_of(group, blob_id)
-        subject = f"{shelf.name}.{blob_id}.{blob_id}"
-        copies = await asyncio.gather(
-            *(good_copy(shelf, link, subject) for link in shelf.links if not link.known_down),
-            return_exceptions=True,
-        )
-        if any(isinstance(copy, bytes) for copy in copies):
-            numbers.append(group.number)
-    return numbers
-
-
-async def _read_blobs(access: Access, blob_ids: Sequence[str]) -> collections.Counter[int]:
-    """Counts them by the group that holds them."""
+async def _read_blobs(access: Access, blob_ids: Sequence[str]) -> None:
     history, left = load.History(), iter(blob_ids)
-    by_group: collections.Counter[int] = collections.Counter()
     async with client(access) as storage:
 
         async def keep_reading() -> None:
             for blob_id in left:
                 await patiently(partial(load.check_blob, storage, blob_id, history), timeout_s=30)
-                by_group.update(await _groups_with(storage, blob_id))
 
         await asyncio.gather(*(keep_reading() for _ in range(AT_ONCE)))
     assert not history.broken, (len(history.broken), history.broken[:5])
-    return by_group
 
 
-async def read_back(access: Access, blob_ids: Sequence[str], processes: int = PROCESSES) -> None:
+async def read_back(access: Access, blob_ids: Sequence[str], only: str | None = None) -> None:
+    """With `only`, just the blobs that belong on that store, and no other can cover for it."""
+    if only is not None:
+        names = [store.name for store in access.stores]
+        blob_ids = [each for each in blob_ids if only in by_preference(names, each)[:COPIES]]
+        access = structs.replace(access, stores=(access.stores[names.index(only)],))
     began_s = time.monotonic()
-    shares = [(access, blob_ids[number::processes]) for number in range(processes)]
-    by_group = sum(await in_processes(_read_blobs, shares), collections.Counter[int]())
+    await in_processes(_read_blobs, [(access, blob_ids[n::PROCESSES]) for n in range(PROCESSES)])
     print(f"read: all {len(blob_ids):,} blobs are right, in {time.monotonic() - began_s:.0f} s")
-    print(f"  by group: {dict(sorted(by_group.items()))}")
-
-
-def only(access: Access, name: str) -> Access:
-    """With it, no other store can cover for this one."""
-    (store,) = [store for store in access.stores if store.name == name]
-    return structs.replace(access, stores=(structs.replace(store, group=0),))
 
 
 async def run(options: argparse.Namespace) -> None:
@@ -110,8 +87,7 @@ async def run(options: argparse.Namespace) -> None:
         with options.ids.open("a") as record:
             record.writelines(f"{blob_id}\n" for blob_id in blob_ids)
     else:
-        access = only(options.config, options.only) if options.only else options.config
-        await read_back(access, options.ids.read_text().split(), options.processes)
+        await read_back(options.config, options.ids.read_text().split(), options.only)
 
 
 def main() -> None:

@@ -13,15 +13,13 @@ import time
 from pathlib import Path
 
 from bench.storage import load
-from bench.storage.rig import STORES, Rig, flip_bit, leader_of, running_stores, until
-from winnow.farm.store.client import ReplicatedStorage
-from winnow.farm.store.interface import StoreError
+from bench.storage.rig import STORES, Rig, flip_bit, running_stores, until
 
 FAULTS = ("kill", "pause", "wipe", "old", "flip", "flip-live", "sources-die", "cold")
 
 
 def flip_some_bit(rig: Rig, name: str, chance: random.Random) -> str:
-    """Small files are as likely as large ones, since they are the ones that NATS steers by."""
+    """Small files are as likely as large ones, since they are the ones that the rest depend on."""
     folder = rig.farm.folder_of(name)
     while True:
         with contextlib.suppress(OSError, ValueError):
@@ -79,12 +77,11 @@ async def inflict(rig: Rig, fault: str, victims: list[str], chance: random.Rando
     return damaged
 
 
-async def choose_victims(storage: ReplicatedStorage, chance: random.Random) -> list[str]:
+async def choose_victims(rig: Rig, chance: random.Random) -> list[str]:
     victims = chance.sample(STORES, 2)
-    with contextlib.suppress(StoreError):
-        leader = await leader_of(chance.choice(storage.groups[0].streams[:2]))
-        if leader not in victims and leader in STORES:
-            victims[0] = leader
+    # The first store is the one that starts epochs.
+    if (aim := chance.choice([await rig.leader(), STORES[0]])) not in victims:
+        victims[0] = aim
     return victims
 
 
@@ -112,7 +109,7 @@ async def run(folder: Path, seed: int, rounds: int, faults: list[str]) -> bool:
             ]
             tasks += map(asyncio.create_task, busy)
         for number in range(rounds):
-            fault, victims = chance.choice(faults), await choose_victims(one, chance)
+            fault, victims = chance.choice(faults), await choose_victims(rig, chance)
             print(f"{time.strftime('%X')} {number}: {fault} {victims}", end=" ", flush=True)
             longest_gap_s = 0.0
             print(*await inflict(rig, fault, victims, chance), end=" ", flush=True)

@@ -20,7 +20,7 @@ from bench.storage import load
 from bench.storage.clients import TRACE_BYTES, access_in, client
 from bench.storage.rig import patiently
 from winnow.farm.config import Access
-from winnow.farm.store.links import abandon
+from winnow.farm.store.bus import stop
 
 LOGS = 2
 PAUSE_S = 0.04
@@ -39,7 +39,7 @@ async def probing(access: Access, put_pause_s: float | None = None) -> AsyncIter
         try:
             yield history
         finally:
-            abandon(tasks)
+            await asyncio.gather(*map(stop, tasks))
         await patiently(lambda: load.check_everything(storage, history), timeout_s=600)
     assert not history.broken, history.broken
 

@@ -2,20 +2,21 @@
 
 import asyncio
 import contextlib
+import os
+import re
 import shutil
 import signal
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
 from winnow.farm.operate import configure
 from winnow.farm.operate.local import LocalFarm, Node
-from winnow.farm.operate.readiness import bring_up, calling_the_roll
+from winnow.farm.operate.readiness import bring_up
+from winnow.farm.store.calls import Caller, Report
 from winnow.farm.store.client import ReplicatedStorage, connect
 from winnow.farm.store.interface import UnavailableError, UnknownOutcomeError
-from winnow.farm.store.roll_call import Report
-from winnow.farm.store.streams import Stream
 
 STORES = ("store1", "store2", "store3", "store4", "store5")
 
@@ -30,13 +31,14 @@ class Rig:
     async def up(self) -> None:
         await bring_up(self.farm, [node for node in self.farm.plan(0) if node.role == "store"])
 
-    def plan_group(self) -> None:
-        """Puts another group in the configuration. `up` starts it."""
-        grown = configure.with_more_stores(self.farm.config(), [configure.LOOPBACK] * len(STORES))
+    async def add_store(self) -> None:
+        """The others are restarted in turn, as an operator would, so that they know of it."""
+        grown = configure.with_more_stores(self.farm.config(), [configure.LOOPBACK])
         configure.save_farm(grown, self.farm.config_folder)
-
-    async def add_group(self) -> None:
-        self.plan_group()
+        for node in self.farm.nodes():
+            await self.stop(node.name)
+            self.start(node.name)
+            await self.serving(node.name)
         await self.up()
 
     def client(
@@ -53,16 +55,26 @@ class Rig:
                 node.signal(number)
 
     async def kill(self, *names: str) -> None:
-        servers = [pid for name in names for pid in self.server_pids(name)]
+        servers = [pid for name in names for pid in self.children(name)]
         self.signal(signal.SIGKILL, *names)
         await until(lambda: not any(node.alive for node in self.farm.nodes() if node.name in names))
-        await until(lambda: not any(map(_has_threads, servers)))
+        await until(lambda: not any(map(_is_running, servers)))
 
     async def stop(self, *names: str) -> None:
         self.signal(signal.SIGTERM, *names)
         await until(lambda: not any(node.alive for node in self.farm.nodes() if node.name in names))
 
+    def signal_launchers(self, number: int, *names: str) -> None:
+        """And not their NATS servers or blob servers."""
+        for node in self.farm.nodes():
+            if node.name in names:
+                os.kill(node.pid, number)
+
     def server_pids(self, name: str) -> list[int]:
+        """Of its NATS server, if it has one."""
+        return [pid for pid in self.children(name) if _is_nats(pid)]
+
+    def children(self, name: str) -> list[int]:
         (node,) = [node for node in self.farm.nodes() if node.name == name]
         try:
             children = Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text()
@@ -81,43 +93,60 @@ class Rig:
             with contextlib.suppress(shutil.Error):
                 shutil.copytree(self.farm.folder_of(name), self._backup_of(name))
 
-    def restore(self, *names: str) -> None:
-        self.wipe(*names)
+    def restore(self, *names: str, only: str = ".") -> None:
+        """`only` is a folder within each store's."""
         for name in names:
-            shutil.copytree(self._backup_of(name), self.farm.folder_of(name))
+            shutil.rmtree(self.farm.folder_of(name) / only)
+            shutil.copytree(self._backup_of(name) / only, self.farm.folder_of(name) / only)
 
-    def blocks(self, name: str) -> Iterator[Path]:
-        return self.farm.folder_of(name).glob("jetstream/*/streams/*/msgs/*.blk")
+    def ledger_files(self, name: str) -> list[Path]:
+        return sorted(self.farm.folder_of(name).glob("ledger/farm-*.sqlite*"))
 
     def corrupt(self, name: str, marker: bytes) -> None:
-        """Flips a bit in the stored message that holds these bytes."""
-        for block in self.blocks(name):
-            if (offset := block.read_bytes().find(marker)) >= 0:
-                return flip_bit(block, offset)
-        raise LookupError(f"{name} does not hold {marker!r}")
+        """Flips a bit wherever its copy of the ledger holds these bytes."""
+        if not self.holds(name, marker):
+            raise LookupError(f"{name} does not hold {marker!r}")
+        for path in self.ledger_files(name):
+            for found in re.finditer(re.escape(marker), path.read_bytes()):
+                flip_bit(path, found.start())
 
     def holds(self, name: str, marker: bytes) -> bool:
         with contextlib.suppress(FileNotFoundError):
-            return any(marker in block.read_bytes() for block in self.blocks(name))
+            return any(marker in path.read_bytes() for path in self.ledger_files(name))
         return False
+
+    async def reports(self) -> dict[str, Report]:
+        access = self.farm.config().coordinator.access
+        async with contextlib.aclosing(Caller(access)) as caller:
+            return await caller.reports(access.stores)
+
+    async def leader(self) -> str:
+        async with asyncio.timeout(120):
+            while True:
+                for name, report in (await self.reports()).items():
+                    if report.leads and report.is_confirmed:
+                        return name
+                await asyncio.sleep(0.1)
 
     async def wait_for(
         self, holds: Callable[[Report], bool], *names: str, timeout_s: float = 120
     ) -> dict[str, Report]:
-        async with calling_the_roll(self.farm.config().coordinator.access) as roll_call:
+        deadline_s = time.monotonic() + timeout_s
+        while True:
+            reports = await self.reports()
+            if all(name in reports and holds(reports[name]) for name in names):
+                return reports
+            if time.monotonic() > deadline_s:
+                raise TimeoutError(f"the stores say: {reports}")
+            await asyncio.sleep(0.1)
 
-            def all_hold() -> bool:
-                reports = roll_call.reports()
-                return all(name in reports and holds(reports[name]) for name in names)
-
-            try:
-                await until(all_hold, timeout_s)
-            except TimeoutError:
-                raise TimeoutError(f"the stores say: {roll_call.reports()}") from None
-            return roll_call.reports()
+    async def whole(self, *names: str, timeout_s: float = 120) -> dict[str, Report]:
+        return await self.wait_for(lambda report: report.is_whole, *names, timeout_s=timeout_s)
 
     async def serving(self, *names: str, timeout_s: float = 120) -> None:
-        await self.wait_for(lambda report: report.is_serving, *names, timeout_s=timeout_s)
+        await self.wait_for(
+            lambda report: report.is_serving and report.takes_blobs, *names, timeout_s=timeout_s
+        )
 
     def _backup_of(self, name: str) -> Path:
         return self.farm.folder / "backups" / name
@@ -145,12 +174,6 @@ async def patiently(call: Callable[[], Awaitable[Result]], timeout_s: float = 12
             await asyncio.sleep(0.1)
 
 
-async def leader_of(stream: Stream) -> str:
-    while "leader" not in (cluster := (await stream.manage("INFO", {}))["cluster"]):
-        await asyncio.sleep(0.1)
-    return str(cluster["leader"])
-
-
 def flip_bit(path: Path, offset: int, bit: int = 0) -> None:
     with path.open("r+b") as stream:
         stream.seek(offset)
@@ -167,8 +190,17 @@ async def until(holds: Callable[[], bool], timeout_s: float = 120) -> None:
         await asyncio.sleep(0.02)
 
 
-def _has_threads(pid: int) -> bool:
+def _is_nats(pid: int) -> bool:
     try:
-        return len(list(Path(f"/proc/{pid}/task").iterdir())) > 1
+        return b"winnow.farm" not in Path(f"/proc/{pid}/cmdline").read_bytes()
+    except OSError:
+        return False
+
+
+def _is_running(pid: int) -> bool:
+    """A process has closed its ports only once its last thread has ended."""
+    try:
+        threads = list(Path(f"/proc/{pid}/task").iterdir())
+        return len(threads) > 1 or ") Z " not in Path(f"/proc/{pid}/stat").read_text()
     except OSError:
         return False

@@ -70,18 +70,24 @@ async def refill(rig: Rig, options: argparse.Namespace) -> None:
         await asyncio.sleep(2)
         began_s = time.monotonic()
         rig.start("store2")
-        await rig.serving("store2", timeout_s=3600)
+        await rig.whole("store2", timeout_s=3600)
         seconds = time.monotonic() - began_s
     print(f"refill: whole in {seconds:.0f} s, beside {probe.blob_bytes / seconds / 1e6:.0f} MB/s")
     print(f"  puts: {load.spread(probe.put_s)}\n  appends: {load.spread(probe.append_s)}")
     print(f"  most memory of a server so far: {peak_memory_mib(rig)} MiB")
+
+    await rig.kill("store2")
+    began_s = time.monotonic()
+    rig.start("store2")
+    await rig.serving("store2", timeout_s=3600)
+    print(f"crash: serving again in {time.monotonic() - began_s:.1f} s")
 
     await rig.kill(*STORES)
     began_s = time.monotonic()
     rig.start(*STORES)
     await rig.serving(*STORES, timeout_s=3600)
     print(f"power cut: all serving again in {time.monotonic() - began_s:.0f} s")
-    await bulk.read_back(bulk.only(access, "store2"), blob_ids)
+    await bulk.read_back(access, blob_ids, only="store2")
 
 
 def peak_memory_mib(rig: Rig) -> int:
@@ -96,8 +102,8 @@ PARTS = {"ledger": ledger, "ingest": ingest, "crowd": crowd, "refill": refill}
 
 async def run(options: argparse.Namespace) -> None:
     async with running_stores(options.dir) as rig:
-        for _ in range(options.groups - 1):
-            await rig.add_group()
+        for _ in range(options.stores - len(STORES)):
+            await rig.add_store()
         for part in options.parts:
             await PARTS[part](rig, options)
             print(f"  (load {os.getloadavg()[0]:.0f}; servers' peak {peak_memory_mib(rig)} MiB)")
@@ -106,11 +112,11 @@ async def run(options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("parts", nargs="+", choices=PARTS)
-    parser.add_argument("--dir", type=Path, required=True, help="needs five times --gigabytes")
+    parser.add_argument("--dir", type=Path, required=True, help="needs four times --gigabytes")
     parser.add_argument("--gigabytes", type=float, default=1)
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--put-pause", type=float, default=0.1, help="between puts, in a refill")
-    parser.add_argument("--groups", type=int, choices=[1, 2], default=1)
+    parser.add_argument("--stores", type=int, default=len(STORES))
     uvloop.run(run(parser.parse_args()))
 
 

@@ -14,6 +14,7 @@ import typer
 from typer.core import TyperGroup
 
 from winnow.cli import (
+    backup,
     bugs,
     export,
     fixes,
@@ -26,7 +27,6 @@ from winnow.cli import (
     regress,
     replay,
     runs,
-    salvage,
     show,
     topology,
 )
@@ -129,7 +129,7 @@ app.add_typer(jobs.app)
 app.add_typer(night.app)
 app.add_typer(bugs.app)
 app.add_typer(operate.app)
-app.add_typer(salvage.app)
+app.add_typer(backup.app)
 app.add_typer(nodes.app)
 
 

@@ -1,5 +1,7 @@
 """Commands that set up and run a farm."""
 
+import os
+import re
 import signal
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -20,12 +22,26 @@ from winnow.cli.output import (
 from winnow.trace.errors import BadInputError
 
 if TYPE_CHECKING:
+    from winnow.farm.config import Access, Bucket
     from winnow.farm.operate.local import LocalFarm
-    from winnow.farm.store.roll_call import Report
+    from winnow.farm.store.calls import Report
 
 app = typer.Typer()
 
 FarmFolder = Annotated[Path, typer.Option("--dir", metavar="DIR", help="The farm's folder.")]
+WhichFolder = Annotated[
+    Path | None, typer.Option("--dir", metavar="DIR", help="A folder of `winnow up`.")
+]
+WhichConfig = Annotated[
+    Path | None, typer.Option(metavar="FILE", help="The stores' file, or the coordinators'.")
+]
+BucketUrl = Annotated[
+    str | None,
+    typer.Option(metavar="s3://NAME", help="Keep a new farm's traces and logs in this S3 bucket."),
+]
+BucketEndpoint = Annotated[
+    str | None, typer.Option(metavar="URL", help="The S3 server, if it is not Amazon's.")
+]
 
 
 @app.command(epilog=example("winnow up --dir farm --workers 8 --detach"))
@@ -38,6 +54,8 @@ def up(
     detach: Annotated[
         bool, typer.Option("--detach", help="Return once the farm is ready, and leave it running.")
     ] = False,
+    bucket: BucketUrl = None,
+    bucket_endpoint: BucketEndpoint = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Start a farm on this machine: five stores, three coordinators, and workers.
@@ -51,7 +69,9 @@ def up(
     from winnow.farm.operate.readiness import NotReadyError, bring_up
 
     farm = LocalFarm(folder)
-    farm.create_if_new()
+    farm.create_if_new(bucket=_bucket(bucket, bucket_endpoint) if bucket else None)
+    if bucket and bucket != getattr(farm.config().store.bucket, "url", None):
+        raise BadInputError(f"the farm in {folder} keeps its blobs elsewhere: choose a new folder")
     wanted = farm.plan(workers)
     names = {node.name for node in wanted}
     farm.retire([node for node in farm.nodes() if node.name not in names])
@@ -86,13 +106,13 @@ def down(folder: FarmFolder, as_json: JsonFlag = False) -> None:
 @app.command(
     epilog=example(
         "winnow configure -o config --stores s1,s2,s3,s4,s5 --coordinators c1,c2,c3 --tls",
-        "winnow configure -o config --add-stores s6,s7,s8,s9,s10",
+        "winnow configure -o config --add-stores s6",
     )
 )
 def configure(
     out: Annotated[Path, typer.Option("-o", "--out", metavar="DIR", help="Where the files go.")],
     stores: Annotated[
-        str, typer.Option(metavar="HOSTS", help="Five machines, or ten, ..., with commas between.")
+        str, typer.Option(metavar="HOSTS", help="Five machines or more, with commas between.")
     ] = ",".join(["127.0.0.1"] * 5),
     coordinators: Annotated[
         str, typer.Option(metavar="HOSTS", help="Three machines or more.")
@@ -104,7 +124,7 @@ def configure(
     port: Annotated[
         int,
         typer.Option(
-            min=1, max=65000, metavar="N", help="The coordinators'. Stores take N+10 to N+12."
+            min=1, max=65000, metavar="N", help="The coordinators'. Stores take N+10 to N+13."
         ),
     ] = 9640,
     tls: Annotated[bool, typer.Option("--tls", help="Encrypt, with new certificates.")] = False,
@@ -113,8 +133,10 @@ def configure(
     ] = None,
     add_stores: Annotated[
         str | None,
-        typer.Option(metavar="HOSTS", help="Add five stores to the farm that is in DIR."),
+        typer.Option(metavar="HOSTS", help="Add stores to the farm that is in DIR."),
     ] = None,
+    bucket: BucketUrl = None,
+    bucket_endpoint: BucketEndpoint = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Make the configuration of a farm on many machines: a file for each role, with new secrets."""
@@ -133,6 +155,8 @@ def configure(
             tls=tls,
             nats_server=nats_server,
         )
+        if bucket is not None:
+            farm = files.with_bucket(farm, _bucket(bucket, bucket_endpoint))
     try:
         files.save_farm(farm, out)
     except OSError as error:
@@ -153,7 +177,7 @@ def configure(
         ]
     else:
         lines = [
-            f"First restart every worker and coordinator, in turn, with its new file from {out}.",
+            f"First restart every node, in turn, with its new file from {out}.",
             f"Only then copy {files.STORE_FILE} to the new stores, and run:",
             *commands[: len(farm.store.access.stores)][-len(_hosts(add_stores)) :],
         ]
@@ -181,21 +205,17 @@ def store(
     epilog=example("winnow stores --dir farm", "winnow stores --config store.json --wait 600")
 )
 def stores(
-    folder: Annotated[
-        Path | None, typer.Option("--dir", metavar="DIR", help="A folder of `winnow up`.")
-    ] = None,
-    config: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="The stores' file, or the coordinators'.")
-    ] = None,
+    folder: WhichFolder = None,
+    config: WhichConfig = None,
     wait_s: Annotated[
         float, typer.Option("--wait", min=0, metavar="SECONDS", help="Until all are whole.")
     ] = 0,
-    vouch: Annotated[
+    go_on: Annotated[
         bool,
         typer.Option(
-            "--vouch",
-            help="Swear that no waiting store's disk is a restored copy, so that three may start"
-            " with no coordinator to say so. If one is, acknowledged data is lost.",
+            "--go-on",
+            help="Stop waiting: start a new epoch from the most advanced store that answers."
+            " Whatever only the absent stores hold is lost for good.",
         ),
     ] = False,
     as_json: JsonFlag = False,
@@ -203,19 +223,13 @@ def stores(
     """Ask each store how it is. This needs no quorum. Exits with 3 unless all are whole."""
     import asyncio
 
-    from winnow.farm.config import AnyConfig, load_config
-    from winnow.farm.operate.local import LocalFarm
     from winnow.farm.operate.readiness import all_whole, hear_from_stores
 
-    if folder is not None and config is None:
-        access = LocalFarm(folder).config().store.access
-    elif config is not None and folder is None:
-        access = load_config(config, AnyConfig).access
-    else:
-        raise BadInputError("say which farm, with either --dir or --config")
-    if not access.roll_call_secret:
-        raise BadInputError(f"{config}: a worker may not ask; use the stores' file")
-    reports = asyncio.run(hear_from_stores(access, wait_s, vouch))
+    access = access_to_stores(folder, config)
+    if go_on:
+        _go_on(access, as_json)
+        return
+    reports = asyncio.run(hear_from_stores(access, wait_s))
     rows = [_store_row(store.name, reports.get(store.name)) for store in access.stores]
     whole = all_whole(access, reports)
     result = {"whole": whole, "stores": [row for _, row in rows]}
@@ -223,16 +237,65 @@ def stores(
     finish("\n".join(line for line, _ in rows), result, as_json, status)
 
 
+def access_to_stores(folder: Path | None, config: Path | None) -> "Access":
+    from winnow.farm.config import AnyConfig, load_config
+    from winnow.farm.operate.local import LocalFarm
+
+    if folder is not None and config is None:
+        return LocalFarm(folder).config().coordinator.access
+    if config is None or folder is not None:
+        raise BadInputError("say which farm, with either --dir or --config")
+    access = load_config(config, AnyConfig).access
+    if not access.ledger_secret:
+        raise BadInputError(f"{config}: a worker may not ask; use the stores' file")
+    return access
+
+
+def _go_on(access: "Access", as_json: bool) -> None:
+    import asyncio
+
+    from winnow.farm.launcher.epochs import decree
+    from winnow.farm.store.interface import StoreError
+
+    try:
+        started = asyncio.run(decree(access))
+    except StoreError as error:
+        raise CommandError(str(error), Status.REFUSED) from error
+    absent = [store.name for store in access.voters if store.name not in started.heads]
+    text = f"Epoch {started.epoch.number} has started, from the ledger of {started.source}."
+    if absent:
+        text += (
+            f"\nWhatever only {' and '.join(absent)} held is given up. If they return, they follow"
+            " this epoch, and set such writes aside."
+        )
+    result = {"epoch": started.epoch.number, "source": started.source, "absent": absent}
+    finish(text, result, as_json)
+
+
 def _store_row(name: str, report: "Report | None") -> tuple[str, dict[str, object]]:
     if report is None:
         return f"{name:8} unreachable", {"name": name, "state": "unreachable", "whole": False}
-    remarks = [f"leads {', '.join(report.leads)}"] if report.leads else []
+    remarks, ledger = [], None
+    if (head := report.head) is not None:
+        ledger = {"epoch": head.epoch.number, "version": head.version, "digest": head.digest}
+        remarks.append(f"epoch {head.epoch.number}, version {head.version} ({head.digest[:8]})")
+    remarks += ["leads"] if report.leads else []
     remarks += ["NEARLY FULL"] if report.nearly_full else []
     remarks += [report.detail] if report.detail else []
     line = f"{name:8} {report.state:11} {report.free_bytes / 2**30:7.1f} GiB free  "
-    fields = ("name", "state", "detail", "free_bytes", "nearly_full", "leads", "positions")
-    row = {field: getattr(report, field) for field in fields} | {"whole": report.is_whole}
-    return (line + "; ".join(remarks)).rstrip(), row
+    fields = ("name", "state", "detail", "free_bytes", "nearly_full", "leads")
+    row = {field: getattr(report, field) for field in fields}
+    return (line + "; ".join(remarks)).rstrip(), row | {"ledger": ledger, "whole": report.is_whole}
+
+
+def _bucket(url: str, endpoint: str | None) -> "Bucket":
+    """Its keys are taken from the environment now, since a store's service may have none."""
+    from winnow.farm.config import Bucket
+
+    if not re.match("s3://[^/]", url):
+        raise BadInputError(f"--bucket is s3://NAME or s3://NAME/PREFIX, and not {url}")
+    variables = ("AWS_REGION", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
+    return Bucket(url, endpoint or "", *(os.environ.get(name, "") for name in variables))
 
 
 def _hosts(text: str) -> list[str]:

@@ -21,11 +21,10 @@ class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 class StoreAddress(Section, frozen=True):
     name: str
-    group: int  # of five stores. Group 0 holds the ledger, and every group holds blobs
     host: str
     client_port: int
     route_port: int
-    roll_call_port: int
+    ledger_port: int
     blob_port: int
 
 
@@ -43,9 +42,14 @@ class Access(Section, frozen=True):
     stores: tuple[StoreAddress, ...]
     role: Literal["store", "coordinator", "worker"]
     password: str
-    roll_call_secret: str = ""  # workers have none
+    ledger_secret: str = ""  # workers have none
     authority: str | None = None  # as PEM; turns TLS on
     has_bucket: bool = False  # the stores pass blobs on to it, and keep no copies
+
+    @property
+    def voters(self) -> tuple[StoreAddress, ...]:
+        """The stores that hold the ledger and carry the bus. Any others hold only blobs."""
+        return self.stores[:REPLICAS]
 
 
 class Bucket(Section, frozen=True):
@@ -131,6 +135,10 @@ class AnyConfig(Struct, frozen=True):
 
 
 Config = TypeVar("Config", bound=Struct)
+
+
+def host_and_port(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def load_config(path: Path, kind: type[Config]) -> Config:

@@ -1,8 +1,9 @@
-"""What the programs of a coordinator and of a worker have in common."""
+"""What the programs of the farm's nodes have in common."""
 
 import argparse
 import asyncio
 import logging
+import os
 import signal
 import sys
 import time
@@ -42,6 +43,14 @@ def run_node(serve: Serve, config: Path, name: str, folder: Path) -> None:
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     with asyncio.Runner(loop_factory=_Loop) as runner:
         runner.run(until_signalled())
+
+
+def sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def main(serve: Serve) -> None:

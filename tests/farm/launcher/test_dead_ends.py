@@ -9,17 +9,14 @@ from dataclasses import dataclass
 
 import pytest
 
-from bench.storage.rig import STORES, Rig, leader_of, patiently, until
-from winnow.farm.launcher.server import Monitor
-from winnow.farm.operate.readiness import calling_the_roll
-from winnow.farm.store.interface import EMPTY
+from bench.storage.rig import STORES, Rig, patiently
+from winnow.farm.store.calls import Call, Reply, Write
+from winnow.farm.store.interface import EMPTY, StoreError
 from winnow.farm.store.lease import Lease
-from winnow.farm.store.links import Link, NoAnswerError
-from winnow.farm.store.streams import LEDGER, Group, Stream
 
 pytestmark = pytest.mark.anyio
 
-# Left to itself, NATS takes five minutes or more to undo this many.
+# If they all reached its log, NATS would take five minutes or more to undo this many.
 OVERRULED = 300
 BEFORE = [b"before %d" % number for number in range(10)]
 DURING = [b"during %d" % number for number in range(OVERRULED + 50)]
@@ -27,10 +24,9 @@ DURING = [b"during %d" % number for number in range(OVERRULED + 50)]
 
 @dataclass
 class Split:
-    minority: list[str]  # their servers are frozen, and each has a dead end in the ledger
+    minority: list[str]  # their servers are frozen, and each has a dead end in its log
     leader: str  # of the three that went on
     followers: list[str]
-    position: int  # of the last write that those three acknowledged
 
 
 def signal_servers(rig: Rig, number: int, names: Sequence[str]) -> None:
@@ -47,38 +43,31 @@ async def append(rig: Rig, log: str, entries: Sequence[bytes]) -> None:
             await lease.append([entry])
 
 
-async def write_in_vain(rig: Rig, ledger: Stream, leader: str) -> None:
-    access = rig.farm.config().store.access
-    (address,) = [store for store in access.stores if store.name == leader]
-    (link,) = [link for link in ledger.links if link.name == leader]
-    system = Link(access, address, "system")
-    # While a route is open, a frozen server would find these writes in its socket.
-    while await Monitor(system).stores_in_reach() > 2:
-        await asyncio.sleep(0.1)
-    await system.close()
-    await asyncio.sleep(1)
-    for _ in range(OVERRULED):
-        with contextlib.suppress(NoAnswerError):
-            await link.ask(f"{LEDGER}.barrier", b"", timeout_s=0.005)
+async def write_in_vain(rig: Rig, names: Sequence[str]) -> None:
+    """For longer than a route stays open, or a frozen server would find them in its socket."""
+    async with rig.client() as storage:
+        stores = [store for store in storage.caller.access.stores if store.name in names]
+        for number in range(OVERRULED):
+            call = Call(requests=(Write(f"vain.{number}", EMPTY, "id", (b"entry",), 1),))
+            with contextlib.suppress(StoreError):
+                await storage.caller.ask(stores[number % 2], "call", call, Reply, within_s=0.01)
+                pytest.fail("two stores acknowledged a write")
+            await asyncio.sleep(0.015)
 
 
 @pytest.fixture
 async def split(rig: Rig) -> Split:
     """Freezing each side in turn does what a partition does, and needs no root."""
-    group = Group(rig.farm.config().store.access, 0)
-    assert group.ledger is not None
     await append(rig, "before", BEFORE)
-    deposed = await leader_of(group.ledger)
+    deposed = await rig.leader()
     companion, *majority = [name for name in STORES if name != deposed]
     signal_servers(rig, signal.SIGSTOP, majority)
-    await write_in_vain(rig, group.ledger, deposed)
+    await write_in_vain(rig, [deposed, companion])
     signal_servers(rig, signal.SIGSTOP, [deposed, companion])
     signal_servers(rig, signal.SIGCONT, majority)
     await append(rig, "during", DURING)
-    position = await patiently(group.ledger.barrier)
-    leader = await patiently(lambda: leader_of(group.streams[0]))
-    await group.close()
-    return Split([deposed, companion], leader, sorted(set(majority) - {leader}), position)
+    leader = await rig.leader()
+    return Split([deposed, companion], leader, sorted(set(majority) - {leader}))
 
 
 async def assert_nothing_is_lost(rig: Rig) -> None:
@@ -91,17 +80,13 @@ async def assert_nothing_is_lost(rig: Rig) -> None:
 async def test_a_store_with_a_dead_end_is_not_whole_until_it_has_caught_up(
     rig: Rig, split: Split
 ) -> None:
-    async with calling_the_roll(rig.farm.config().store.access) as roll_call:
-
-        def both_are_whole() -> bool:
-            reports = [roll_call.reports().get(name) for name in split.minority]
-            whole = [report for report in reports if report and report.is_whole]
-            assert all(report.positions[LEDGER] >= split.position for report in whole)
-            return len(whole) == 2
-
-        await rig.wait_for(lambda report: not report.in_touch, *split.minority)
-        signal_servers(rig, signal.SIGCONT, split.minority)
-        await until(both_are_whole)
+    head = (await rig.wait_for(lambda report: not report.in_touch, *split.minority))[
+        split.leader
+    ].head
+    signal_servers(rig, signal.SIGCONT, split.minority)
+    for name in split.minority:
+        own = (await rig.whole(name))[name].head
+        assert head is not None and own is not None and own.version >= head.version
     await rig.kill(split.leader, split.followers[0])
     await assert_nothing_is_lost(rig)
 
@@ -114,13 +99,8 @@ async def test_two_stores_with_dead_ends_make_a_quorum_with_the_last_good_one(
     await assert_nothing_is_lost(rig)
 
 
-async def test_dead_ends_are_dropped_after_a_power_cut_that_three_stores_survive(
-    rig: Rig, split: Split
-) -> None:
+async def test_dead_ends_do_not_outlive_a_power_cut(rig: Rig, split: Split) -> None:
     await rig.kill(*STORES)
-    survivors = [*split.minority, split.followers[0]]
-    rig.start(*survivors)
-    async with calling_the_roll(rig.farm.config().store.access) as roll_call:
-        roll_call.vouches = set(survivors)
-        await rig.serving(*survivors)
+    rig.wipe(split.leader, split.followers[1])
+    await rig.up()
     await assert_nothing_is_lost(rig)

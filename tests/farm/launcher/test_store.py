@@ -1,6 +1,7 @@
 """Stores that die, freeze, fill up, and come back with the wrong disk."""
 
 import asyncio
+import os
 import shutil
 import signal
 from pathlib import Path
@@ -8,190 +9,122 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
-from bench.storage.rig import STORES, Rig, leader_of, patiently, until
+from bench.storage.rig import STORES, Rig, patiently, until
+from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_things
 from winnow.farm.operate.configure import save_farm
-from winnow.farm.operate.readiness import hear_from_stores
-from winnow.farm.store.interface import EMPTY, Storage, UnavailableError, UnknownOutcomeError
-from winnow.farm.store.lease import Lease
+from winnow.farm.store.calls import Call, Read, Reply
+from winnow.farm.store.interface import EMPTY, UnavailableError, UnknownOutcomeError
 
 pytestmark = pytest.mark.anyio
 
-ENTRIES = [b"entry %d" % number for number in range(30)]
-BLOB = b"a trace" * 500_000
-
-
-async def save_things(storage: Storage) -> str:
-    lease = Lease(storage.ledger, "job", EMPTY)
-    for entry in ENTRIES:
-        await lease.append([entry])
-    return await patiently(lambda: storage.blobs.put(BLOB))
-
-
-async def assert_saved(storage: Storage, blob_id: str) -> None:
-    assert (await patiently(lambda: storage.ledger.read("job"))).entries == ENTRIES
-    assert await patiently(lambda: storage.blobs.get(blob_id)) == BLOB
-
-
-async def test_old_disks_wait_at_a_cold_start_for_the_one_store_with_the_last_writes(
-    rig: Rig,
-) -> None:
-    """Left to NATS, the four that lack the writes would elect a leader, and undo them."""
-    rig.back_up("store1", "store2")
-    await asyncio.sleep(1)
-    await rig.kill("store4", "store5")
-    async with rig.client() as storage:
-        blob_id = await save_things(storage)
-    await rig.kill(*STORES)
-    rig.restore("store1", "store2")
-
-    rig.start("store1", "store2", "store4", "store5")
-    await rig.wait_for(lambda report: "disk is old" in report.detail, "store1", "store2")
-    await rig.wait_for(lambda report: "good disks" in report.detail, "store4", "store5")
-    assert not any(map(rig.server_pids, STORES))
-
-    rig.start("store3")
-    await rig.serving(*STORES)
-    await rig.kill("store3", "store4")
-    async with rig.client() as storage:
-        await assert_saved(storage, blob_id)
-
-
-async def test_a_coordinator_gives_away_old_disks_that_no_store_can(rig: Rig) -> None:
-    await rig.kill("store4", "store5")
-    await asyncio.sleep(0.5)
-    rig.back_up("store1", "store2")
-    async with rig.client("coordinator") as storage:
-        await save_things(storage)
-        await asyncio.sleep(1)
-        await rig.kill(*STORES)
-        rig.restore("store1", "store2")
-        rig.start("store1", "store2", "store4", "store5")
-        await rig.wait_for(lambda report: "disk is old" in report.detail, "store1", "store2")
-
-
-async def test_a_coordinator_with_an_empty_folder_vouches_for_nobody(rig: Rig) -> None:
-    await rig.kill("store4", "store5")
-    await asyncio.sleep(0.5)
-    rig.back_up("store1")
-    async with rig.client("coordinator") as storage:
-        blob_id = await save_things(storage)
-    await rig.kill(*STORES)
-    rig.restore("store1")
-    rig.wipe("store2", "coordinator")
-    async with rig.client("coordinator") as storage:
-        rig.start("store1", "store2", "store4", "store5")
-        await rig.wait_for(lambda report: "only the silent" in report.detail, "store1", "store4")
-        rig.start("store3")
-        await assert_saved(storage, blob_id)
-
-
-async def test_an_operator_who_vouches_wrongly_does_not_cost_the_last_good_disk(rig: Rig) -> None:
-    trio = ("store1", "store4", "store5")
-    await rig.kill("store4", "store5")
-    await asyncio.sleep(0.5)
-    rig.back_up("store1")
-    async with rig.client() as storage:
-        await save_things(storage)
-        await asyncio.sleep(1)
-    await rig.kill(*STORES)
-    rig.restore("store1")
-    rig.start(*trio)
-    await rig.wait_for(lambda report: "only the silent" in report.detail, *trio)
-    await hear_from_stores(rig.farm.config().store.access, wait_s=3, vouch=True)
-    await rig.serving(*trio)
-
-    rig.start("store3")
-    await rig.wait_for(lambda report: "store1 went back in time" in report.detail, "store3")
-    assert rig.holds("store3", ENTRIES[-1])
-
-
-async def test_a_coordinator_refuses_a_quorum_that_has_gone_back_in_time(rig: Rig) -> None:
-    await rig.kill(*STORES)
-    rig.back_up(*STORES)
-    await rig.up()
-    async with rig.client("coordinator") as storage:
-        await save_things(storage)
-        await asyncio.sleep(1)
-    await rig.kill(*STORES)
-    rig.restore(*STORES)
-    await rig.up()
-    async with rig.client("coordinator") as storage:
-        for _ in range(2 * len(ENTRIES)):
-            with pytest.raises(UnavailableError, match="gone back in time"):
-                await storage.ledger.read("job")
-
-
-async def test_three_stores_come_back_from_a_power_cut_without_the_other_two(rig: Rig) -> None:
-    async with rig.client() as storage:
-        blob_id = await save_things(storage)
-        await rig.kill(*STORES)
-        rig.start("store1", "store3", "store5")
-        await assert_saved(storage, blob_id)
-
-
-async def test_a_coordinator_that_lost_power_too_vouches_from_its_disk(rig: Rig) -> None:
-    async with rig.client() as storage:
-        blob_id = await save_things(storage)
-        await asyncio.sleep(1)
-    await rig.kill(*STORES)
-    rig.start("store1", "store3", "store5")
-    async with rig.client() as storage:
-        await assert_saved(storage, blob_id)
-
-
-async def test_what_a_power_cut_does_to_unsynced_blocks_is_not_taken_for_damage(rig: Rig) -> None:
-    """NATS syncs its Raft logs at every write, but its streams only at a snapshot."""
-    await rig.stop(*STORES)
-    synced_bytes = {block: block.stat().st_size for name in STORES for block in rig.blocks(name)}
-    await rig.up()
-    async with rig.client() as storage:
-        blob_id = await save_things(storage)
-        await rig.kill(*STORES)
-        for block, size_bytes in synced_bytes.items():
-            with block.open("r+b") as stream:
-                stream.seek(size_bytes)
-                stream.write(bytes(min(block.stat().st_size - size_bytes, 40)))
-        await rig.up()
-        await assert_saved(storage, blob_id)
-    assert not any("damaged" in rig.farm.log_of(name).read_text() for name in STORES)
-
 
 async def test_a_wiped_store_waits_for_a_quorum_and_outlives_its_sources(rig: Rig) -> None:
-    async with rig.client() as storage:
-        await rig.kill("store4", "store5")
-        blob_id = await save_things(storage)
-        await rig.kill("store1")
-        rig.wipe("store1")
-        rig.start("store1")
-        await rig.wait_for(lambda report: "disk is empty" in report.detail, "store1")
-        assert not rig.server_pids("store1")
+    await rig.kill("store4", "store5")
+    blob_id = await save_things(rig)
+    await rig.kill("store1")
+    rig.wipe("store1")
+    rig.start("store1")
+    await rig.wait_for(lambda report: "waiting for store4, store5" in report.detail, "store1")
+    assert not rig.server_pids("store1")
 
-        rig.start("store4", "store5")
-        await rig.serving(*STORES)
-        await rig.kill("store2", "store3")
-        await assert_saved(storage, blob_id)
+    rig.start("store4", "store5")
+    await rig.whole(*STORES)
+    await rig.kill("store2", "store3")
+    await assert_saved(rig, blob_id)
+
+
+async def test_a_store_returns_to_a_running_epoch_only_through_three_others(rig: Rig) -> None:
+    rig.back_up("store1")
+    blob_id = await save_things(rig)
+    await rig.kill("store1")
+    rig.restore("store1")
+    rig.signal(signal.SIGSTOP, "store4", "store5")
+    rig.start("store1")
+    await rig.wait_for(lambda report: "waiting for store4, store5" in report.detail, "store1")
+    assert not rig.server_pids("store1")
+
+    rig.signal(signal.SIGCONT, "store4")
+    reports = await rig.wait_for(lambda report: report.is_serving, "store1")
+    assert {report.head and report.head.epoch.number for report in reports.values()} == {1}
+    await rig.kill("store2")
+    await assert_saved(rig, blob_id)
 
 
 async def test_a_disk_wiped_under_a_running_store_is_refilled(rig: Rig) -> None:
-    async with rig.client() as storage:
-        await save_things(storage)
+    await save_things(rig)
     shutil.move(rig.farm.folder_of("store2"), rig.farm.folder / "nodes" / "wiped")
-    await until(lambda: rig.holds("store2", ENTRIES[-1]) and rig.holds("store2", BLOB[:70]))
+    await until(lambda: rig.holds("store2", ENTRIES[-1]))
+
+
+async def test_damage_under_two_running_stores_is_never_read_and_is_mended(rig: Rig) -> None:
+    await save_things(rig)
+    await rig.whole(*STORES)
+    victims = [await rig.leader()]
+    victims += [name for name in STORES if name not in victims][:1]
+    for name in victims:
+        await until(lambda name=name: rig.holds(name, ENTRIES[-1]))  # type: ignore[misc]
+        rig.corrupt(name, ENTRIES[-1])
+    while not all(rig.holds(name, ENTRIES[-1]) for name in victims):
+        assert await entries_of(rig) == ENTRIES
+    await rig.whole(*STORES)
+    await rig.kill(*[name for name in STORES if name not in victims][:2])
+    assert await entries_of(rig) == ENTRIES
+
+
+async def test_a_damaged_copy_is_never_the_most_advanced(rig: Rig) -> None:
+    await rig.kill("store4", "store5")
+    blob_id = await save_things(rig)
+    await rig.kill(*STORES)
+    for name in ("store1", "store2"):
+        rig.corrupt(name, ENTRIES[3])
+    await rig.up()
+    await assert_saved(rig, blob_id)
+
+
+async def test_a_verdict_damaged_everywhere_is_never_read_as_no_verdict_yet(rig: Rig) -> None:
+    await save_things(rig)
+    await until(lambda: all(rig.holds(name, ENTRIES[-1]) for name in STORES))
+    await rig.stop(*STORES)
+    for name in STORES:
+        rig.corrupt(name, ENTRIES[-1])
+    rig.start(*STORES)
+    await rig.wait_for(lambda report: "waiting for an operator" in report.detail, *STORES)
+    async with rig.client() as storage:
+        with pytest.raises(UnavailableError):
+            await storage.ledger.read("job")
 
 
 async def test_a_leader_that_wakes_up_deposed_gives_no_stale_read(rig: Rig) -> None:
-    async with rig.client("writer") as writer, rig.client("reader") as reader:
-        stream = reader.groups[0].streams[0]
-        sleeper = await leader_of(stream)
-        rig.signal(signal.SIGSTOP, sleeper)
-        await save_things(writer)
-        # From here on the reader's first choice is the sleeper, whenever it is connected.
-        for link in stream.links:
-            link.let_down_at_s = 0 if link.name == sleeper else float("inf")
+    sleeper = await rig.leader()
+    rig.signal(signal.SIGSTOP, sleeper)
+    await save_things(rig)
+    async with rig.client() as storage:
+        (store,) = [each for each in storage.caller.access.stores if each.name == sleeper]
+        call = Call(requests=(Read("job", EMPTY, None),))
         rig.signal(signal.SIGCONT, sleeper)
         for _ in range(50):
-            assert (await patiently(lambda: reader.ledger.read("job"))).entries == ENTRIES
-            await asyncio.sleep(0.02)
+            reply = await patiently(lambda: storage.caller.ask(store, "call", call, Reply, 10))
+            assert len(reply.answers[0].found) == len(ENTRIES)
+
+
+async def test_a_child_that_is_killed_alone_is_started_again(rig: Rig) -> None:
+    blob_id = await save_things(rig)
+    killed = rig.children("store2")
+    for pid in killed:
+        os.kill(pid, signal.SIGKILL)
+    await until(lambda: len(set(rig.children("store2")) - set(killed)) == 2)
+    await rig.whole(*STORES)
+    await rig.kill("store1", "store3")
+    await assert_saved(rig, blob_id)
+
+
+async def test_a_sixth_store_holds_blobs_and_no_ledger(rig: Rig) -> None:
+    blob_id = await save_things(rig)
+    await rig.add_store()
+    await rig.whole(*STORES, "store6")
+    assert not rig.server_pids("store6")
+    await rig.kill("store1", "store2")
+    await assert_saved(rig, blob_id)
 
 
 async def test_without_a_quorum_a_write_is_unknown_or_refused_and_its_id_settles_it(
@@ -206,7 +139,7 @@ async def test_without_a_quorum_a_write_is_unknown_or_refused_and_its_id_settles
             await storage.require_writable()
         with pytest.raises(UnavailableError, match="no storage quorum"):
             await storage.ledger.read("job")
-        with pytest.raises(UnavailableError, match="no storage quorum"):
+        with pytest.raises(UnavailableError, match="no store within reach"):
             await storage.blobs.get("0" * 64)
         assert "no storage quorum" in str(storage.health().refusal)
 
@@ -231,27 +164,21 @@ async def test_the_bus_leaves_a_frozen_store(rig: Rig) -> None:
             rig.signal(signal.SIGCONT, frozen)
 
 
-async def test_a_filling_disk_first_refuses_new_work_and_then_stops_its_server(rig: Rig) -> None:
+async def test_filling_disks_refuse_new_work_once_too_few_have_room(rig: Rig) -> None:
     config, free_bytes = rig.farm.config(), shutil.disk_usage(rig.farm.folder).free
-
-    async def restart_with_reserve(reserve_bytes: int) -> None:
-        store = structs.replace(config.store, reserve_bytes=reserve_bytes)
-        save_farm(structs.replace(config, store=store), rig.farm.config_folder)
-        await rig.stop("store3")
-        rig.start("store3")
-
+    store = structs.replace(config.store, reserve_bytes=3 * free_bytes // 2)
+    save_farm(structs.replace(config, store=store), rig.farm.config_folder)
     async with rig.client() as storage:
-        await restart_with_reserve(2 * free_bytes)
-        await rig.serving("store3")
-        await until(lambda: storage.health().refusal is not None)
-        with pytest.raises(UnavailableError, match="the disk of store3 is nearly full"):
+        for name in STORES[:3]:
+            await patiently(storage.require_writable)
+            await rig.stop(name)
+            rig.start(name)
+            await rig.serving(name)
+        await until(lambda: "nearly full" in str(storage.health().refusal))
+        with pytest.raises(UnavailableError, match="the disk of store1 is nearly full"):
             await storage.require_writable()
-        blob_id = await save_things(storage)
-
-        await restart_with_reserve(100 * free_bytes)
-        await rig.wait_for(lambda report: report.detail == "its disk is full", "store3")
-        assert not rig.server_pids("store3")
-        await assert_saved(storage, blob_id)
+    # Open jobs go on.
+    await assert_saved(rig, await save_things(rig))
 
 
 async def test_the_operator_s_own_server_is_the_one_that_runs(rig: Rig, tmp_path: Path) -> None:

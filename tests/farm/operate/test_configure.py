@@ -20,7 +20,7 @@ def test_each_file_holds_only_its_own_role_s_secrets(tmp_path: Path) -> None:
     assert holders(farm.token("admin")) == {"coordinator.json"}
     assert holders(farm.store.access.password) == {"store.json"}
     assert holders(farm.coordinator.access.password) == {"store.json", "coordinator.json"}
-    assert holders(farm.store.access.roll_call_secret) == {"store.json", "coordinator.json"}
+    assert holders(farm.store.access.ledger_secret) == {"store.json", "coordinator.json"}
     assert "PRIVATE KEY" not in texts["worker.json"]
     assert {stat.S_IMODE(path.stat().st_mode) for path in tmp_path.iterdir()} == {0o600}
     assert configure.load_farm(tmp_path) == farm
@@ -32,22 +32,25 @@ def test_by_default_everything_is_on_loopback_and_no_port_is_used_twice() -> Non
     assert {store.host for store in stores} | {each.host for each in coordinators} == {"127.0.0.1"}
     used = [each.port for each in coordinators]
     used += [
-        port for each in stores for port in (each.client_port, each.route_port, each.roll_call_port)
+        port
+        for each in stores
+        for port in (each.client_port, each.route_port, each.ledger_port, each.blob_port)
     ]
     assert len(set(used)) == len(used)
 
 
 def test_more_stores_leave_the_old_ones_and_the_secrets_as_they_were() -> None:
     farm = configure.new_farm(STORES, ["c1"], tls=True)
-    grown = configure.with_more_stores(farm, [f"more-{name}" for name in STORES])
+    grown = configure.with_more_stores(farm, ["s6"])
     assert grown.worker.access.stores[:5] == farm.worker.access.stores
-    assert [store.group for store in grown.worker.access.stores[5:]] == [1] * 5
+    assert [store.name for store in grown.worker.access.stores[5:]] == ["store6"]
+    assert grown.worker.access.voters == farm.worker.access.stores
     assert grown.worker.access.authority == farm.worker.access.authority
     assert grown.coordinator.tokens == farm.coordinator.tokens
 
 
-def test_stores_come_in_fives() -> None:
-    with pytest.raises(BadInputError, match="groups of 5, and 3 were named"):
+def test_a_farm_needs_five_stores() -> None:
+    with pytest.raises(BadInputError, match="5 stores or more, and 3 were named"):
         configure.new_farm(STORES[:3])
 
 

@@ -52,6 +52,7 @@ class Stock(Struct, frozen=True):
     revisions: dict[str, int] = {}
     # As of the last pass of repair: copies that it should have and has not. None before the first.
     lacking: int | None = None
+    unheard: tuple[str, ...] = ()  # in that pass. They may have copies that it should have too
 
 
 class RemoteStore:

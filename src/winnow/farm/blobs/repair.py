@@ -80,6 +80,7 @@ def plan_repair(own: str, listings: Mapping[str, Listing], takers: Sequence[str]
 class Repairer:
     def __init__(self, own: str, folder: BlobFolder, stores: Sequence[RemoteStore]) -> None:
         self.lacking: int | None = None
+        self.unheard: tuple[str, ...] = ()
         self._own = own
         self._folder = folder
         self._stores = {store.name: store for store in stores}
@@ -129,6 +130,7 @@ class Repairer:
         if fetched:
             logger.info("fetched %d blobs that it lacked", fetched)
         self.lacking = lacking
+        self.unheard = tuple(name for name in self._stores if name not in stocks)
         return fetched > 0
 
     async def scrub(self) -> None:

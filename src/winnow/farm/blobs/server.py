@@ -147,7 +147,8 @@ class BlobServer:
     async def _stock(self, request: web.Request) -> web.Response:
         stock = await self._copies.stock("revisions" in request.query)
         if self.repairer is not None:
-            stock = msgspec.structs.replace(stock, lacking=self.repairer.lacking)
+            lacking, unheard = self.repairer.lacking, self.repairer.unheard
+            stock = msgspec.structs.replace(stock, lacking=lacking, unheard=unheard)
         return web.Response(body=msgspec.json.encode(stock))
 
 

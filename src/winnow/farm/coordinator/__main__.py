@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import gc
 import logging
+import os
 import socket
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -19,6 +21,7 @@ from winnow.farm.messages import new_session
 from winnow.farm.shelf import Shelf
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import StoreError
+from winnow.farm.store.ledger import ReplicatedLedger
 from winnow.farm.triage.webhook import keep_announcing
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
@@ -61,11 +64,26 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         gc.set_threshold(COLLECT_EVERY)
         tasks.create_task(coordinator.serve())
         tasks.create_task(_Server(settings).serve([listener]))
+        tasks.create_task(_start_afresh_if_replaced(storage.ledger))
+        tasks.create_task(_stop_if_outdated(storage.ledger))
         if config.webhook is not None:
             address = _address_of(config, name)
             tasks.create_task(keep_announcing(coordinator, config.webhook, address))
         if config.retention_days is not None:
             tasks.create_task(_keep_sweeping(coordinator.desk.shelf, config.retention_days))
+
+
+async def _start_afresh_if_replaced(ledger: ReplicatedLedger) -> None:
+    """All that a coordinator holds in memory came from the ledger that is gone."""
+    await ledger.is_replaced.wait()
+    logger.warning("the ledger was replaced by an operator, so this coordinator starts again")
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+
+
+async def _stop_if_outdated(ledger: ReplicatedLedger) -> None:
+    await ledger.is_outdated.wait()
+    logger.error("a newer Winnow has written records that this one cannot read: upgrade it")
+    os._exit(2)
 
 
 def _listen(config: CoordinatorConfig, config_path: Path, name: str) -> socket.socket:

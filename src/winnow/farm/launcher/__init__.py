@@ -1,6 +1,11 @@
-"""Runs one store: a NATS server, and all that it needs in order to be trusted with data.
+"""Runs one store: its copy of the ledger, a NATS server that orders the writes, and a blob server.
 
-`admission` decides when the server may start, `disk` remembers how far this store had got, `server`
-configures and runs NATS, `recovery` and `scrub` find damage, `standing` compares its replicas with
-the others', `watch` looks after the running server, and `store` ties them together.
+store.py        the program, and its HTTP port
+voter.py        when a store may vote. Start reading here
+epochs.py       the cold start, the operator's word, and a restore
+run.py          what watches a store while it runs
+replica.py      how a call is committed
+copy.py         the ledger on disk
+server.py       NATS's settings and process
+blob_keeper.py  the blob server's process
 """

@@ -1,1 +1,1 @@
-"""The operator's tasks: making a configuration, running a farm on one machine, and salvage."""
+"""The operator's tasks: making a configuration, running a farm on one machine, and backups."""

@@ -23,10 +23,10 @@ from winnow.farm.config import (
     StoreConfig,
     Token,
     WorkerConfig,
+    host_and_port,
     load_config,
 )
-from winnow.farm.store.links import host_and_port
-from winnow.farm.store.memo import sync_folder
+from winnow.farm.service import sync_folder
 from winnow.trace.errors import BadInputError
 
 LOOPBACK = "127.0.0.1"
@@ -78,10 +78,10 @@ def new_farm(
         )
         for index, host in enumerate(coordinator_hosts)
     )
-    farm_id, roll_call_secret = secrets.token_hex(4), _secret()
+    farm_id, ledger_secret = secrets.token_hex(4), _secret()
     stores = _store_addresses(store_hosts, first_port + 10)
-    store_access = Access(farm_id, stores, "store", _secret(), roll_call_secret)
-    coordinator_access = Access(farm_id, stores, "coordinator", _secret(), roll_call_secret)
+    store_access = Access(farm_id, stores, "store", _secret(), ledger_secret)
+    coordinator_access = Access(farm_id, stores, "coordinator", _secret(), ledger_secret)
     worker_access = Access(farm_id, stores, "worker", _secret())
     tokens = tuple(Token(right, right, _secret()) for right in get_args(Right))
     farm = Farm(
@@ -105,7 +105,7 @@ def with_bucket(farm: Farm, bucket: Bucket) -> Farm:
 
 
 def with_more_stores(farm: Farm, hosts: Sequence[str]) -> Farm:
-    """Adds groups of five. The stores that there are keep their addresses."""
+    """They hold only blobs. The stores that there are keep their addresses."""
     before = farm.store.access.stores
     added = _store_addresses([*(store.host for store in before), *hosts], before[0].client_port)
     grown = _with_access(farm, stores=before + added[len(before) :])
@@ -153,13 +153,13 @@ def _secret() -> str:
 
 
 def _store_addresses(hosts: Sequence[str], first_port: int) -> tuple[StoreAddress, ...]:
-    if not hosts or len(hosts) % REPLICAS:
-        raise BadInputError(f"stores come in groups of {REPLICAS}, and {len(hosts)} were named")
+    if len(hosts) < REPLICAS:
+        raise BadInputError(f"a farm needs {REPLICAS} stores or more, and {len(hosts)} were named")
     addresses = []
     for index, host in enumerate(hosts):
         port = first_port + 4 * hosts[:index].count(host)
         name = f"store{index + 1}"
-        addresses.append(StoreAddress(name, index // REPLICAS, host, *range(port, port + 4)))
+        addresses.append(StoreAddress(name, host, *range(port, port + 4)))
     return tuple(addresses)
 
 

@@ -20,6 +20,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct, structs
 
+from winnow.farm.config import Bucket
 from winnow.farm.operate import configure, ports
 from winnow.farm.operate.configure import Farm
 from winnow.trace.errors import BadInputError
@@ -83,7 +84,9 @@ class LocalFarm:
             raise BadInputError(f"{self.folder} holds no farm (`winnow up --dir` makes one)")
         return configure.load_farm(self.config_folder)
 
-    def create_if_new(self, tls: bool = False, coordinators: int = 3) -> None:
+    def create_if_new(
+        self, tls: bool = False, coordinators: int = 3, bucket: Bucket | None = None
+    ) -> None:
         try:
             self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         except OSError as error:
@@ -97,6 +100,7 @@ class LocalFarm:
                 first_port=ports.claim_block(self.config_folder),
                 tls=tls,
             )
+            farm = configure.with_bucket(farm, bucket) if bucket else farm
             # It listens on loopback, so whoever submits can run programs here anyway.
             worker = structs.replace(
                 farm.worker, sandbox="if-possible", hide=(str(self.folder),), may_install=True

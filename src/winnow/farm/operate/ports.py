@@ -39,13 +39,9 @@ def claim_block(config_folder: Path) -> int:
 
 
 def require_free(host: str, store: StoreAddress) -> None:
-    for port, kind in [
-        (store.roll_call_port, socket.SOCK_DGRAM),
-        (store.client_port, socket.SOCK_STREAM),
-        (store.route_port, socket.SOCK_STREAM),
-    ]:
+    for port in (store.ledger_port, store.client_port, store.route_port, store.blob_port):
         try:
-            _bind(host, port, kind)
+            _bind(host, port)
         except OSError as error:
             raise BadInputError(
                 f"{store.name} cannot listen on {host} port {port}: {error.strerror}"
@@ -56,15 +52,13 @@ def require_free(host: str, store: StoreAddress) -> None:
 def _block_is_free(first_port: int) -> bool:
     try:
         for port in range(first_port, first_port + BLOCK_SIZE):
-            _bind("127.0.0.1", port, socket.SOCK_STREAM)
-            _bind("127.0.0.1", port, socket.SOCK_DGRAM)
+            _bind("127.0.0.1", port)
     except OSError:
         return False
     return True
 
 
-def _bind(host: str, port: int, kind: socket.SocketKind) -> None:
-    with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, kind) as probe:
-        if kind == socket.SOCK_STREAM:
-            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+def _bind(host: str, port: int) -> None:
+    with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         probe.bind((host, port))

@@ -4,15 +4,16 @@ import asyncio
 import contextlib
 import ssl
 import time
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 import httpx
 
 from winnow.farm.config import QUORUM, Access
 from winnow.farm.operate.local import LocalFarm, Node
-from winnow.farm.store.roll_call import FRESH_S, Report, RollCall
+from winnow.farm.store.calls import Caller, Report
 
 READY_S = 60.0
+LEAST_WAIT_S = 1.0
 # Once there is a quorum, how long to wait for the other stores. A refill may take much longer.
 STRAGGLERS_S = 15.0
 
@@ -21,26 +22,15 @@ class NotReadyError(Exception):
     """The text says what each node is waiting for."""
 
 
-@contextlib.asynccontextmanager
-async def calling_the_roll(access: Access) -> AsyncIterator[RollCall]:
-    roll_call = RollCall(access, access.stores, {})
-    await roll_call.open()
-    calling = asyncio.create_task(roll_call.run(every_s=0.1))
-    try:
-        yield roll_call
-    finally:
-        calling.cancel()
-        await asyncio.wait([calling])
-
-
-async def hear_from_stores(access: Access, wait_s: float, vouch: bool) -> dict[str, Report]:
+async def hear_from_stores(access: Access, wait_s: float) -> dict[str, Report]:
     """The reports of those that answer, as soon as all are whole or the time is up."""
-    deadline_s = time.monotonic() + max(wait_s, FRESH_S / 2)
-    async with calling_the_roll(access) as roll_call:
-        roll_call.vouches = {store.name for store in access.stores} if vouch else set()
-        while not all_whole(access, roll_call.reports()) and time.monotonic() < deadline_s:
-            await asyncio.sleep(0.05)
-        return roll_call.reports()
+    deadline_s = time.monotonic() + max(wait_s, LEAST_WAIT_S)
+    async with contextlib.aclosing(Caller(access)) as caller:
+        while True:
+            reports = await caller.reports(access.stores)
+            if all_whole(access, reports) or time.monotonic() > deadline_s:
+                return reports
+            await asyncio.sleep(0.1)
 
 
 def all_whole(access: Access, reports: Mapping[str, Report]) -> bool:
@@ -59,7 +49,7 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
     began_s = time.monotonic()
     usable_since_s = None
     async with (
-        calling_the_roll(access) as roll_call,
+        contextlib.aclosing(Caller(access)) as caller,
         httpx.AsyncClient(verify=trust, trust_env=False, timeout=2) as http,
     ):
         while True:
@@ -68,7 +58,10 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
             if dead := [node for node in nodes if not node.alive]:
                 _restart_or_give_up(farm, dead, first_pids)
                 continue
-            reports, serving = roll_call.reports(), roll_call.serving()
+            reports = await caller.reports(access.stores)
+            serving = {
+                name for name, report in reports.items() if report.is_serving and report.takes_blobs
+            }
             awake = [node for node in nodes if not node.paused]
             late_stores = {
                 node.name: _describe(reports.get(node.name))
@@ -80,8 +73,8 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
                 for node in awake
                 if node.role == "coordinator" and (complaint := await _probe(http, urls[node.name]))
             }
-            first_group = [store.name in serving for store in access.stores if store.group == 0]
-            if sum(first_group) >= QUORUM and not late_coordinators:
+            has_quorum = sum(store.name in serving for store in access.voters) >= QUORUM
+            if has_quorum and not late_coordinators:
                 usable_since_s = usable_since_s or time.monotonic()
                 if not late_stores or time.monotonic() - usable_since_s > STRAGGLERS_S:
                     return

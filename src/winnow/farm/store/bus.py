@@ -1,18 +1,19 @@
-"""Messages between coordinators and workers, through any one store of the first group."""
+"""Messages between coordinators and workers, through any one of the first five stores."""
 
 import asyncio
 import contextlib
 import itertools
 import logging
 import random
+import ssl
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 import nats.errors
 from nats.aio.client import Client
 from nats.aio.msg import Msg
 
-from winnow.farm.config import Access
-from winnow.farm.store.links import NotDeliveredError, dial, hang_up
+from winnow.farm.config import Access, StoreAddress, host_and_port
 
 # A launcher sends this to its own store's clients while that store is in touch with a majority.
 # Pings would not do: a store that is cut off from the others answers them, and delivers nothing.
@@ -21,6 +22,7 @@ BEACON_EVERY_S = 0.5
 SILENCE_S = 2.5
 
 MAX_UNSENT_BYTES = 16 * 2**20
+CONNECT_S = 3
 
 logger = logging.getLogger(__name__)
 
@@ -50,12 +52,12 @@ class StoreBus:
             await self._client.subscribe(subject, cb=listener)
 
     async def run(self) -> None:
-        stores = [store for store in self._access.stores if store.group == 0]
+        stores = list(self._access.voters)
         random.shuffle(stores)
         for store in itertools.cycle(stores):
-            with contextlib.suppress(NotDeliveredError, TimeoutError, nats.errors.Error):
+            with contextlib.suppress(OSError, nats.errors.Error):
                 async with asyncio.timeout(SILENCE_S / 2):
-                    client = await dial(self._access, store, "bus", ping_s=60)
+                    client = await dial(self._access, store, "bus")
                 await self._listen(client)
             await asyncio.sleep(0.05)
 
@@ -76,3 +78,59 @@ class StoreBus:
         finally:
             self._client = None
             await hang_up(client)
+
+
+class _Client(Client):
+    async def _close(self, status: int, do_cbs: bool = True) -> None:
+        # nats-py flushes even a connection that is lost, and then never gets to its cleaning up.
+        if not self.is_connected:
+            self._pending, self._pending_data_size = [], 0
+        await super()._close(status, do_cbs)
+
+
+async def dial(access: Access, store: StoreAddress, account: str, redial: bool = False) -> Client:
+    """A connection to one store's NATS server. Its writes never block.
+
+    With `redial`, it keeps trying, now and whenever the connection is lost.
+    """
+
+    async def note(error: Exception) -> None:
+        refused = "authorization" in str(error).lower() or "permissions" in str(error).lower()
+        is_news = refused or isinstance(error, ssl.SSLError)
+        logger.log(logging.WARNING if is_news else logging.DEBUG, "%s: %r", store.name, error)
+
+    tls = ssl.create_default_context(cadata=access.authority) if access.authority else None
+    client = _Client()
+    try:
+        await client.connect(
+            f"nats://{host_and_port(store.host, store.client_port)}",
+            user=f"{access.role}-{account}",
+            password=access.password,
+            tls=tls,
+            tls_handshake_first=tls is not None,
+            error_cb=note,
+            allow_reconnect=redial,
+            max_reconnect_attempts=-1 if redial else 1,
+            reconnect_time_wait=0.05 if redial else 0,  # type: ignore[arg-type]
+            connect_timeout=CONNECT_S,
+            ping_interval=60,
+            pending_size=0,
+        )
+    except BaseException:
+        await hang_up(client)
+        raise
+    return client
+
+
+async def hang_up(client: Client) -> None:
+    # Closing flushes, which a frozen store would hold up for ever.
+    with contextlib.suppress(OSError, nats.errors.Error):
+        async with asyncio.timeout(0.5):
+            await client.close()
+
+
+async def stop(task: asyncio.Task[Any]) -> None:
+    """Cancels until it takes: nats-py swallows a cancellation that comes at the wrong moment."""
+    while not task.done():
+        task.cancel()
+        await asyncio.wait([task], timeout=1)

@@ -62,7 +62,7 @@ class Page(Struct, frozen=True):
 
 
 class Ledger(Protocol):
-    """Named logs that only grow, and only by compare-and-set. Nothing in it is ever deleted.
+    """Named logs that change only by compare-and-set. Nothing is dropped unless a writer asks.
 
     A log's name is words of letters, digits, `-` and `_`, joined by dots: `job.4f2a`.
     """
@@ -75,12 +75,20 @@ class Ledger(Protocol):
         """
 
     async def append(
-        self, log: str, entries: Sequence[bytes], after: int, write_id: str | None = None
+        self,
+        log: str,
+        entries: Sequence[bytes],
+        after: int,
+        write_id: str | None = None,
+        keep_up_to: int | None = None,
     ) -> int:
         """Adds all of the entries or none, if the log is at version `after`; gives the new version.
 
         To settle an UnknownOutcomeError, repeat the call with the same `write_id`: it succeeds if
         either call landed, and the entries are added once.
+
+        With `keep_up_to`, this append supersedes the log's earlier ones above that version. They
+        are dropped some time later, so a reader must be content with or without them.
         """
 
 

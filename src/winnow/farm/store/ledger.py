@@ -1,158 +1,178 @@
-"""The ledger on real stores: a log is a subject, and a version is a sequence number.
+"""The ledger on real stores, as a coordinator uses it.
 
-Three things keep damage from passing for absence. A read is the union of three replicas. Each
-append names the one before it, so a hole shows. And since nothing is ever deleted, each launcher
-can tell that its replica is whole by counting (see `launcher.scrub`).
+Any store takes a call, and answers once three have synced it and reached the same answer (see
+`launcher.replica`). One call is under way at a time, and carries every request that was waiting.
+A request can be sent again through another store, since a write is known by its id.
 """
 
+import asyncio
+import contextlib
+import random
+import time
 import uuid
-import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
+from dataclasses import dataclass
 
 import msgspec
-from msgspec import Struct
 
-from winnow.farm.config import QUORUM, REPLICAS
+from winnow.farm.config import StoreAddress
 from winnow.farm.store import names
+from winnow.farm.store.calls import Answer, Call, Caller, Read, ReplacedError, Reply, Write
 from winnow.farm.store.interface import (
     EMPTY,
+    MAX_APPEND_BYTES,
     Append,
     ConflictError,
-    DamagedError,
     Page,
+    StoreError,
     UnavailableError,
     UnknownOutcomeError,
 )
-from winnow.farm.store.links import Link, NoAnswerError, first_answers
-from winnow.farm.store.streams import LEDGER, ExpectationError, Stored, Stream
-from winnow.farm.store.witness import Witness
+from winnow.farm.store.lookout import Lookout
 
-LOG_PREFIX = f"{LEDGER}.log."
+# Every append carries its writer's format. Adding a field with a default needs no new one. Raise it
+# for any change that an older coordinator would misread: that one then stops at the first such
+# record, and the upgraded ones take over its jobs.
+RECORD_FORMAT = 1
+
 APPEND_S = 4.0
-HEDGE_S = 0.1
+READ_S = 3.0
+# A silent store is soon given up. If the next is silent too, it may be that all are merely slow.
+FIRST_TRY_S, LONGEST_TRY_S = 1.0, 4.0
+RETRY_S = 0.05
+# Each may bring a page of some megabytes.
+READS_IN_A_CALL = 16
+
+_write_decoder = msgspec.msgpack.Decoder(Write)
 
 
-class Record(Struct, frozen=True, array_like=True):
-    """An append as it is stored. It names its log, so that salvage need trust nothing else."""
-
-    log: str
-    after: int
-    write_id: str
-    entries: tuple[bytes, ...]
-
-    def encode(self) -> bytes:
-        body = msgspec.msgpack.encode(self)
-        return zlib.crc32(body).to_bytes(4) + body
-
-    @classmethod
-    def decode(cls, data: bytes) -> "Record | None":
-        if len(data) <= 4 or zlib.crc32(data[4:]).to_bytes(4) != data[:4]:
-            return None
-        return msgspec.msgpack.decode(data[4:], type=cls)
+@dataclass(eq=False)
+class _Waiting:
+    request: Write | Read | None
+    answer: asyncio.Future[Answer]
+    open_tries: int = 0  # that may have reached the ledger
 
 
 class ReplicatedLedger:
-    def __init__(self, stream: Stream, witness: Witness) -> None:
-        self._stream = stream
-        self._witness = witness
+    def __init__(self, caller: Caller, lookout: Lookout) -> None:
+        self._caller = caller
+        self._lookout = lookout
+        self._waiting: list[_Waiting] = []
+        self._has_waiting = asyncio.Event()
+        self._decree: int | None = None
+        self._failed_at_s = {store: -random.random() for store in caller.access.voters}
+        self._complaint = "the stores do not answer"
+        # Either ends this client for good, and the program has to start afresh or be upgraded.
+        self.is_replaced = asyncio.Event()
+        self.is_outdated = asyncio.Event()
 
-    async def barrier(self) -> int:
-        floor = self._witness.ledger_floor()
-        barrier = await self._stream.barrier()
-        self._witness.saw_commit(barrier, floor)
-        return barrier
+    async def barrier(self) -> None:
+        """Proves that three stores are at work. It leaves nothing on their disks."""
+        await self._ask(None, READ_S)
 
     async def read(self, logs: str, after: int = EMPTY, limit: int | None = None) -> Page:
         names.check_pattern(logs)
-        appends = tuple(
-            Append(record.log, version, record.entries)
-            for version, record in await self._records(logs, after, limit)
-        )
-        return Page(appends, appends[-1].version if appends else after)
+        appends: list[Append] = []
+        while True:
+            left = None if limit is None else limit - len(appends)
+            answer = await self._ask(Read(logs, after, left), READ_S)
+            appends += (self._decode(version, record) for version, record in answer.found)
+            after = appends[-1].version if appends else after
+            if not answer.has_more:
+                return Page(tuple(appends), after)
 
     async def append(
-        self, log: str, entries: Sequence[bytes], after: int, write_id: str | None = None
+        self,
+        log: str,
+        entries: Sequence[bytes],
+        after: int,
+        write_id: str | None = None,
+        keep_up_to: int | None = None,
     ) -> int:
         names.check_append(log, entries)
-        record = Record(log, after, write_id or uuid.uuid4().hex, tuple(entries))
-        floor = self._witness.ledger_floor()
+        write_id = write_id or uuid.uuid4().hex
+        write = Write(log, after, write_id, tuple(entries), RECORD_FORMAT, keep_up_to)
+        answer = await self._ask(write, APPEND_S)
+        if answer.version is None:
+            raise ConflictError(f"the log {log} is no longer at version {after}")
+        return answer.version
+
+    def _decode(self, version: int, record: bytes) -> Append:
+        write = _write_decoder.decode(record)
+        if write.format > RECORD_FORMAT:
+            self.is_outdated.set()
+            raise UnavailableError(f"a newer Winnow has written to {write.log}: upgrade this one")
+        return Append(write.log, version, write.entries)
+
+    async def _ask(self, request: Write | Read | None, patience_s: float) -> Answer:
+        waiting = _Waiting(request, asyncio.get_running_loop().create_future())
+        self._waiting.append(waiting)
+        self._has_waiting.set()
         try:
-            version = await self._stream.write(
-                LOG_PREFIX + log, record.encode(), expect=after, try_s=1.5, patience_s=APPEND_S
-            )
-        except ExpectationError as refusal:
+            async with asyncio.timeout(patience_s):
+                return await waiting.answer
+        except (TimeoutError, StoreError) as error:
+            reason = str(error) or f"no storage quorum: {self._complaint}"
+            if isinstance(request, Write) and waiting.open_tries:
+                raise UnknownOutcomeError(f"a write was not confirmed ({reason})") from None
+            raise UnavailableError(reason) from None
+
+    async def run(self) -> None:
+        try_s = FIRST_TRY_S
+        while True:
+            await self._has_waiting.wait()
+            if not (batch := self._next_batch()):
+                self._has_waiting.clear()
+                continue
+            store = min(self._failed_at_s, key=self._doubts_about)
             try:
-                return await self._settle(record)
-            except (UnavailableError, DamagedError) as error:
-                if refusal.after_a_lost_try:
-                    raise UnknownOutcomeError(f"a write was not confirmed ({error})") from error
-                raise
-        self._witness.saw_commit(version, floor)
-        return version
+                await self._send(batch, store, try_s)
+                try_s = FIRST_TRY_S
+            except StoreError as error:
+                self._failed_at_s[store] = time.monotonic()
+                self._complaint = str(error)
+                if isinstance(error, UnknownOutcomeError):
+                    try_s = min(2 * try_s, LONGEST_TRY_S)
+                await self._pause_or_give_up(batch, error)
 
-    async def _settle(self, refused: Record) -> int:
-        """Finds out what took the place of a refused append. It may be an earlier try of ours."""
-        records = await self._records(refused.log, max(refused.after - 1, EMPTY))
-        for version, record in records:
-            if (record.after, record.write_id) == (refused.after, refused.write_id):
-                return version
-        if refused.after != (records[-1][0] if records else EMPTY):
-            raise ConflictError(f"the log {refused.log} is no longer at version {refused.after}")
-        # Nothing did. Either a rival's write was in flight and came to nothing, or the leader
-        # cannot read the end of this log, in which case another store must lead.
-        await self._stream.change_leader()
-        raise UnavailableError("the stores are changing their leader")
+    def _doubts_about(self, store: StoreAddress) -> tuple[bool, float]:
+        return store.name not in self._lookout.serving(), self._failed_at_s[store]
 
-    async def _records(
-        self, logs: str, after: int, limit: int | None = None
-    ) -> list[tuple[int, Record]]:
-        barrier = await self.barrier()
-        self._witness.require_nothing_lost(after)
-        # Three copies outvote two damaged ones. Once damage is known, take all the help there is.
-        wanted = REPLICAS if self._witness.knows_of_damage() else QUORUM
-        found: dict[int, Record] = {}
+    def _next_batch(self) -> list[_Waiting]:
+        self._waiting = [each for each in self._waiting if not each.answer.done()]
+        size_bytes = reads = 0
+        for count, each in enumerate(self._waiting):
+            reads += isinstance(each.request, Read)
+            if isinstance(each.request, Write):
+                size_bytes += sum(map(len, each.request.entries))
+            if size_bytes > MAX_APPEND_BYTES or reads > READS_IN_A_CALL:
+                return self._waiting[:count]
+        return self._waiting[:]
 
-        async def read_replica(link: Link) -> None:
-            await self._stream.wait_for(link, barrier)
-            start, more, count = after + 1, 0, 0
-            while batch := await self._stream.batch(link, LOG_PREFIX + logs, start):
-                _collect(found, batch, barrier)
-                start, more = batch[-1].sequence + 1, batch[-1].more
-                count += len(batch)
-                if start > barrier or not more or (limit is not None and count >= limit):
-                    return
-            if more:
-                raise NoAnswerError(f"{link.name} cannot read past message {start}")
+    async def _send(self, batch: list[_Waiting], store: StoreAddress, try_s: float) -> None:
+        floor = self._lookout.floor()
+        call = Call(self._decree, tuple(each.request for each in batch if each.request))
+        for each in batch:
+            each.open_tries += 1
+        try:
+            reply = await self._caller.ask(store, "call", call, Reply, try_s)
+        except (UnavailableError, ReplacedError):
+            for each in batch:
+                each.open_tries -= 1
+            raise
+        self._lookout.saw(reply.head, floor)
+        self._decree = reply.head.epoch.decree
+        answers = iter(reply.answers)
+        for each in batch:
+            answer = next(answers) if each.request else Answer()
+            with contextlib.suppress(asyncio.InvalidStateError):  # its caller has given up
+                each.answer.set_result(answer)
 
-        answers = await first_answers(self._stream.links, read_replica, wanted, HEDGE_S)
-        if len(answers) < QUORUM:
-            raise UnavailableError(
-                f"no storage quorum: {len(answers)} of {REPLICAS} stores gave an up-to-date copy"
-                f" of the ledger, and {QUORUM} are needed"
-            )
-        records = sorted(found.items())[:limit]
-        _check_chains(records, after)
-        return records
-
-
-def _collect(found: dict[int, Record], batch: Iterable[Stored], barrier: int) -> None:
-    for stored in batch:
-        if stored.sequence < barrier and stored.sequence not in found:
-            record = Record.decode(stored.data)
-            if record is None:
-                raise NoAnswerError(f"message {stored.sequence} is damaged")
-            found[stored.sequence] = record
-
-
-def _check_chains(records: Iterable[tuple[int, Record]], after: int) -> None:
-    heads: dict[str, int] = {}
-    for version, record in records:
-        follows = (
-            record.after == heads[record.log] if record.log in heads else record.after <= after
-        )
-        if not follows:
-            raise DamagedError(
-                f"the log {record.log} is damaged before version {version}, on every store that"
-                " answered (see docs/operations.md, Damage)"
-            )
-        heads[record.log] = version
+    async def _pause_or_give_up(self, batch: list[_Waiting], error: StoreError) -> None:
+        if isinstance(error, ReplacedError):
+            self.is_replaced.set()
+        if reason := str(error) if self.is_replaced.is_set() else self._lookout.lack_of_ledger():
+            for each in batch:
+                with contextlib.suppress(asyncio.InvalidStateError):
+                    each.answer.set_exception(UnavailableError(reason))
+        await asyncio.sleep(RETRY_S)

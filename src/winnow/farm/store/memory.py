@@ -29,6 +29,7 @@ class Contents:
 
     appends: list[Append] = field(default_factory=list)
     logs: dict[str, list[Append]] = field(default_factory=dict)
+    dropped: set[int] = field(default_factory=set)  # the versions of superseded appends
     write_ids: dict[tuple[str, int, str], int] = field(default_factory=dict)
     blobs: dict[str, bytes] = field(default_factory=dict)
     generations: dict[str, set[int]] = field(default_factory=dict)  # of each blob
@@ -74,7 +75,10 @@ class MemoryLedger:
 
         def look() -> Page:
             if "*" in logs:
-                later = self._contents.appends[after:]
+                dropped = self._contents.dropped
+                later = [
+                    each for each in self._contents.appends[after:] if each.version not in dropped
+                ]
                 found = tuple(append for append in later if names.matches(logs, append.log))
             else:
                 whole = self._contents.logs.get(logs, [])
@@ -85,7 +89,12 @@ class MemoryLedger:
         return await self._faults.read(look)
 
     async def append(
-        self, log: str, entries: Sequence[bytes], after: int, write_id: str | None = None
+        self,
+        log: str,
+        entries: Sequence[bytes],
+        after: int,
+        write_id: str | None = None,
+        keep_up_to: int | None = None,
     ) -> int:
         names.check_append(log, entries)
         contents = self._contents
@@ -97,6 +106,8 @@ class MemoryLedger:
             if after != (earlier[-1].version if earlier else EMPTY):
                 raise ConflictError(f"the log {log} is no longer at version {after}")
             append = Append(log, len(contents.appends) + 1, tuple(entries))
+            while keep_up_to is not None and earlier and earlier[-1].version > keep_up_to:
+                contents.dropped.add(earlier.pop().version)
             earlier.append(append)
             contents.appends.append(append)
             if write_id is not None:

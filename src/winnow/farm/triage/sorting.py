@@ -74,7 +74,7 @@ class Sorter:
         self._merged_into: dict[str, str] = {}
         self._variants = Variants()
         self._filed: dict[str, set[str]] = defaultdict(set)  # the piles under each
-        # No variant is merged, unless by an older version or before a salvage. Then the merge wins.
+        # No variant is merged, unless by an older version. Then the merge wins.
         self._ever_merged: set[str] = set()
         self.states = BugStates()
         self._announced: set[str] = set()

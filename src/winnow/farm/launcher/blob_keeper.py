@@ -1,0 +1,60 @@
+"""Keeps a store's blob server running, whether or not the store may vote, and asks how it is."""
+
+import asyncio
+import logging
+import sys
+from pathlib import Path
+
+from winnow.farm.blobs.remote import CallFailedError, Stock, remote_stores
+from winnow.farm.config import Access
+from winnow.farm.launcher.server import child
+
+ASK_EVERY_S = 0.5
+ANSWER_S = 3.0
+RESTART_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class BlobKeeper:
+    def __init__(self, access: Access, config_path: Path, name: str, folder: Path) -> None:
+        self._access = access
+        self._name = name
+        self._command = [sys.executable, "-m", "winnow.farm.blobs", "--name", name]
+        self._command += ["--config", str(config_path), "--dir", str(folder)]
+        self.stock: Stock | None = None
+        self._silence = "its blob server is starting"
+
+    def complaint(self) -> str:
+        if self.stock is None:
+            return self._silence
+        if self._access.has_bucket:
+            return ""
+        if self.stock.lacking is None:
+            return "it is comparing its blobs with the other stores'"
+        if self.stock.lacking:
+            return f"it lacks {self.stock.lacking:,} of its blobs"
+        if self.stock.unheard:
+            return f"it may lack blobs that only {' or '.join(self.stock.unheard)} has"
+        return ""
+
+    async def keep_running(self) -> None:
+        while True:
+            async with child(self._command) as process:
+                logger.warning("the blob server exited with status %d", await process.wait())
+            await asyncio.sleep(RESTART_S)
+
+    async def keep_asking(self) -> None:
+        async with remote_stores(self._access) as stores:
+            (own,) = (store for store in stores if store.name == self._name)
+            while True:
+                before = self.complaint()
+                try:
+                    self.stock = await asyncio.wait_for(own.stock(), ANSWER_S)
+                except (CallFailedError, TimeoutError) as error:
+                    self.stock = None
+                    self._silence = f"its blob server fails: {str(error) or 'it does not answer'}"
+                is_counting = self.stock is not None and self.stock.lacking and self.complaint()
+                if self.complaint() != before and not is_counting:
+                    logger.info("%s", self.complaint() or "it has all its blobs")
+                await asyncio.sleep(ASK_EVERY_S / 5 if self.complaint() else ASK_EVERY_S)

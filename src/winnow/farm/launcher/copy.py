@@ -1,0 +1,293 @@
+"""One store's copy of the ledger: an SQLite file, of which every change is one synced transaction.
+
+The copy has a row for each append, and a head with the digest of all the rows. The digest is the
+XOR of their hashes, so it can be kept up as rows come and go, and two copies with the same digest
+hold the same. Say that a copy is at version 40, and another store's at 55:
+
+    other.snapshot(after=40)   its head (55, digest d), and its rows 41 to 55
+    copy.take(those frames)    adds the rows, and commits only if its own digest is now d
+
+If it is not, this copy was no beginning of the other, and it takes `snapshot(after=0)` instead. So
+a catch-up is whole or has not happened, wherever the power is cut.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import os
+import sqlite3
+import zlib
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct, structs
+
+from winnow.farm.service import sync_folder
+from winnow.farm.store.calls import Answer, Epoch, Head, MismatchError, Read, Reply, Write, framed
+from winnow.farm.store.interface import EMPTY
+
+PAGE_BYTES = 2**20
+# An append that has been superseded stays for this many more versions. Until then, a writer that
+# repeats it for want of an answer is still told that it landed.
+COMPACTION_LAG = 20_000
+
+_FIRST_WORD = "substr(log, 1, instr(log || '.', '.') - 1)"
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE IF NOT EXISTS appends (
+    version INTEGER PRIMARY KEY, log TEXT, keep_up_to INTEGER, record BLOB
+);
+CREATE INDEX IF NOT EXISTS by_log ON appends (log, version);
+CREATE INDEX IF NOT EXISTS by_first_word ON appends ({_FIRST_WORD}, version);
+CREATE TABLE IF NOT EXISTS head (id INTEGER PRIMARY KEY, record BLOB, checksum INTEGER);
+COMMIT;
+"""
+# These say nothing about the file, which may be the only one that has the last writes.
+_NO_VERDICT = ("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_CANTOPEN", "SQLITE_BUSY", "SQLITE_NOMEM")
+
+Row = tuple[int, str, int | None, bytes]
+Snapshots = Callable[[int], AsyncGenerator[bytes, None]]  # of one source, above a given version
+
+
+class DamagedCopyError(Exception):
+    pass
+
+
+class Cover(Struct, frozen=True):
+    """The first frame of a snapshot. Pages of rows follow."""
+
+    head: Head
+    sequence: int  # the last message of the epoch's stream that the source had applied
+    after: int
+
+
+class Copy:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.head: Head | None = None  # None while it is closed, or lost to damage
+        self.sequence = 0  # not saved: it means nothing once the store has stopped
+        self._damaged_path = path.with_suffix(".damaged")
+        self._database: sqlite3.Connection | None = None
+        self._inode = 0
+        self._digest = 0  # of the rows, inside a transaction
+
+    async def open(self) -> None:
+        """Checks all that is on the disk. A damaged file is moved aside."""
+        self.close()
+        try:
+            head = await asyncio.to_thread(verify, self.path)
+        except DamagedCopyError:
+            self.condemn()
+            head = None
+        self.path.parent.mkdir(parents=True, exist_ok=True)
+        self._database = sqlite3.connect(self.path, isolation_level=None)
+        self._database.execute("PRAGMA journal_mode = WAL")
+        self._database.execute("PRAGMA synchronous = FULL")
+        self._database.execute(f"PRAGMA journal_size_limit = {64 * 2**20}")
+        self._database.executescript(_SCHEMA)
+        # A killed process may have left a commit unsynced, which we are about to vouch for.
+        self._database.execute("PRAGMA wal_checkpoint(FULL)")
+        sync_folder(self.path.parent)
+        sync_folder(self.path.parent.parent)
+        self.head = head or (None if self._damaged_path.exists() else Head())
+        self.sequence, self._inode = 0, self.path.stat().st_ino
+
+    def close(self) -> None:
+        if self._database is not None:
+            self._database.close()
+        self._database = self.head = None
+
+    def condemn(self) -> None:
+        self.close()
+        for suffix in ("", "-wal", "-shm"):
+            with contextlib.suppress(FileNotFoundError):
+                Path(f"{self.path}{suffix}").replace(f"{self._damaged_path}{suffix}")
+
+    def is_in_place(self) -> bool:
+        """False if it is closed, or if its disk was wiped or swapped under it."""
+        with contextlib.suppress(FileNotFoundError):
+            return self._database is not None and self.path.stat().st_ino == self._inode
+        return False
+
+    def apply(self, batches: Sequence[Sequence[Write | Read]]) -> list[Reply]:
+        """The next messages of the stream. If none adds anything, nothing is written."""
+        assert self.head is not None
+        head, replies = self.head, []
+        with self._transaction():
+            for requests in batches:
+                answers = []
+                for request in requests:
+                    if isinstance(request, Read):
+                        answers.append(self._read(request))
+                        continue
+                    version = self._write(request, head.version + 1)
+                    answers.append(Answer(version))
+                    if version is not None and version > head.version:
+                        head = Head(head.epoch, version, f"{self._digest:x}")
+                replies.append(Reply(head, tuple(answers)))
+            if head != self.head:
+                self._save_head(head)
+        self.head = head
+        self.sequence += len(batches)
+        return replies
+
+    def _write(self, write: Write, version: int) -> int | None:
+        query = "SELECT max(version) FROM appends WHERE log = ?"
+        (last,) = self._run(query, write.log).fetchone()
+        if write.after == (last or EMPTY):
+            self._insert([(version, write.log, write.keep_up_to, msgspec.msgpack.encode(write))])
+            self._compact(version - 1, version)
+            return version
+        # Something else came after that version. It may have been an earlier try of this write.
+        for rival_version, record in self._read(Read(write.log, write.after, 1)).found:
+            rival = msgspec.msgpack.decode(record, type=Write)
+            if (rival.after, rival.write_id) == (write.after, write.write_id):
+                return rival_version
+        return None
+
+    def _read(self, read: Read) -> Answer:
+        condition, values = "log = ?", [read.logs]
+        if "*" in read.logs:
+            # A star of GLOB would match dots too, so the number of dots must be the same.
+            condition = "log GLOB ?1 AND log NOT GLOB ?1 || '.*'"
+            if (first_word := read.logs.partition(".")[0]) != "*":
+                condition, values = f"{condition} AND {_FIRST_WORD} = ?", [read.logs, first_word]
+        query = f"SELECT version, record FROM appends WHERE {condition} AND version > ?"
+        limit = -1 if read.limit is None else read.limit
+        found: list[tuple[int, bytes]] = []
+        size_bytes = 0
+        rows = self._run(f"{query} ORDER BY version LIMIT ?", *values, read.after, limit)
+        with contextlib.closing(rows):
+            for version, record in rows:
+                if size_bytes > PAGE_BYTES:
+                    return Answer(found=tuple(found), has_more=True)
+                found.append((version, record))
+                size_bytes += len(record)
+        return Answer(found=tuple(found))
+
+    def _compact(self, old_version: int, new_version: int) -> None:
+        """Drops what has come due between the two. Every copy drops the same at one version."""
+        due = "SELECT log, keep_up_to, version FROM appends WHERE version > ? AND version <= ?"
+        drop = "DELETE FROM appends WHERE log = ? AND version > ? AND version < ? RETURNING *"
+        window = (old_version - COMPACTION_LAG, new_version - COMPACTION_LAG)
+        for superseding in self._run(f"{due} AND keep_up_to NOT NULL", *window).fetchall():
+            for row in self._run(drop, *superseding):
+                self._digest ^= _hash_of(row)
+
+    async def snapshot(self, after: int) -> AsyncGenerator[bytes, None]:
+        """As the copy is at the first frame, whatever is applied while the rest are read."""
+        if self.head is None:
+            raise MismatchError("it has no sound copy of the ledger")
+        with contextlib.closing(sqlite3.connect(self.path)) as database:
+            rows = database.execute("SELECT * FROM appends WHERE version > ?", [after])
+            yield framed(Cover(self.head, self.sequence, after))
+            page, size_bytes = [], 0
+            for row in rows:
+                page.append(row)
+                if (size_bytes := size_bytes + len(row[-1])) > PAGE_BYTES:
+                    yield framed(page)
+                    page, size_bytes = [], 0
+                    await asyncio.sleep(0)
+            yield framed(page)
+
+    async def take(self, frames: AsyncIterator[bytes], epoch: Epoch, is_new: bool = False) -> None:
+        """Becomes what a snapshot shows, or stays as it is.
+
+        The source must be in `epoch`, unless that is a new one, which this snapshot starts.
+        """
+        cover = msgspec.msgpack.decode((await anext(frames))[4:], type=Cover)
+        own, head = self.head or Head(), structs.replace(cover.head, epoch=epoch)
+        if cover.head.epoch != epoch and not is_new:
+            raise MismatchError("it was offered a copy of the ledger from another epoch")
+        # A source that has applied nothing is not running, and may itself have an old disk.
+        if epoch < own.epoch or (cover.sequence < max(self.sequence, 1) and not is_new):
+            raise MismatchError("it was offered a copy of the ledger that may be behind its own")
+        if cover.after not in (EMPTY, own.version):
+            raise MismatchError("it was offered the wrong part of the ledger")
+        if cover.after == EMPTY and own.version and head.epoch.decree != own.epoch.decree:
+            self._set_aside(own)
+        with self._transaction():
+            if cover.after == EMPTY:
+                self._run("DELETE FROM appends")
+                self._digest = 0
+            async for frame in frames:
+                self._insert(msgspec.msgpack.decode(frame[4:], type=list[Row]))
+            self._compact(cover.after, head.version)
+            if f"{self._digest:x}" != head.digest:
+                raise MismatchError("its copy of the ledger differs from the one that it was sent")
+            self._save_head(head)
+        self.head, self.sequence = head, 0 if is_new else cover.sequence
+
+    def _set_aside(self, own: Head) -> None:
+        """It may hold acknowledged writes that an operator has given up, perhaps by mistake."""
+        path = self.path.with_name(f"set-aside-{own.epoch.number}-{own.version}.sqlite")
+        path.unlink(missing_ok=True)
+        self._run("VACUUM INTO ?", str(path))
+        with path.open("rb") as file:
+            os.fsync(file.fileno())
+
+    def _insert(self, rows: Sequence[Row]) -> None:
+        for row in rows:
+            self._run("INSERT INTO appends VALUES (?, ?, ?, ?)", *row)
+            self._digest ^= _hash_of(row)
+
+    def _save_head(self, head: Head) -> None:
+        record = msgspec.msgpack.encode(head)
+        self._run("REPLACE INTO head VALUES (1, ?, ?)", record, zlib.crc32(record))
+
+    def _run(self, statement: str, *values: object) -> sqlite3.Cursor:
+        assert self._database is not None
+        return self._database.execute(statement, values)
+
+    @contextlib.contextmanager
+    def _transaction(self) -> Iterator[None]:
+        assert self._database is not None
+        self._digest = int((self.head or Head()).digest, 16)
+        self._run("BEGIN")
+        with self._database:
+            yield
+
+
+async def send(
+    source: Snapshots, held: Head | None, take: Callable[[AsyncIterator[bytes]], Awaitable[None]]
+) -> None:
+    """Brings a copy that is at `held` level with a source: by what it lacks, or else whole."""
+    if held is not None and held.version:
+        with contextlib.suppress(MismatchError):
+            async with contextlib.aclosing(source(held.version)) as frames:
+                await take(frames)
+            return
+    async with contextlib.aclosing(source(EMPTY)) as frames:
+        await take(frames)
+
+
+def verify(path: Path) -> Head | None:
+    """Reads every row afresh, and gives the head that they add up to, or None if there is none."""
+    if not path.exists():
+        return None
+    try:
+        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+            database.execute("BEGIN")
+            if database.execute("PRAGMA integrity_check").fetchall() != [("ok",)]:
+                raise DamagedCopyError(f"SQLite finds {path} damaged")
+            if not database.execute("SELECT * FROM sqlite_schema").fetchall():
+                return None
+            digest = 0
+            for row in database.execute("SELECT version, log, keep_up_to, record FROM appends"):
+                digest ^= _hash_of(row)
+            saved = database.execute("SELECT record, checksum FROM head WHERE id = 1").fetchone()
+        if saved is None and not digest:
+            return None
+        head = msgspec.msgpack.decode(saved[0], type=Head)
+        if (zlib.crc32(saved[0]), f"{digest:x}") != (saved[1], head.digest):
+            raise DamagedCopyError(f"the rows of {path} do not add up to its digest")
+    except (sqlite3.Error, msgspec.DecodeError, ValueError, TypeError) as error:
+        if getattr(error, "sqlite_errorname", "").startswith(_NO_VERDICT):
+            raise
+        raise DamagedCopyError(f"{path} cannot be read: {error}") from error
+    return head
+
+
+def _hash_of(row: Row) -> int:
+    return int.from_bytes(hashlib.sha256(msgspec.msgpack.encode(row)).digest()[:16])

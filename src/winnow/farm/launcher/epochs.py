@@ -1,0 +1,175 @@
+"""Starting an epoch: what happens when no quorum is running for a store to return to.
+
+An acknowledged write is on three disks, of which two may since have gone bad. Only by hearing all
+five can anyone be sure to hear the third. Say that the power comes back, and the copies are:
+
+    store1  epoch 4, version 900      store4  epoch 4, version 610  (it had been down)
+    store2  epoch 4, version 650      store5  epoch 4, version 610  (so had this)
+            (a restored old disk)     store3  empty
+
+Four of them could elect a leader, and lose 250 writes. So nobody votes yet:
+
+1. Fence. Each store stops its NATS server if it has one, checks its copy, and says where it is.
+   That is final: the old epoch can confirm nothing more.
+2. Adopt. Each takes the most advanced copy, store1's, and saves it as that of epoch 5.
+3. Start. Once all have, they start a new NATS cluster, which no server of epoch 4 can join.
+
+The first store does this by itself. An operator's word or a restore does the same with as few as
+three stores, and raises the epoch's decree, so that no disk that was absent can ever outrank it.
+"""
+
+import asyncio
+import collections
+import contextlib
+import secrets
+import time
+from collections.abc import AsyncIterator, Awaitable, Iterable, Mapping, Sequence
+from functools import partial
+from typing import TypeVar
+
+from msgspec import Struct
+
+from winnow.farm.config import QUORUM, REPLICAS, Access, StoreAddress
+from winnow.farm.launcher.copy import Copy, Snapshots, send
+from winnow.farm.store.calls import Caller, Epoch, Head, Report, framed
+from winnow.farm.store.interface import UnavailableError
+
+# A step may have to read or copy the whole ledger. A store that falls silent is given up sooner.
+STEP_S = 3600.0
+SILENT_REPORTS = 4
+
+Result = TypeVar("Result")
+
+
+class Fence(Struct, frozen=True):
+    token: str
+    is_decreed: bool
+
+
+class Fenced(Struct, frozen=True):
+    head: Head | None
+
+
+class Start(Struct, frozen=True):
+    epoch: Epoch
+    founders: tuple[str, ...]
+
+
+class Started(Struct, frozen=True):
+    epoch: Epoch
+    source: str | None  # the store whose copy was taken; None for a backup
+    heads: dict[str, Head | None]  # as they were when they were fenced
+
+
+def obstacle(voters: Sequence[str], heads: Mapping[str, Head | None]) -> str | None:
+    """Why no epoch may start without an operator. `heads` are of the stores that answer."""
+    if absent := [name for name in voters if name not in heads]:
+        return (
+            f"no quorum is running, so all {REPLICAS} stores are needed to tell which has the last"
+            f" writes: waiting for {', '.join(absent)}"
+        )
+    bad = [name for name, head in heads.items() if head in (None, Head())]
+    is_new_farm = all(head is not None and not head.version for head in heads.values())
+    if len(bad) > REPLICAS - QUORUM and not is_new_farm:
+        return (
+            f"the disks of {', '.join(bad)} are empty or damaged, and they may have been the only"
+            " ones with the last writes: waiting for an operator"
+        )
+    return None
+
+
+def most_advanced(heads: Mapping[str, Head | None]) -> str | None:
+    """By epoch and then version. Should copies differ even then, the content that most have."""
+    held = {name: head for name, head in heads.items() if head is not None}
+    holders = collections.Counter(held.values())
+
+    def rank(name: str) -> tuple[Epoch, int, int]:
+        return held[name].epoch, held[name].version, holders[held[name]]
+
+    return max(held, key=rank, default=None)
+
+
+def running(reports: Mapping[str, Report]) -> list[str]:
+    """The stores whose servers run in the latest epoch that any is in."""
+    epochs = {name: report.head.epoch for name, report in reports.items() if report.head}
+    latest = max(epochs.values(), default=None)
+    return [name for name in epochs if epochs[name] == latest and reports[name].state != "waiting"]
+
+
+async def decree(access: Access, backup: Copy | None = None) -> Started:
+    """The operator's word: an epoch with whichever stores answer, from their best or a backup."""
+    async with contextlib.aclosing(Caller(access)) as caller:
+        reports = await caller.reports(access.voters)
+        present = [store for store in access.voters if store.name in reports]
+        return await start_epoch(caller, present, is_decreed=True, backup=backup)
+
+
+async def start_epoch(
+    caller: Caller, stores: Sequence[StoreAddress], is_decreed: bool, backup: Copy | None = None
+) -> Started:
+    """Raises a StoreError if any of the stores fails. It is always safe to try again."""
+    if len(stores) < QUORUM:
+        raise UnavailableError(
+            f"only {len(stores)} stores answer, and an epoch needs {QUORUM}: start others, with"
+            " empty disks if need be"
+        )
+    names, token = tuple(store.name for store in stores), secrets.token_hex(4)
+
+    async def fence(store: StoreAddress) -> Head | None:
+        return (await caller.ask(store, "fence", Fence(token, is_decreed), Fenced, STEP_S)).head
+
+    fenced = await _from_each(caller, stores, map(fence, stores))
+    heads = dict(zip(names, fenced, strict=True))
+    voters = [store.name for store in caller.access.voters]
+    if not is_decreed and (reason := obstacle(voters, heads)):
+        raise UnavailableError(reason)
+
+    epochs = [head.epoch for head in fenced if head is not None] or [Epoch()]
+    # The clock, since an absent disk may have had a decree that those present know nothing of.
+    decree = max(max(epochs).decree + 1, int(time.time())) if is_decreed else max(epochs).decree
+    epoch = Epoch(decree, max(each.number for each in epochs) + 1, token)
+    best = None if backup else most_advanced(heads)
+    source: Snapshots
+    if backup is not None:
+        source = backup.snapshot
+    elif best is not None:
+        source = partial(caller.snapshot, stores[names.index(best)])
+    else:
+        raise UnavailableError("no store has a sound copy of the ledger: restore a backup")
+
+    async def adopt(store: StoreAddress) -> None:
+        async def hand_over(frames: AsyncIterator[bytes]) -> None:
+            await caller.ask(store, "adopt", _after(framed(epoch), frames), bool, STEP_S)
+
+        await send(source, heads[store.name], hand_over)
+
+    await _from_each(caller, stores, map(adopt, stores))
+    starts = (caller.ask(store, "start", Start(epoch, names), bool, STEP_S) for store in stores)
+    await _from_each(caller, stores, starts)
+    return Started(epoch, best, heads)
+
+
+async def _from_each(
+    caller: Caller, stores: Sequence[StoreAddress], steps: Iterable[Awaitable[Result]]
+) -> list[Result]:
+    tasks = [asyncio.ensure_future(step) for step in steps]
+    silences: collections.Counter[str] = collections.Counter()
+    try:
+        while (await asyncio.wait(tasks, timeout=1))[1]:
+            reports = await caller.reports(stores)
+            for store, task in zip(stores, tasks, strict=True):
+                is_silent = store.name not in reports and not task.done()
+                silences[store.name] = silences[store.name] + 1 if is_silent else 0
+                if silences[store.name] >= SILENT_REPORTS:
+                    raise UnavailableError(f"{store.name} has stopped answering")
+        return [task.result() for task in tasks]
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def _after(first: bytes, rest: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+    yield first
+    async for frame in rest:
+        yield frame

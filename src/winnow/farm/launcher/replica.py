@@ -1,0 +1,265 @@
+"""A running store: NATS puts calls in order, and each store applies them to its own copy.
+
+A coordinator calls store2 with an append:
+
+    store2        publishes it to the stream
+    NATS          commits it by Raft, as message 812, and tells all five
+    each store    applies 812 to its copy, syncs, and sends store2 a hash of its answer and content
+    store2        answers, once two others have sent the same hash as its own
+
+So whatever a coordinator is told, by a read too, is on three disks that agree. Nothing rests on
+NATS's own files, and the stream is only the last few thousand messages, in memory.
+"""
+
+import asyncio
+import collections
+import contextlib
+import hashlib
+import logging
+import time
+import uuid
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+import nats.errors
+from msgspec import Struct
+from nats.aio.client import Client
+from nats.aio.msg import Msg
+
+from winnow.farm.config import QUORUM, StoreAddress
+from winnow.farm.launcher import server
+from winnow.farm.launcher.copy import Copy, send
+from winnow.farm.store.calls import Caller, Read, Reply, Write
+from winnow.farm.store.interface import StoreError, UnavailableError, UnknownOutcomeError
+
+HELLO_EVERY_S = 0.25
+# A store that hears too few others publishes nothing. A leader that is cut off would take its
+# messages and never commit them, and NATS takes 2 s to undo each such message afterwards.
+HEARD_WITHIN_S = 1.5
+COMMIT_S = 3.0
+# A store that has nothing to commit proves this often that it still agrees with the others.
+CONFIRM_EVERY_S = 0.5
+CONFIRMED_FOR_S = 3.0
+# Missing messages come from the stream one by one. For more than this, another's copy is quicker.
+LONGEST_GAP = 50
+MOST_UNAPPLIED = 2000
+RETRY_S = 0.1
+
+logger = logging.getLogger(__name__)
+
+
+class DivergedError(Exception):
+    """Three other stores agree with each other, and not with this one."""
+
+
+class _Proposal(Struct, frozen=True, array_like=True):
+    proposer: str
+    key: str
+    requests: list[Write | Read]
+
+
+class _Receipt(Struct, frozen=True, array_like=True):
+    key: str
+    store: str
+    reply_hash: bytes
+
+
+class _Hello(Struct, frozen=True, array_like=True):
+    store: str
+    sequence: int
+
+
+@dataclass
+class _Round:
+    """One proposal of ours."""
+
+    key: str = field(default_factory=lambda: uuid.uuid4().hex)
+    reply: Reply | None = None
+    hashes: dict[str, bytes] = field(default_factory=dict)
+    has_news: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Replica:
+    def __init__(self, name: str, copy: Copy, client: Client, caller: Caller) -> None:
+        self._name = name
+        self._copy = copy
+        self._client = client
+        self._caller = caller
+        self._calls: collections.deque[tuple[list[Write | Read], asyncio.Future[Reply]]]
+        self._calls = collections.deque()
+        self._has_calls = asyncio.Event()
+        self._round = _Round()
+        self._unapplied: dict[int, bytes] = {}
+        self._newest = copy.sequence  # that anyone is known to have committed
+        self._is_behind = asyncio.Event()
+        self._confirmed_at_s = -CONFIRMED_FOR_S
+        # For each other store, when it last said hello, and how far it had got.
+        self.heard: dict[str, tuple[float, int]] = {}
+
+    @property
+    def reach(self) -> int:
+        """How many stores it hears, itself included."""
+        since_s = time.monotonic() - HEARD_WITHIN_S
+        return 1 + sum(at_s > since_s for at_s, _ in self.heard.values())
+
+    @property
+    def is_confirmed(self) -> bool:
+        return time.monotonic() - self._confirmed_at_s < CONFIRMED_FOR_S
+
+    async def call(self, requests: list[Write | Read]) -> Reply:
+        reply: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
+        self._calls.append((requests, reply))
+        self._has_calls.set()
+        try:
+            async with asyncio.timeout(2 * COMMIT_S):
+                return await reply
+        except TimeoutError:
+            raise UnknownOutcomeError(f"{self._name} could not commit in time") from None
+
+    async def run(self) -> None:
+        await self._client.subscribe(server.COMMITTED, cb=self._on_committed)
+        await self._client.subscribe(f"receipt.{self._name}", cb=self._on_receipt)
+        await self._client.subscribe("hello", cb=self._on_hello)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_proposing())
+            tasks.create_task(self._keep_applying())
+            while True:
+                await self._tell("hello", _Hello(self._name, self._copy.sequence))
+                await asyncio.sleep(HELLO_EVERY_S)
+
+    async def _keep_proposing(self) -> None:
+        """One proposal at a time, with every call that fits."""
+        while True:
+            if not self._calls:
+                self._has_calls.clear()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(CONFIRM_EVERY_S if self.is_confirmed else RETRY_S):
+                        await self._has_calls.wait()
+            # A call carries at most one full append, and a message has room for four.
+            count = min(len(self._calls), server.APPENDS_IN_A_MESSAGE)
+            calls = [self._calls.popleft() for _ in range(count)]
+            try:
+                reply = await self._commit([each for requests, _ in calls for each in requests])
+            except StoreError as error:
+                for _, waiting in calls:
+                    with contextlib.suppress(asyncio.InvalidStateError):
+                        waiting.set_exception(error)
+                continue
+            self._confirmed_at_s = time.monotonic()
+            answers = iter(reply.answers)
+            for requests, waiting in calls:
+                own = Reply(reply.head, tuple(next(answers) for _ in requests))
+                with contextlib.suppress(asyncio.InvalidStateError):
+                    waiting.set_result(own)
+
+    async def _commit(self, requests: list[Write | Read]) -> Reply:
+        if self.reach < QUORUM:
+            raise UnavailableError(f"{self._name} is in touch with fewer than {QUORUM} stores")
+        self._round = this = _Round()
+        proposal = msgspec.msgpack.encode(_Proposal(self._name, this.key, requests))
+        try:
+            async with asyncio.timeout(COMMIT_S):
+                self._learn_of(await server.publish(self._client, proposal, COMMIT_S))
+                while not self._is_agreed(this):
+                    this.has_news.clear()
+                    await this.has_news.wait()
+        except nats.errors.NoRespondersError:
+            raise UnavailableError("the stores have no leader") from None
+        except (TimeoutError, nats.errors.Error):
+            raise UnknownOutcomeError(f"{QUORUM} stores did not confirm it in time") from None
+        assert this.reply is not None
+        return this.reply
+
+    def _is_agreed(self, this: _Round) -> bool:
+        if self._name not in this.hashes:
+            return False
+        ((commonest, count),) = collections.Counter(this.hashes.values()).most_common(1)
+        if count >= QUORUM and commonest != this.hashes[self._name]:
+            raise DivergedError("its copy of the ledger differs from that of three others")
+        return count >= QUORUM
+
+    async def _keep_applying(self) -> None:
+        copy = self._copy
+        while True:
+            if copy.sequence >= self._newest:
+                self._is_behind.clear()
+                await self._is_behind.wait()
+            proposals: list[_Proposal] = []
+            while data := self._unapplied.pop(copy.sequence + len(proposals) + 1, None):
+                proposals.append(msgspec.msgpack.decode(data, type=_Proposal))
+            if not proposals:
+                await self._fill_gap()
+                continue
+            # The sync holds up this whole process, which is what gathers the next batch.
+            replies = copy.apply([proposal.requests for proposal in proposals])
+            for proposal, reply in zip(proposals, replies, strict=True):
+                reply_hash = hashlib.sha256(msgspec.msgpack.encode(reply)).digest()
+                receipt = _Receipt(proposal.key, self._name, reply_hash)
+                if proposal.key == self._round.key:
+                    self._round.reply = reply
+                    self._note(receipt)
+                else:
+                    await self._tell(f"receipt.{proposal.proposer}", receipt)
+
+    async def _fill_gap(self) -> None:
+        """NATS tells of each message only once, so a pause or a change of leader leaves a gap."""
+        copy, wanted = self._copy, self._copy.sequence + 1
+        if self._newest - wanted > LONGEST_GAP or not await self._fetch(wanted):
+            source = self._store_that_has(wanted)
+            is_level = source is not None and await self._catch_up_with(source)
+            if not is_level and not await self._fetch(wanted):
+                await asyncio.sleep(RETRY_S)
+        self._unapplied = {at: data for at, data in self._unapplied.items() if at > copy.sequence}
+
+    async def _fetch(self, sequence: int) -> bool:
+        if (data := await server.fetch(self._client, sequence)) is not None:
+            self._unapplied[sequence] = data
+        return sequence in self._unapplied
+
+    def _store_that_has(self, sequence: int) -> StoreAddress | None:
+        """The one that spoke last."""
+        ahead = [(at_s, name) for name, (at_s, got) in self.heard.items() if got >= sequence]
+        voters = {store.name: store for store in self._caller.access.voters}
+        return voters[max(ahead)[1]] if ahead else None
+
+    async def _catch_up_with(self, source: StoreAddress) -> bool:
+        head = self._copy.head
+        assert head is not None
+        take = partial(self._copy.take, epoch=head.epoch)
+        try:
+            await send(partial(self._caller.snapshot, source), head, take)
+        except StoreError as error:
+            logger.warning("cannot catch up with %s: %s", source.name, error)
+            return False
+        return True
+
+    def _learn_of(self, sequence: int) -> None:
+        self._newest = max(self._newest, sequence)
+        if self._newest > self._copy.sequence:
+            self._is_behind.set()
+
+    def _note(self, receipt: _Receipt) -> None:
+        if receipt.key == self._round.key:
+            self._round.hashes[receipt.store] = receipt.reply_hash
+            self._round.has_news.set()
+
+    async def _on_committed(self, message: Msg) -> None:
+        sequence = int((message.headers or {})["Nats-Sequence"])
+        if 0 < sequence - self._copy.sequence <= MOST_UNAPPLIED:
+            self._unapplied[sequence] = message.data
+        self._learn_of(sequence)
+
+    async def _on_receipt(self, message: Msg) -> None:
+        self._note(msgspec.msgpack.decode(message.data, type=_Receipt))
+
+    async def _on_hello(self, message: Msg) -> None:
+        hello = msgspec.msgpack.decode(message.data, type=_Hello)
+        if hello.store != self._name:
+            # The hello before this one, since what is new in this may still be on its way to us.
+            self._learn_of(self.heard.get(hello.store, (0.0, 0))[1])
+            self.heard[hello.store] = (time.monotonic(), hello.sequence)
+
+    async def _tell(self, subject: str, record: Struct) -> None:
+        with contextlib.suppress(nats.errors.Error):
+            await self._client.publish(subject, msgspec.msgpack.encode(record))

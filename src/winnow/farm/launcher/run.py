@@ -1,0 +1,169 @@
+"""One run of a store's NATS server, and the watches that can end it."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from pathlib import Path
+
+import nats.errors
+from msgspec import structs
+from nats.aio.client import Client
+
+from winnow.farm.config import QUORUM, StoreAddress, StoreConfig
+from winnow.farm.launcher import server
+from winnow.farm.launcher.copy import Copy, DamagedCopyError, verify
+from winnow.farm.launcher.replica import CONFIRMED_FOR_S, DivergedError, Replica
+from winnow.farm.store.bus import BEACON, BEACON_EVERY_S, dial, hang_up
+from winnow.farm.store.calls import Caller, Report
+
+WATCH_EVERY_S = 0.25
+# Founders create the stream in turn, so that it needs no particular one of them.
+FOUNDERS_TURN_S = 2.0
+# How long they wait for one another. The stream grows when a straggler comes.
+STRAGGLERS_S = 5.0
+# A server that stays behind for this long, though the others commit, is started afresh.
+BEHIND_S = 30.0
+# The copy is read back from the disk over and over, in at most this share of the time.
+SCRUB_SHARE = 0.02
+SCRUB_EVERY_S = 2.0
+
+logger = logging.getLogger(__name__)
+
+
+class LeaveError(Exception):
+    """The store must stop its server, and come back in as any other would."""
+
+
+class Run:
+    def __init__(
+        self,
+        config: StoreConfig,
+        address: StoreAddress,
+        copy: Copy,
+        caller: Caller,
+        founders: tuple[str, ...],
+    ) -> None:
+        """`founders` is empty for a store that returns to a running epoch."""
+        assert copy.head is not None
+        self._config = config
+        self._address = address
+        self._copy = copy
+        self._caller = caller
+        self._founders = founders
+        self._epoch = copy.head.epoch
+        self.replica: Replica | None = None
+        self._current_at_s: float | None = None  # when its server last had all that the copy had
+        self._leads = False
+
+    @property
+    def is_confirmed(self) -> bool:
+        return self.replica is not None and self.replica.is_confirmed
+
+    def describe(self, report: Report) -> Report:
+        in_touch = self.replica is not None and self.replica.reach >= QUORUM
+        detail = ""
+        if not in_touch:
+            detail = f"it is in touch with fewer than {QUORUM} stores"
+        elif not self.is_confirmed:
+            detail = "it has not just compared its copy with two others"
+        elif time.monotonic() - (self._current_at_s or 0.0) > CONFIRMED_FOR_S:
+            detail = "its NATS server is behind"
+        return structs.replace(
+            report,
+            state="catching-up" if self._current_at_s is None else "serving",
+            detail=detail or report.detail,
+            in_touch=in_touch,
+            is_confirmed=self.is_confirmed,
+            is_whole=report.is_whole and not detail,
+            leads=self._leads,
+        )
+
+    async def run(self, scratch: Path) -> None:
+        """Never returns. Once it has raised, the server is gone."""
+        peers = self._founders or [store.name for store in self._config.access.voters]
+        try:
+            async with (
+                server.running(self._config, self._address, self._epoch, peers, scratch) as process,
+                asyncio.TaskGroup() as tasks,
+            ):
+                tasks.create_task(self._serve())
+                tasks.create_task(self._keep_scrubbing())
+                tasks.create_task(self._leave_an_old_epoch())
+                raise LeaveError(f"its NATS server exited with status {await process.wait()}")
+        except* (DivergedError, DamagedCopyError) as errors:
+            # It may look sound again later, and must never be taken for the most advanced.
+            self._copy.condemn()
+            logger.warning("its copy is damaged, and will be fetched afresh: %r", errors)
+            raise LeaveError("its copy of the ledger is damaged") from None
+
+    async def _serve(self) -> None:
+        async with contextlib.AsyncExitStack() as stack:
+            clients = []
+            for account in ("ledger", "system", "bus"):
+                clients.append(await dial(self._config.access, self._address, account, redial=True))
+                stack.push_async_callback(hang_up, clients[-1])
+            ledger, system, bus = clients
+            self.replica = replica = Replica(self._address.name, self._copy, ledger, self._caller)
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(replica.run())
+                tasks.create_task(self._found_the_stream(replica, ledger))
+                tasks.create_task(self._watch_the_server(replica, ledger, system))
+                while True:
+                    if replica.reach >= QUORUM:
+                        with contextlib.suppress(nats.errors.Error):
+                            await bus.publish(BEACON)
+                    await asyncio.sleep(BEACON_EVERY_S)
+
+    async def _found_the_stream(self, replica: Replica, ledger: Client) -> None:
+        if not self._founders:
+            return
+        await asyncio.sleep(FOUNDERS_TURN_S * self._founders.index(self._address.name))
+        patient_until_s = time.monotonic() + STRAGGLERS_S
+        while not self._copy.sequence:
+            wanted = len(self._founders) if time.monotonic() < patient_until_s else QUORUM
+            reach = replica.reach
+            if reach >= wanted and await server.set_up_stream(ledger, "CREATE", reach):
+                return
+            await asyncio.sleep(0.1)
+
+    async def _watch_the_server(self, replica: Replica, ledger: Client, system: Client) -> None:
+        behind_s = 0.0
+        while True:
+            applied = self._copy.sequence
+            await asyncio.sleep(WATCH_EVERY_S)
+            standing = await server.standing(system, self._address.name)
+            self._leads = standing is not None and standing.leader == self._address.name
+            if not replica.is_confirmed:
+                continue
+            if standing is not None and standing.sequence >= applied:
+                if self._current_at_s is None:
+                    logger.info("caught up, and serving")
+                self._current_at_s, behind_s = time.monotonic(), 0.0
+            elif (behind_s := behind_s + WATCH_EVERY_S) > BEHIND_S and replica.reach > QUORUM:
+                raise LeaveError("its NATS server does not catch up")
+            # NATS places replicas only on servers that it has met, so an epoch that was started
+            # without some has fewer than five until they come.
+            if standing is not None and self._leads and standing.replicas <= len(replica.heard):
+                await server.set_up_stream(ledger, "UPDATE", standing.replicas + 1)
+
+    async def _keep_scrubbing(self) -> None:
+        while True:
+            began_s, held = time.monotonic(), self._copy.head
+            found = await asyncio.to_thread(verify, self._copy.path)
+            if not self._copy.is_in_place():
+                raise LeaveError("its disk was replaced")
+            if held is not None and (found is None or found.version < held.version):
+                raise LeaveError("its disk has gone back in time")
+            await asyncio.sleep(max(SCRUB_EVERY_S, (time.monotonic() - began_s) / SCRUB_SHARE))
+
+    async def _leave_an_old_epoch(self) -> None:
+        """This is how a store that was paused or cut off learns of an operator's word."""
+        while True:
+            await asyncio.sleep(1)
+            reports = (
+                {} if self.is_confirmed else await self._caller.reports(self._config.access.voters)
+            )
+            for name, report in reports.items():
+                if report.is_confirmed and report.head and report.head.epoch > self._epoch:
+                    raise LeaveError(f"{name} has gone on in a later epoch")

@@ -1,0 +1,220 @@
+"""The life of one of the five stores that hold the ledger: wait, run, and wait again.
+
+A store that starts cannot know whether its disk is the one that it had. It never tries to. There
+are two ways in, and in both it is brought level with a copy that is known to lack nothing:
+
+- It returns to a running epoch. Three others commit a fresh write while its own server is down, so
+  they hold all that it ever acknowledged, and every election from then on includes one of them.
+- It is there at the start of a new epoch (see `epochs`).
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import shutil
+import sqlite3
+import time
+from collections.abc import AsyncIterator, Mapping
+from functools import partial
+from pathlib import Path
+
+from msgspec import structs
+
+from winnow.farm.config import QUORUM, REPLICAS, StoreAddress, StoreConfig
+from winnow.farm.launcher import epochs
+from winnow.farm.launcher.copy import Copy, send
+from winnow.farm.launcher.epochs import Fence, Fenced, Start
+from winnow.farm.launcher.run import LeaveError, Run
+from winnow.farm.store.bus import stop
+from winnow.farm.store.calls import Call, Caller, Epoch, ReplacedError, Reply, Report
+from winnow.farm.store.interface import StoreError, UnavailableError
+from winnow.trace.errors import BadInputError
+
+LOOK_EVERY_S = 0.2
+RETURN_S = 4.0
+# How long a fenced store leaves the initiative to whoever fenced it.
+FENCE_S = 5.0
+# With all five there, a cluster that commits nothing for this long is replaced by a new one. An
+# election takes 4 to 9 s, and may have to be repeated.
+STALL_S = 20.0
+# A store does not return with less room than this, or it would only fail again.
+LEAST_FREE_BYTES = 16 * 2**20
+
+logger = logging.getLogger(__name__)
+
+
+class Voter:
+    def __init__(
+        self, config: StoreConfig, address: StoreAddress, folder: Path, caller: Caller
+    ) -> None:
+        self._config = config
+        self._address = address
+        self._folder = folder
+        self._caller = caller
+        self._voters = config.access.voters
+        self.copy = Copy(folder / "ledger" / f"farm-{config.access.farm_id}.sqlite")
+        if set(self.copy.path.parent.glob("farm-*.sqlite")) - {self.copy.path}:
+            raise BadInputError(f"{folder} holds the ledger of another farm")
+        self._life: asyncio.Task[None] | None = None
+        self._run: Run | None = None
+        self._waiting_for = "it is checking its disk"
+        self._fence: Fence | None = None
+        self._fenced_until_s = 0.0
+        self._step = asyncio.Lock()
+
+    async def run(self) -> None:
+        self._life = asyncio.create_task(self._live())
+        try:
+            if self._address == self._voters[0]:
+                await self._keep_convening()
+            await asyncio.Future()
+        finally:
+            await stop(self._life)
+            self.copy.close()
+
+    def describe(self, report: Report) -> Report:
+        is_fenced = self._step.locked() or time.monotonic() < self._fenced_until_s
+        report = structs.replace(report, head=self.copy.head, is_fenced=is_fenced)
+        if self._run is not None:
+            return self._run.describe(report)
+        waiting = {"state": "waiting", "detail": self._waiting_for}
+        return structs.replace(report, **waiting, in_touch=False, is_whole=False)
+
+    async def call(self, call: Call) -> Reply:
+        run, head = self._run, self.copy.head
+        if run is None or run.replica is None or head is None:
+            raise UnavailableError(f"{self._address.name} is waiting: {self._waiting_for}")
+        if call.decree is not None and call.decree < head.epoch.decree:
+            raise ReplacedError("the ledger was replaced at an operator's word, or by a restore")
+        return await run.replica.call(list(call.requests))
+
+    async def fence(self, fence: Fence) -> Fenced:
+        if not fence.is_decreed:
+            report = self.describe(Report(self._address.name, "waiting"))
+            if report.is_confirmed or report.is_fenced:
+                raise UnavailableError(f"{self._address.name} has no need of a new epoch")
+        async with self._between_lives():
+            self._fence = fence
+            await self.copy.open()
+            return Fenced(self.copy.head)
+
+    async def adopt(self, epoch: Epoch, frames: AsyncIterator[bytes]) -> None:
+        async with self._between_lives(epoch):
+            await self.copy.take(frames, epoch, is_new=True)
+
+    async def start(self, start: Start) -> None:
+        async with self._between_lives(start.epoch):
+            self._fence = None  # an epoch's server is started on this word only once
+            logger.info("starting epoch %d with %s", start.epoch.number, ", ".join(start.founders))
+            self._run = Run(self._config, self._address, self.copy, self._caller, start.founders)
+
+    @contextlib.asynccontextmanager
+    async def _between_lives(self, epoch: Epoch | None = None) -> AsyncIterator[None]:
+        """For a step of starting an epoch. It must be the epoch that this store was fenced for."""
+        async with self._step:
+            if epoch is not None and (self._fence is None or self._fence.token != epoch.token):
+                raise UnavailableError(f"{self._address.name} is not fenced for that epoch")
+            assert self._life is not None
+            await stop(self._life)
+            self._run = None
+            self._wait_for("a new epoch is being started")
+            try:
+                yield
+            except (sqlite3.Error, OSError) as error:
+                raise UnavailableError(f"{self._address.name} cannot do it: {error!r}") from error
+            finally:
+                self._fenced_until_s = time.monotonic() + FENCE_S
+                self._life = asyncio.create_task(self._live())
+
+    async def _live(self) -> None:
+        if self._run is None:
+            await asyncio.sleep(self._fenced_until_s - time.monotonic())
+        while True:
+            try:
+                self._run = self._run or await self._return()
+                await self._run.run(self._folder / "nats")
+            except* LeaveError as reasons:
+                self._wait_for(str(_first(reasons)))
+            except* Exception as errors:
+                # Whatever went wrong, the way back is safe, and begins by checking the disk.
+                logger.exception("the ledger has failed here")
+                self._wait_for(f"it has failed: {_first(errors)!r}")
+            self._run = None
+            self.copy.close()
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _return(self) -> Run:
+        while True:
+            while free_bytes(self._folder) < LEAST_FREE_BYTES:
+                self._wait_for("its disk is full")
+                await asyncio.sleep(LOOK_EVERY_S)
+            if not self.copy.is_in_place():
+                await self.copy.open()
+            reports = await self._caller.reports(self._voters)
+            confirmed = [each for each in self._voters if _is_confirmed(reports, each)]
+            if len(confirmed) < QUORUM:
+                self._wait_for(self._why_it_waits(reports))
+            else:
+                self._fence = None
+                try:
+                    await self._catch_up_with(random.choice(confirmed))
+                    return Run(self._config, self._address, self.copy, self._caller, founders=())
+                except StoreError as error:
+                    self._wait_for(f"it cannot return yet: {error}")
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _catch_up_with(self, source: StoreAddress) -> None:
+        fresh = await self._caller.ask(source, "call", Call(), Reply, RETURN_S)
+        self._wait_for(f"it is fetching the ledger from {source.name}")
+        take = partial(self.copy.take, epoch=fresh.head.epoch)
+        await send(partial(self._caller.snapshot, source), self.copy.head, take)
+
+    def _why_it_waits(self, reports: Mapping[str, Report]) -> str:
+        if len(epochs.running(reports)) >= QUORUM:
+            return f"it may not vote until {QUORUM} other stores have committed a fresh write"
+        heads = {name: report.head for name, report in reports.items()}
+        if reason := epochs.obstacle([store.name for store in self._voters], heads):
+            return f"{reason} (see docs/operations.md, When the farm waits)"
+        return f"{self._voters[0].name} is about to start a new epoch"
+
+    def _wait_for(self, reason: str) -> None:
+        if reason != self._waiting_for:
+            logger.info("waiting: %s", reason)
+        self._waiting_for = reason
+
+    async def _keep_convening(self) -> None:
+        """Only the first store does this. All five are needed, so it is sure to be there."""
+        names = [store.name for store in self._voters]
+        stalled_since_s = time.monotonic()
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            is_well = self._run is not None and self._run.is_confirmed
+            reports = {} if is_well else await self._caller.reports(self._voters)
+            is_busy = any(each.is_confirmed or each.is_fenced for each in reports.values())
+            heads = {name: report.head for name, report in reports.items()}
+            if len(reports) < REPLICAS or is_busy or epochs.obstacle(names, heads):
+                stalled_since_s = time.monotonic()
+            elif (
+                len(epochs.running(reports)) < QUORUM
+                or time.monotonic() - stalled_since_s > STALL_S
+            ):
+                try:
+                    started = await epochs.start_epoch(self._caller, self._voters, is_decreed=False)
+                    logger.info("epoch %d starts from %s", started.epoch.number, started.source)
+                except StoreError as error:
+                    logger.warning("no epoch could be started: %s", error)
+                stalled_since_s = time.monotonic()
+
+
+def free_bytes(folder: Path) -> int:
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    return shutil.disk_usage(folder).free
+
+
+def _first(error: BaseException) -> BaseException:
+    return _first(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
+
+
+def _is_confirmed(reports: Mapping[str, Report], store: StoreAddress) -> bool:
+    return store.name in reports and reports[store.name].is_confirmed

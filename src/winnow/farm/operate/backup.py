@@ -1,0 +1,184 @@
+"""Backups of a running farm, and restoring one.
+
+A backup is a folder:
+
+    ledger.sqlite   the ledger at one moment, in the form in which a store keeps it
+    blobs/ab/ab...  every trace, log and build, each under its hash
+
+Everything that the ledger names was saved before it was named, so the ledger is copied first and
+the blobs afterwards. It takes its place in the folder last: a backup that is interrupted leaves the
+one before it whole. A later backup to the same folder fetches only the blobs that are new.
+"""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import Struct
+
+from winnow.farm.blobs.client import StoredBlobs, connect_blobs
+from winnow.farm.config import Access
+from winnow.farm.launcher import epochs
+from winnow.farm.launcher.copy import Copy, DamagedCopyError, send, verify
+from winnow.farm.service import sync_folder
+from winnow.farm.store.calls import Call, Caller, Head, Reply
+from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
+from winnow.trace.errors import BadInputError
+from winnow.trace.hashing import digest, is_blob_id, manifest_of
+
+LEDGER_FILE = "ledger.sqlite"
+BLOBS_AT_ONCE = 8
+# Longer than it takes a farm to get over the loss of two machines.
+PATIENCE_S = 30.0
+
+Item = TypeVar("Item")
+
+
+class Transfer(Struct):
+    version: int  # of the ledger
+    blobs: int = 0
+    copied_bytes: int = 0
+    damaged: list[str] = []  # blobs of which there was no good copy to take
+
+
+async def back_up(access: Access, folder: Path) -> Transfer:
+    (folder / "blobs").mkdir(mode=0o700, parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=folder, prefix=".draft-") as scratch:
+        draft = Copy(Path(scratch) / LEDGER_FILE)
+        async with contextlib.aclosing(Caller(access)) as caller:
+            await _patiently(partial(_fetch_ledger, caller, draft))
+        assert draft.head is not None
+        transfer = Transfer(draft.head.version)
+        draft.close()
+        async with connect_blobs(access) as blobs:
+            fetch = partial(_fetch_blob, blobs, folder, Path(scratch), transfer)
+            await _for_each([blob_id async for blob_id in blobs.list()], fetch)
+        for each in (*(folder / "blobs").iterdir(), folder / "blobs"):
+            sync_folder(each)
+        draft.path.replace(folder / LEDGER_FILE)
+    sync_folder(folder)
+    return transfer
+
+
+async def _fetch_ledger(caller: Caller, draft: Copy) -> None:
+    """From a store that has just proved itself current, so it holds all that was acknowledged."""
+    await draft.open()
+    reports = await caller.reports(caller.access.voters)
+    for store in caller.access.voters:
+        if store.name in reports and reports[store.name].is_confirmed:
+            fresh = await caller.ask(store, "call", Call(), Reply, within_s=5)
+            take = partial(draft.take, epoch=fresh.head.epoch)
+            return await send(partial(caller.snapshot, store), None, take)
+    raise UnavailableError("no storage quorum is running (`winnow stores` says why)")
+
+
+async def _fetch_blob(
+    blobs: StoredBlobs, folder: Path, scratch: Path, transfer: Transfer, blob_id: str
+) -> None:
+    path, draft = folder / "blobs" / blob_id[:2] / blob_id, scratch / blob_id
+    if not await asyncio.to_thread(_is_sound, path):
+        try:
+            await _save(blobs.stream(blob_id), draft)
+        except NoSuchBlobError:
+            return  # a retention has deleted it since it was listed
+        except DamagedError:
+            transfer.damaged.append(blob_id)
+            return
+        path.parent.mkdir(exist_ok=True)
+        transfer.copied_bytes += draft.replace(path).stat().st_size
+    transfer.blobs += 1
+
+
+async def _save(chunks: AsyncIterator[bytes], path: Path) -> None:
+    with path.open("wb") as file:
+        async for chunk in chunks:
+            file.write(chunk)
+        file.flush()
+        await asyncio.to_thread(os.fsync, file.fileno())
+
+
+async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
+    """`source` is a backup, or a ledger that a store has set aside. The farm's own blobs stay."""
+    with tempfile.TemporaryDirectory() as scratch:
+        backup = Copy(Path(scratch) / LEDGER_FILE)
+        transfer = Transfer(_copy_ledger(source, backup.path).version)
+        if not may_replace:
+            await _require_unused(access)
+        async with connect_blobs(access) as blobs:
+
+            async def put(path: Path) -> None:
+                if not await asyncio.to_thread(_is_sound, path):
+                    transfer.damaged.append(path.name)
+                    return
+                await blobs.put(path)
+                transfer.blobs += 1
+                transfer.copied_bytes += path.stat().st_size
+
+            await _for_each(
+                (each for each in source.glob("blobs/*/*") if is_blob_id(each.name)), put
+            )
+        if not may_replace:
+            await _require_unused(access)
+        await backup.open()
+        with contextlib.closing(backup):
+            await epochs.decree(access, backup)
+    return transfer
+
+
+def _copy_ledger(source: Path, draft: Path) -> Head:
+    """SQLite writes beside a file that it reads, and a backup may be read-only."""
+    path = source / LEDGER_FILE if source.is_dir() else source
+    if not path.is_file():
+        raise BadInputError(f"{source} holds no backup (`winnow backup` makes one)")
+    shutil.copyfile(path, draft)
+    with contextlib.suppress(DamagedCopyError):
+        if (head := verify(draft)) is not None:
+            return head
+    raise BadInputError(f"{path} is damaged, or is no ledger")
+
+
+async def _require_unused(access: Access) -> None:
+    async with contextlib.aclosing(Caller(access)) as caller:
+        reports = await caller.reports(access.voters)
+    if version := max((each.head.version for each in reports.values() if each.head), default=0):
+        raise BadInputError(
+            f"this farm has a ledger of its own, with {version:,} writes. To drop every job and"
+            " result that is not in the backup, add --replace"
+        )
+
+
+def _is_sound(path: Path) -> bool:
+    return path.exists() and digest(manifest_of(path).encode()) == path.name
+
+
+async def _for_each(items: Iterable[Item], act: Callable[[Item], Awaitable[None]]) -> None:
+    shared = iter(items)
+
+    async def work() -> None:
+        for item in shared:
+            await _patiently(partial(act, item))
+
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(BLOBS_AT_ONCE):
+                tasks.create_task(work())
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
+
+
+async def _patiently(act: Callable[[], Awaitable[None]]) -> None:
+    deadline_s = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            return await act()
+        except StoreError:
+            if time.monotonic() > deadline_s:
+                raise
+            await asyncio.sleep(0.5)

@@ -1,0 +1,139 @@
+"""What a coordinator knows of the stores: how they are, and how far the ledger had got.
+
+No promise rests on either. The first makes refusals quick and says why. The second is kept on the
+coordinator's own disk, so that someone notices if three or more stores go back in time together.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+import zlib
+from pathlib import Path
+
+from winnow.farm.config import COPIES, QUORUM, REPLICAS, StoreAddress
+from winnow.farm.store.calls import Caller, Head, Report
+from winnow.farm.store.interface import Health, StoreHealth, UnavailableError
+
+ASK_EVERY_S = 0.25
+# After this long without an answer, a store counts as unreachable.
+FRESH_S = 2.0
+# No version reaches this, so a floor that is raised to it stays until the next decree.
+_OUT_OF_REACH = 2**62
+
+logger = logging.getLogger(__name__)
+
+
+class Lookout:
+    def __init__(self, caller: Caller, folder: Path) -> None:
+        self._caller = caller
+        self._heard: dict[str, tuple[float, Report]] = {}
+        self._path = folder / f"ledger-floor-{caller.access.farm_id}"
+        self._floor = (0, 0)  # a decree and a version
+        with contextlib.suppress(OSError, ValueError):
+            decree, version, checksum = map(int, self._path.read_text().split())
+            if checksum == _checksum((decree, version)):
+                self._floor = (decree, version)
+
+    async def run(self) -> None:
+        stores = self._caller.access.stores
+        await asyncio.gather(self._keep_saving(), *map(self._keep_asking, stores))
+
+    def reports(self) -> dict[str, Report]:
+        since_s = time.monotonic() - FRESH_S
+        heard = sorted(self._heard.items())
+        return {name: report for name, (at_s, report) in heard if at_s > since_s}
+
+    def serving(self) -> set[str]:
+        return {name for name, report in self.reports().items() if report.is_serving}
+
+    def floor(self) -> tuple[int, int]:
+        """Whatever is asked from now on must be answered at or above this."""
+        return self._floor
+
+    def saw(self, head: Head, floor_when_asked: tuple[int, int]) -> None:
+        position = (head.epoch.decree, head.version)
+        if position < floor_when_asked:
+            self._floor = (self._floor[0], _OUT_OF_REACH)
+            raise UnavailableError(_GONE_BACK)
+        self._floor = max(self._floor, position)
+
+    def lack_of_ledger(self) -> str | None:
+        if self._floor[1] == _OUT_OF_REACH:
+            return _GONE_BACK
+        voters, reports = [store.name for store in self._caller.access.voters], self.reports()
+        serving = self.serving().intersection(voters)
+        if len(serving) >= QUORUM:
+            return None
+        absent = ", ".join(name for name in voters if name not in reports)
+        return (
+            f"no storage quorum: {len(serving)} of {REPLICAS} stores are serving, and {QUORUM} are"
+            f" needed{f'; waiting for {absent}' if absent else ''}"
+        )
+
+    def lack_of_room(self) -> str | None:
+        """A few full stores are like a few that are down: the others carry on."""
+        access, reports = self._caller.access, self.reports()
+        voters = [reports[store.name] for store in access.voters if store.name in reports]
+        # The ledger may grow into half of the reserve, while other stores take the blobs.
+        needs = [(voters, 0.5)] if access.has_bucket else [(voters, 0.5), ([*reports.values()], 1)]
+        for stores, share in needs:
+            full = [each for each in stores if each.free_bytes < each.reserve_bytes * share]
+            if full and len(stores) - len(full) < QUORUM:
+                return (
+                    f"the disk of {full[0].name} is nearly full ({full[0].free_bytes // 2**20} MiB"
+                    " free): make room, or set a retention"
+                )
+        return None
+
+    def _lack_of_blob_servers(self) -> str | None:
+        count = sum(report.takes_blobs for report in self.reports().values())
+        if self._caller.access.has_bucket:
+            return None if count else "no store can reach the bucket"
+        if count < COPIES:
+            return f"no storage quorum: {count} stores can save a trace, and {COPIES} are needed"
+        return None
+
+    def health(self) -> Health:
+        reports = self.reports()
+        stores = tuple(
+            StoreHealth(report.name, report.state, report.detail, report.free_bytes)
+            if (report := reports.get(store.name))
+            else StoreHealth(store.name, "unreachable")
+            for store in self._caller.access.stores
+        )
+        refusal = self.lack_of_room() or self.lack_of_ledger() or self._lack_of_blob_servers()
+        return Health(refusal, stores)
+
+    async def _keep_asking(self, store: StoreAddress) -> None:
+        while True:
+            if (report := await self._caller.report(store)) is not None:
+                self._heard[store.name] = (time.monotonic(), report)
+            await asyncio.sleep(ASK_EVERY_S)
+
+    async def _keep_saving(self) -> None:
+        """Not synced: a floor that is lost or torn only makes this coordinator notice less."""
+        saved = self._floor
+        while True:
+            await asyncio.sleep(ASK_EVERY_S)
+            if (floor := self._floor) != saved:
+                try:
+                    await asyncio.to_thread(self._save, floor)
+                    saved = floor
+                except OSError as error:
+                    logger.warning("%s cannot be written: %s", self._path, error)
+                    await asyncio.sleep(10)
+
+    def _save(self, floor: tuple[int, int]) -> None:
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        self._path.write_text(f"{floor[0]} {floor[1]} {_checksum(floor)}\n")
+
+
+def _checksum(floor: tuple[int, int]) -> int:
+    return zlib.crc32(b"%d %d" % floor)
+
+
+_GONE_BACK = (
+    "the stores have gone back in time: they have forgotten writes that they acknowledged (see"
+    " docs/operations.md, When the farm waits)"
+)

@@ -1,0 +1,200 @@
+"""Cold starts on the wrong disks, and the operator's word. The cases are those of the journal."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+from bench.storage.rig import STORES, Rig, patiently
+from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_things
+from winnow.farm.launcher.epochs import decree, most_advanced, obstacle
+from winnow.farm.operate.backup import restore
+from winnow.farm.store.calls import Epoch, Head
+from winnow.farm.store.interface import EMPTY, UnavailableError, UnknownOutcomeError
+
+pytestmark = pytest.mark.anyio
+
+SOUND = Head(Epoch(0, 4), 900, "a")
+
+
+def test_the_most_advanced_is_found_by_decree_then_epoch_then_version() -> None:
+    ranked = [
+        Head(),
+        SOUND,
+        Head(Epoch(0, 4), 901, "b"),
+        Head(Epoch(0, 5), 3, "c"),
+        Head(Epoch(1, 2), 1, "d"),
+    ]
+    for count in range(1, len(ranked) + 1):
+        heads: dict[str, Head | None] = dict(zip(STORES, ranked[:count], strict=False))
+        assert most_advanced(heads | {"damaged": None}) == STORES[count - 1]
+
+
+def test_of_copies_that_differ_at_one_version_the_commonest_is_taken() -> None:
+    assert most_advanced({"odd": Head(Epoch(0, 4), 900, "z"), "b": SOUND, "c": SOUND}) != "odd"
+
+
+@pytest.mark.parametrize(
+    ("heads", "reason"),
+    [
+        ([SOUND] * 4, "waiting for store5"),
+        ([Head()] * 3, "waiting for store4, store5"),
+        ([Head(), None, Head(), SOUND, SOUND], "waiting for an operator"),
+        ([None] * 5, "waiting for an operator"),
+        ([Head(), None, SOUND, SOUND, SOUND], None),
+        ([Head()] * 5, None),
+    ],
+)
+def test_an_epoch_starts_unaided_only_with_all_five_and_at_most_two_bad_disks(
+    heads: list[Head | None], reason: str | None
+) -> None:
+    found = obstacle(STORES, dict(zip(STORES, heads, strict=False)))
+    assert found is None if reason is None else reason in str(found)
+
+
+async def assert_all_wait_for(rig: Rig, absent: str, *names: str) -> None:
+    await rig.wait_for(lambda report: f"waiting for {absent} " in report.detail, *names)
+    async with rig.client("reader") as storage:
+        for _ in range(10):
+            assert not any(map(rig.server_pids, names))
+            with pytest.raises(UnavailableError, match=f"waiting for {absent}"):
+                await storage.ledger.read("job")
+            await asyncio.sleep(0.2)
+
+
+@pytest.mark.parametrize("restored", [".", "ledger"])
+async def test_case_1_old_disks_wait_for_the_one_store_with_the_last_writes(
+    rig: Rig, restored: str
+) -> None:
+    """Left to Raft, the four that lack the writes would elect a leader, and undo them."""
+    await rig.kill("store4", "store5")
+    rig.back_up("store1", "store2")
+    blob_id = await save_things(rig)
+    await rig.kill(*STORES)
+    rig.restore("store1", "store2", only=restored)
+
+    stale = ("store1", "store2", "store4", "store5")
+    rig.start(*stale)
+    await assert_all_wait_for(rig, "store3", *stale)
+
+    rig.start("store3")
+    reports = await rig.whole(*STORES)
+    assert len({report.head for report in reports.values()}) == 1
+    await rig.kill("store3", "store4")
+    await assert_saved(rig, blob_id)
+
+
+async def test_case_1_a_server_whose_launcher_is_frozen_gets_nothing_acknowledged(rig: Rig) -> None:
+    blob_id = await save_things(rig)
+    await rig.kill("store4", "store5")
+    await entries_of(rig)
+    async with rig.client() as storage:
+        rig.signal_launchers(signal.SIGSTOP, "store1", "store2")
+        rig.back_up("store1", "store2")
+        with pytest.raises((UnknownOutcomeError, UnavailableError)):
+            await storage.ledger.append("frozen", [b"on one disk only"], EMPTY)
+    await rig.kill(*STORES)
+    rig.restore("store1", "store2")
+    await rig.up()
+    await assert_saved(rig, blob_id)
+
+
+async def test_case_3_an_old_disk_and_those_who_had_been_down_make_no_quorum(rig: Rig) -> None:
+    async with rig.client("was-down") as storage:
+        await storage.ledger.read("job")
+        await asyncio.sleep(0.5)
+    await rig.kill("store4", "store5")
+    rig.back_up("store1")
+    blob_id = await save_things(rig)
+    await rig.kill("store1")
+    rig.signal(signal.SIGSTOP, "store2", "store3")
+    rig.restore("store1")
+
+    async with rig.client("was-down") as storage:
+        rig.start("store1", "store4", "store5")
+        await assert_all_wait_for(rig, "store2, store3", "store1", "store4", "store5")
+        rig.signal(signal.SIGCONT, "store2", "store3")
+        assert (await patiently(lambda: storage.ledger.read("job"))).entries == ENTRIES
+    await assert_saved(rig, blob_id)
+
+
+async def test_after_a_power_cut_three_stores_go_on_only_at_the_operator_s_word(rig: Rig) -> None:
+    blob_id = await save_things(rig)
+    await rig.kill(*STORES)
+    rig.start("store2", "store3", "store5")
+    await assert_all_wait_for(rig, "store1, store4", "store2", "store3", "store5")
+    await decree(rig.farm.config().store.access)
+    await assert_saved(rig, blob_id)
+
+    # The two that come late get a vote too, and the farm can lose any two again.
+    rig.start("store1", "store4")
+    await rig.whole(*STORES)
+    await rig.kill("store2", "store3")
+    await assert_saved(rig, blob_id)
+
+
+async def test_no_older_disk_overrides_the_word_and_what_it_held_is_set_aside(rig: Rig) -> None:
+    access = rig.farm.config().store.access
+    await rig.kill("store4", "store5")
+    rig.back_up("store1")
+    await save_things(rig, "given-up")
+    await rig.kill("store1", "store2")
+    rig.signal(signal.SIGSTOP, "store3")
+    rig.restore("store1")
+    rig.start("store1", "store4", "store5")
+    await rig.wait_for(lambda report: "waiting for" in report.detail, "store1", "store4", "store5")
+    await decree(access)
+    async with rig.client() as storage:
+        await patiently(lambda: storage.ledger.append("job", [b"since"], EMPTY, write_id="once"))
+
+    # The one that was only paused leaves its old epoch. The other is there at a cold start.
+    rig.signal(signal.SIGCONT, "store3")
+    await rig.wait_for(
+        lambda report: report.head is not None and report.head.version == 1, "store3"
+    )
+    await rig.kill(*STORES)
+    await rig.up()
+    assert (await entries_of(rig), await entries_of(rig, "given-up")) == ([b"since"], [])
+
+    (set_aside,) = rig.farm.folder_of("store2").glob("ledger/set-aside-*")
+    await restore(access, set_aside, may_replace=True)
+    assert await entries_of(rig, "given-up") == ENTRIES
+
+
+async def test_three_empty_disks_need_the_word_and_then_get_what_is_left(rig: Rig) -> None:
+    await save_things(rig)
+    await rig.whole(*STORES)
+    await rig.kill(*STORES)
+    rig.wipe("store1", "store2", "store3")
+    rig.start(*STORES)
+    await rig.wait_for(lambda report: "waiting for an operator" in report.detail, *STORES)
+    await decree(rig.farm.config().store.access)
+    assert await entries_of(rig) == ENTRIES
+
+
+async def test_a_coordinator_refuses_stores_that_have_all_gone_back_in_time(rig: Rig) -> None:
+    await rig.kill(*STORES)
+    rig.back_up(*STORES)
+    await rig.up()
+    await save_things(rig)
+    async with rig.client("coordinator") as storage:
+        await storage.ledger.read("job")
+        await asyncio.sleep(1)
+    await rig.kill(*STORES)
+    rig.restore(*STORES)
+    await rig.up()
+    async with rig.client("coordinator") as storage:
+        for number in range(3):
+            with pytest.raises(UnavailableError, match="gone back in time"):
+                await storage.ledger.read("job")
+            await save_things(rig, f"other-{number}", client="newcomer")
+        await decree(rig.farm.config().store.access)
+        assert (await patiently(lambda: storage.ledger.read("job"))).entries == []
+
+
+async def test_with_all_five_there_a_cluster_that_hangs_is_replaced(rig: Rig) -> None:
+    blob_id = await save_things(rig)
+    for name in STORES[:3]:
+        os.kill(rig.server_pids(name)[0], signal.SIGSTOP)
+    await assert_saved(rig, blob_id)
