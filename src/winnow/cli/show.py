@@ -15,6 +15,7 @@ from winnow.cli.summary import doubt_lines, summary_fields, verdict_lines, warni
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.flaws import listing, suggestion
+from winnow.trace.layout import machine_count
 from winnow.trace.lines import ACTIONS
 from winnow.trace.openflow_types import TYPE_NAMES
 from winnow.trace.words import describe_speed
@@ -115,7 +116,7 @@ def _check_names(wanted: "Filter", types: list[str], trace: Trace) -> None:
     target, switches = trace.header.target, trace.header.topology.switches
     for switch in wanted.switches.difference(switches):
         raise BadInputError(f"--switch: there is no switch {switch} (it has {listing(switches)})")
-    replicas = range(target.replicas)
+    replicas = range(machine_count(target))
     for replica in wanted.replicas.difference(replicas):
         raise BadInputError(
             f"--replica: there is no replica {replica} (it has {listing(replicas)})"

@@ -22,6 +22,7 @@ from winnow.trace.events import (
 )
 from winnow.trace.lines import Selector
 from winnow.trace.openflow_types import type_of
+from winnow.trace.processes import CONTROLLER
 from winnow.trace.words import describe_line, describe_node
 
 Kind = Literal["input", "settle", "openflow", "peer", "state", "connection"]
@@ -105,7 +106,13 @@ def nodes_of(record: Record) -> list[Node]:
         case Input(line=line):
             selector = line.selector or Selector()
             switches = (line.a, line.b, line.switch, selector.switch)
-            replicas = (line.replica, selector.replica, selector.sender, selector.receiver)
+            replicas = (
+                line.replica,
+                line.peer,
+                selector.replica,
+                selector.sender,
+                selector.receiver,
+            )
             return [
                 *(switch for switch in switches if switch is not None),
                 *(~replica for replica in replicas if isinstance(replica, int)),
@@ -116,8 +123,7 @@ def nodes_of(record: Record) -> list[Node]:
 def text_of(record: Record) -> str:
     match record:
         case Message():
-            route = f"{describe_node(record.source)} > {describe_node(record.dest)}"
-            return f"{route}: {content_of(record)}{_FATES[record.fate]}"
+            return f"{_ends_of(record)}: {content_of(record)}{_FATES[record.fate]}"
         case Outcome():
             fate = "lost" if record.fate is Fate.LOST else "delivered"
             return f"the held message #{record.message} is {fate}"
@@ -125,7 +131,7 @@ def text_of(record: Record) -> str:
             return f"input {record.input_number} catches message #{record.message}"
         case StateChange():
             groups = "".join(f" {name}={value}" for name, value in record.groups)
-            return f"replica {record.replica}: state {record.name}{groups}"
+            return f"{_process_at(~record.replica, record.process)}: state {record.name}{groups}"
         case Input():
             label = f" [{record.line.id}]" if record.line.id else ""
             idle = "" if record.changed else " (changes nothing)"
@@ -137,10 +143,21 @@ def text_of(record: Record) -> str:
             return f"switch {record.switch} {verb} replica {record.replica}"
 
 
+def _ends_of(message: Message) -> str:
+    sender, receiver = (message.route.sender, message.route.receiver) if message.route else ("", "")
+    return f"{_process_at(message.source, sender)} > {_process_at(message.dest, receiver)}"
+
+
+def _process_at(node: Node, process: str) -> str:
+    """The controller goes without saying."""
+    return describe_node(node) + ("" if process in ("", CONTROLLER) else f" ({process})")
+
+
 def content_of(message: Message) -> str:
     if message.source >= 0 or message.dest >= 0:
         return describe_message(message.data)
     shown = message.data[:_SHOWN_PEER_BYTES].rstrip(b"\r\n")
     text = "".join(chr(byte) if 32 <= byte < 127 else f"\\x{byte:02x}" for byte in shown)
+    text = f"[{message.label}] {text}" if message.label else text
     is_cut = len(message.data) > _SHOWN_PEER_BYTES
     return f"{text}... ({len(message.data):,} bytes)" if is_cut else text

@@ -3,7 +3,7 @@
 Winnow records messages, not packets, so the TCP around them is made up:
 
     switch      10.0.0.1 and up, in the topology's order; it dials port 6653
-    replica N   172.16.0.(N+1); its peers dial port 47000
+    replica N   172.16.0.(N+1); its peers dial port 47000, and the target's other ports follow
     Winnow      172.31.0.1. Each input, state change and settle is a syslog packet with a comment
 
 A message stands where it was sent. One that was held or lost says so in a comment.
@@ -17,6 +17,8 @@ from ipaddress import IPv4Address
 
 from winnow.report.listing import text_of
 from winnow.trace.events import Connection, Fate, Message, Node, Outcome, Record, StateChange, Trace
+from winnow.trace.layout import Layout, machine_count
+from winnow.trace.processes import PEER_PORT as PEER_CHANNEL
 from winnow.trace.words import describe_violation
 
 OPENFLOW_PORT = 6653
@@ -74,10 +76,16 @@ class _Wire:
     """Keeps each connection's sequence numbers."""
 
     def __init__(self, trace: Trace) -> None:
-        switches, replicas = trace.header.topology.switches, range(trace.header.target.replicas)
+        switches, replicas = (
+            trace.header.topology.switches,
+            range(machine_count(trace.header.target)),
+        )
         self._addresses = {switch: _FIRST_SWITCH + at for at, switch in enumerate(switches)}
         self._addresses |= {~replica: _FIRST_REPLICA + replica for replica in replicas}
-        self._open: dict[tuple[Node, Node], tuple[_End, _End]] = {}  # by client and server
+        others = [name for name in Layout(trace.header.target).channels if name != PEER_CHANNEL]
+        self._ports = {name: PEER_PORT + at for at, name in enumerate(others, start=1)}
+        # By client, server, and the number of a connection between processes.
+        self._open: dict[tuple[Node, Node, int], tuple[_End, _End]] = {}
         self._dialled: Counter[Node] = Counter()
 
     def names(self) -> Iterator[bytes]:
@@ -105,28 +113,34 @@ class _Wire:
                 yield _syslog(_WINNOW, text_of(record)), text_of(record)
 
     def _message(self, message: Message, comment: str) -> Iterator[tuple[bytes, str]]:
-        client, server = sorted((message.source, message.dest), reverse=True)
-        if (client, server) not in self._open:
-            yield from ((frame, "") for frame in self._connect(client, server))
-        sender, receiver = self._open[client, server]
-        if message.source != client:
-            sender, receiver = receiver, sender
+        route = message.route
+        is_reply = route.is_reply if route else message.source < message.dest
+        client, server = (
+            (message.dest, message.source) if is_reply else (message.source, message.dest)
+        )
+        key = (client, server, route.connection if route else 0)
+        if key not in self._open:
+            port = self._ports.get(route.channel, PEER_PORT) if route else PEER_PORT
+            yield from ((frame, "") for frame in self._connect(*key, port))
+        sender, receiver = reversed(self._open[key]) if is_reply else self._open[key]
         for start in range(0, len(message.data), _MOST_PAYLOAD_BYTES):
             payload = message.data[start : start + _MOST_PAYLOAD_BYTES]
             yield _segment(sender, receiver, _PUSH | _ACK, payload), comment
 
-    def _connect(self, client: Node, server: Node) -> Iterator[bytes]:
+    def _connect(
+        self, client: Node, server: Node, number: int = 0, peer_port: int = PEER_PORT
+    ) -> Iterator[bytes]:
         port = _CLIENT_PORTS[self._dialled[client] % len(_CLIENT_PORTS)]
         self._dialled[client] += 1
         near = _End(self._addresses[client], port)
-        far = _End(self._addresses[server], OPENFLOW_PORT if client >= 0 else PEER_PORT)
-        self._open[client, server] = (near, far)
+        far = _End(self._addresses[server], OPENFLOW_PORT if client >= 0 else peer_port)
+        self._open[client, server, number] = (near, far)
         yield _segment(near, far, _SYN)
         yield _segment(far, near, _SYN | _ACK)
         yield _segment(near, far, _ACK)
 
     def _close(self, client: Node, server: Node) -> Iterator[bytes]:
-        if ends := self._open.pop((client, server), None):
+        if ends := self._open.pop((client, server, 0), None):
             near, far = ends
             yield _segment(near, far, _FIN | _ACK)
             yield _segment(far, near, _FIN | _ACK)

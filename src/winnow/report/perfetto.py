@@ -22,6 +22,7 @@ from winnow.trace.events import (
     StateChange,
     Trace,
 )
+from winnow.trace.layout import machine_count
 from winnow.trace.words import describe_line, describe_node, describe_violation
 
 _WINNOW, _REPLICAS, _SWITCHES = 1, 2, 3
@@ -53,7 +54,10 @@ class _Tracks:
     def __init__(self, trace: Trace) -> None:
         self._trace = trace
         header = trace.header
-        nodes = [*(~number for number in range(header.target.replicas)), *header.topology.switches]
+        nodes = [
+            *(~number for number in range(machine_count(header.target))),
+            *header.topology.switches,
+        ]
         self._places = {
             node: (_REPLICAS if node < 0 else _SWITCHES, thread)
             for thread, node in enumerate(nodes, start=len(_PROCESS_NAMES) + 1)
@@ -124,4 +128,4 @@ class _Tracks:
 
 
 def _name(message: Message) -> str:
-    return classify(message)[1] or "peer message"
+    return classify(message)[1] or message.label or "peer message"
