@@ -1,5 +1,10 @@
-"""One bug on a real farm, from the build that brings it in to the one that brings it back."""
+"""One bug on a real farm, from the build that brings it in to the one that brings it back.
 
+Half-way, two of the five stores die for good.
+"""
+
+import os
+import signal
 from pathlib import Path
 from typing import Any
 
@@ -38,6 +43,10 @@ def test_a_bug_is_bisected_found_gone_kept_out_and_found_back(
     )
     assert still["verdict"] == "still-there"
 
+    as_json("rename", short, "It falls over")
+    for store in [node for node in farm.nodes() if node.role == "store"][:2]:
+        os.killpg(store.pid, signal.SIGKILL)
+
     assert [each["finding"] for each in night("v4")["known"]] == ["gone"]
     as_json("fetch", short, "-o", tmp_path / "old.trace")
     as_json("status", as_json("submit", tmp_path / "old.trace")["job"], "--wait")
@@ -51,7 +60,7 @@ def test_a_bug_is_bisected_found_gone_kept_out_and_found_back(
     assert bug_now()["state"] == "fixed", "a pull request changes nothing"
 
     assert [each["finding"] for each in night("v5", status=1)["known"]] == ["back"]
-    assert bug_now()["back_build"]["label"] == "v5"
+    assert (bug_now()["back_build"]["label"], bug_now()["title"]) == ("v5", "It falls over")
 
     def events() -> list[str]:
         return [news["event"] for news in hook[1] if news["bug"]["bug"].startswith(short)]

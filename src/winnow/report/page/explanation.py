@@ -138,6 +138,7 @@ def _explanation_of(
     steps = {inputs[at].number: step for step, at in enumerate(shown, 1)}
     chatter, suspects = Chatter(trace), Suspects(trace)
     run = ToldRun(trace, start, chatter)
+    blame = blame_of(run, suspects, steps)
     violation = summary.violation
     at_fault = switches_of(violation.witnesses[0], violation.invariant) if violation else []
     named = [node for at in reversed(shown) for node in nodes_of(inputs[at]) if node >= 0]
@@ -154,13 +155,13 @@ def _explanation_of(
         unjudged=summary.unjudged,
         steps=_steps_from(trace, start),
         orderings=orderings,
-        timeline=timeline_of(run, suspects, steps, switches),
+        timeline=timeline_of(run, suspects, steps, switches, blame),
         sketch=sketch_of(trace, list(inputs.values()), len(inputs) - len(shown)),
         log_tails=_tails_of(trace),
         shape=shape_of(trace),
         proof=proof,
         traceback=_traceback_of(trace),
-        blame=blame_of(run, suspects, steps),
+        blame=blame,
         comparisons=_comparisons(run, also_failing, passing, chatter, suspects, steps),
         doubt=summary.doubt and describe_doubt(summary.doubt),
     )

@@ -5,6 +5,7 @@ from collections import Counter
 from msgspec import Struct
 
 from winnow.report.page.races import races_of
+from winnow.report.why.blame import Blame
 from winnow.report.why.happenings import Happening, ToldRun
 from winnow.report.why.rows import (
     Mark,
@@ -44,11 +45,19 @@ class Timeline(Struct, frozen=True):
 
 
 def timeline_of(
-    run: ToldRun, suspects: Suspects, steps: dict[int, int], switches: list[int]
+    run: ToldRun,
+    suspects: Suspects,
+    steps: dict[int, int],
+    switches: list[int],
+    blame: Blame | None,
 ) -> Timeline:
     """The first of `switches` get lanes, or else the busiest."""
     races = races_of(run, steps)
     remarks = {position: remark for race in races for position, remark in race.items() if remark}
+    if blame and blame.writer and blame.writer.said.text.startswith("FLOW_"):
+        remarks[blame.writer.position] = (
+            f"this {'writes' if blame.entry else 'takes away'} the entry"
+        )
     marks: dict[int, Mark] = {
         id(each): "suspect"
         for each in run.happenings
