@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 import typer
 
 from winnow.cli.output import JsonFlag, example, finish, write_file
+from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 
@@ -16,7 +17,6 @@ app = typer.Typer()
 
 Rendering = Literal["scenario", "topology", "pcapng", "perfetto"]
 Format = Literal[Rendering, "standalone"]
-TraceArgument = Annotated[Path, typer.Argument(metavar="TRACE", help="A recording or a result.")]
 
 
 @app.command(

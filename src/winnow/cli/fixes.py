@@ -1,6 +1,5 @@
 """`winnow fixed` and `winnow bisect`."""
 
-import re
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -11,6 +10,7 @@ import typer
 from winnow.cli.jobs import at_the_farm
 from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, note, write_file
 from winnow.cli.runs import BuildOption, EnvOption, install_aloud, load_target_with
+from winnow.cli.trace_argument import is_an_id
 from winnow.fixes.bisecting import Bisection
 from winnow.fixes.checking import Finding
 from winnow.fixes.counts import Counts
@@ -172,7 +172,7 @@ def _bisect_stored(bug: str, as_json: bool) -> tuple[Bisection, list[str]]:
     from winnow.farm.rechecks.farm_replays import FarmReplays
     from winnow.farm.rechecks.known_bugs import bisect_stored, builds_up_to
 
-    if not _is_an_id(bug):
+    if not is_an_id(bug):
         raise BadInputError("name the builds, from oldest to newest (or a farm's bug, for its own)")
     with at_the_farm(as_json) as client:
         found = client.bug(bug).bug
@@ -192,10 +192,6 @@ def _with_workers(client: "Client") -> "Client":
     return client
 
 
-def _is_an_id(bug: str) -> bool:
-    return bool(re.fullmatch("[0-9a-f]{4,20}", bug)) and not Path(bug).exists()
-
-
 def _traces_of(
     bug: str, as_json: bool, *, with_original: bool, other_shapes: int
 ) -> tuple[list["FailingTrace"], str | None]:
@@ -205,7 +201,7 @@ def _traces_of(
     from winnow.minimize.certificate import CERTIFICATE
     from winnow.trace.file import read_trace_bytes
 
-    if not _is_an_id(bug):
+    if not is_an_id(bug):
         trace = FailingTrace(bug, read_trace_bytes(Path(bug)))
         name = "minimal trace" if CERTIFICATE in trace.cover.attachments else "trace"
         return [FailingTrace(name, trace.data)], None

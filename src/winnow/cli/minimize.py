@@ -10,6 +10,7 @@ import typer
 
 from winnow.cli.output import CommandError, JsonFlag, Status, counted, example, finish, note, say
 from winnow.cli.runs import install_aloud
+from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
 from winnow.trace.words import describe_speed, describe_violation
 
@@ -107,7 +108,7 @@ def minimize(
 
 @app.command(epilog=example("winnow verify minimal.trace"))
 def verify(
-    path: Annotated[Path, typer.Argument(metavar="RESULT", help="A result of `winnow minimize`.")],
+    path: TraceArgument,
     logs: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Also unpack its logs into this folder.")
     ] = None,

@@ -49,6 +49,7 @@ JsonFlag = Annotated[
     bool,
     typer.Option(
         "--json",
+        is_eager=True,  # so that a mistake in an argument before it is told in JSON too
         callback=_remember_json,
         help="Print one JSON object on stdout, and all else on stderr.",
     ),

@@ -91,8 +91,8 @@ def regress(
         look(_traces_in(results), None)
     else:
         with at_the_farm(as_json) as client:
-            bugs = {} if results else _fixed_bugs(client, target)
-            traces = _traces_in(results) if results else _traces_of(client, bugs)
+            bugs = {} if results else _fixed_bugs(client)
+            traces = _traces_in(results) if results else _traces_of(client, bugs, target)
             look(traces, _farm_site(client, target, on_farm, deadline_s) if traces else None)
     _report(target, found, bugs, time.monotonic() - began_s, junit, as_json)
 
@@ -110,26 +110,34 @@ def _traces_in(paths: list[Path]) -> dict[str, list["FailingTrace"]]:
     return {str(file): [FailingTrace(str(file), read_trace_bytes(file))] for file in files}
 
 
-def _fixed_bugs(client: "Client", target: Target) -> dict[str, "Bug"]:
-    """With those that have come back since. By name, as a night's bugs are grouped."""
-    ever_fixed = [bug for bug in client.bugs().bugs if bug.fixed_build and not bug.muted]
-    own = {bug.bug: bug for bug in ever_fixed if bug.target == target.name}
-    if others := sorted({bug.target for bug in ever_fixed} - {target.name}):
-        note(f"Leaving out the fixed bugs of other targets: {', '.join(others)}.")
-    return own
+def _fixed_bugs(client: "Client") -> dict[str, "Bug"]:
+    """With those that have come back since."""
+    return {bug.bug: bug for bug in client.bugs().bugs if bug.fixed_build and not bug.muted}
 
 
-def _traces_of(client: "Client", bugs: dict[str, "Bug"]) -> dict[str, list["FailingTrace"]]:
+def _traces_of(
+    client: "Client", bugs: dict[str, "Bug"], target: Target
+) -> dict[str, list["FailingTrace"]]:
+    """Of this controller's bugs. Its name may have changed, as "faucet-1.9" to "faucet-1.10"."""
     from winnow.farm.rechecks.bug_traces import traces_of_bug
+    from winnow.fixes.comparable import comparable_build
     from winnow.fixes.replaying import FailingTrace
 
-    return {
-        name: [
-            FailingTrace(f"{name}, {each.name}", each.data, each.blob)
-            for each in traces_of_bug(client, bug, with_original=False, other_shapes=1)
-        ]
-        for name, bug in bugs.items()
-    }
+    own, others = {}, set()
+    for name, bug in bugs.items():
+        traces = traces_of_bug(client, bug, with_original=False, other_shapes=1)
+        try:
+            if bug.target != target.name:
+                comparable_build(traces[0].cover.header.target, target)
+        except BadInputError:
+            others.add(bug.target)
+        else:
+            own[name] = [
+                FailingTrace(f"{name}, {each.name}", each.data, each.blob) for each in traces
+            ]
+    if others:
+        note(f"Leaving out the fixed bugs of other controllers: {', '.join(sorted(others))}.")
+    return own
 
 
 def _farm_site(

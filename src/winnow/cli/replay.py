@@ -11,6 +11,7 @@ import typer
 
 from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
 from winnow.cli.runs import install_aloud
+from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
@@ -27,7 +28,7 @@ app = typer.Typer()
     )
 )
 def replay(
-    trace_path: Annotated[Path, typer.Argument(metavar="TRACE", help="A recording or a result.")],
+    trace_path: TraceArgument,
     times: Annotated[int, typer.Option(min=1, metavar="N", help="How often to replay it.")] = 1,
     target_path: Annotated[
         Path | None,

@@ -12,6 +12,8 @@ import typer
 
 from winnow.cli.output import JsonFlag, counted, example, finish, say
 from winnow.cli.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
+from winnow.cli.trace_argument import TraceArgument
+from winnow.trace.build import build_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.flaws import listing, suggestion
@@ -46,7 +48,7 @@ class RecordKind(StrEnum):
     )
 )
 def show(
-    path: Annotated[Path, typer.Argument(metavar="TRACE", help="A trace file.")],
+    path: TraceArgument,
     everything: Annotated[bool, typer.Option("--all", help="List every record.")] = False,
     switch: Annotated[list[int] | None, typer.Option(help="Only what concerns it.")] = None,
     replica: Annotated[list[int] | None, typer.Option(help="Only what concerns it.")] = None,
@@ -132,6 +134,7 @@ def _fields_of(trace: Trace) -> dict[str, object]:
     return {
         **summary_fields(trace.summary),
         "target": header.target.name,
+        "build": build_of(header.target),
         "replicas": header.target.replicas,
         "switches": len(header.topology.switches),
         "links": len(header.topology.links),
@@ -155,6 +158,7 @@ def _summary_lines(trace: Trace, path: Path) -> list[str]:
     lines = [
         f"Target    {header.target.name}, {counted(header.target.replicas, 'replica')}"
         f"{describe_speed(header.target.speed)}",
+        f"Build     {build_of(header.target)}",
         f"Network   {counted(len(topology.switches), 'switch', 'switches')}, "
         f"{counted(len(topology.links), 'link')}, {counted(len(topology.hosts), 'host')}",
         f"Made by   {header.made_by}{seed}, at {started:%Y-%m-%d %H:%M:%S} UTC",

@@ -5,6 +5,7 @@ import json
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import chdir
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -235,6 +236,9 @@ def test_the_start_of_an_id_will_do_and_a_bug_can_be_fetched(
         winnow("fetch", short, "-o", str(out))
         assert out.read_bytes() == RESULT
         out.unlink()
+    with chdir(tmp_path):
+        assert winnow("report", CRASH[:6])["path"] == f"{CRASH[:6]}.html"
+        assert "there is no job, bug or trace" in winnow("show", "abcdef", status=2)["error"]
     assert "may be any of" in winnow("status", "5c1e", status=2)["error"]
     assert winnow("status", "5c1e0b", "--history")["job"] == "5c1e0b-open"
     assert winnow("cancel", "5c1e0b")["state"] == "cancelled"
