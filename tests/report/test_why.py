@@ -136,6 +136,12 @@ def test_ids_and_clocks_are_hidden_and_the_value_that_decides_is_not() -> None:
     assert wording.of_log_line(line) == f"saw {H3.mac} (h3) in ·"
 
 
+def test_of_a_request_to_a_store_the_key_is_shown_and_not_the_headers() -> None:
+    request = 'POST /v3/kv/put HTTP/1.1\r\nHost: a\r\n\r\n{"key": "L2xpbmtzLzEtMw=="}'
+    message = replace(peer(request), label="POST /v3/kv/put")
+    assert Wording(BLANK, ()).of_message(message) == "POST /v3/kv/put {key: /links/1-3}"
+
+
 def test_a_flood_of_writes_and_log_lines_still_fits_a_farms_page() -> None:
     barrier = Message(0, ~0, 3, BARRIER_REQUEST, NO_CAUSE, Fate.DELIVERED)
     burst = [

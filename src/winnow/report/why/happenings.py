@@ -48,7 +48,7 @@ class Happening(Struct, gc=False):
     # Periodic, but it says something else than the last one on its channel did.
     is_changed: bool = False
     is_handshake: bool = False
-    process: str = ""  # of the sender, where a replica has several
+    processes: tuple[str, str] = ("", "")  # that sent and got it, where a replica has several
     input_number: int | None = None  # of an input; of a message, the drop or hold that caught it
 
     @property
@@ -164,10 +164,15 @@ class ToldRun:
             happening.text = self.wording.of_message(message)
         if kind == "peer":
             happening.whole = whole_text_of(message)
-            happening.process = message.route.sender if message.route else ""
-            channel = (source, dest, name)
+            if (route := message.route) and self.trace.header.target.processes:
+                happening.processes = (route.sender, route.receiver)
+            channel = (source, dest, happening.processes, name)
             before, self._last_said[channel] = self._last_said.get(channel), happening.text
-            happening.is_changed = happening.is_periodic and before not in (None, happening.text)
+            # A binary message differs from the last in its counters, and those cannot be told.
+            is_news = before not in (None, happening.text) and not happening.text.endswith(
+                " bytes)"
+            )
+            happening.is_changed = happening.is_periodic and is_news
         return happening
 
     def text_at(self, position: int) -> str:

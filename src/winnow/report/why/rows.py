@@ -115,10 +115,10 @@ class RowMaker:
             return
         row.count = len(wave)
         row.sources, row.dests = {each.source for each in wave}, {each.dest for each in wave}
-        copies: dict[tuple[str, str], list[Happening]] = {}
+        copies: dict[tuple[str, tuple[str, str]], list[Happening]] = {}
         for each in wave:
             text = each.text or self._run.text_at(each.position)
-            copies.setdefault((text, each.process), []).append(each)
+            copies.setdefault((text, each.processes), []).append(each)
         lines = [Said(who_of(alike), text) for (text, _), alike in copies.items()]
         shown = _SHOWN_LOG_LINES if row.kind in ("log", "state") else _SHOWN_LINES
         if len(lines) > shown and row.kind != "log":
@@ -169,8 +169,8 @@ def _is_copy(each: Happening, last: Happening) -> bool:
 
 
 def _may_join(each: Happening, last: Happening, rows_since: int) -> bool:
-    """The switches' traffic comes in bulk. Among the rest, the order is the story."""
-    is_in_bulk = each.kind in ("openflow", "connection")
+    """The switches' traffic comes in bulk, as does binary. Among the rest, order is the story."""
+    is_in_bulk = each.kind in ("openflow", "connection") or each.text.startswith("binary (")
     return each.time_us - last.time_us <= _WAVE_US and (is_in_bulk or not rows_since)
 
 
@@ -179,8 +179,12 @@ def who_of(happenings: Sequence[Happening]) -> str:
     sources = _names({each.source for each in happenings})
     if first.kind in ("log", "state"):
         return f"log of {sources}"
-    process = f" ({first.process})" if first.process not in ("", "controller") else ""
-    return f"{sources}{process} → {_names({each.dest for each in happenings})}"
+    dests = _names({each.dest for each in happenings})
+    sender, receiver = first.processes
+    if not sender:
+        return f"{sources} → {dests}"
+    dests = f"its {receiver}" if sources == dests else f"{receiver} of {dests}"
+    return f"{sender} of {sources} → {dests}"
 
 
 def _names(nodes: set[Node]) -> str:

@@ -4,10 +4,12 @@
     type:beat from:1 seq:· at:· digest:4108050209
 
 Nothing is known of the controller, so a value is taken for an id or a clock if it is the time of
-day in some unit, if it is a long random word, or if it is another each time that a message is
-repeated. Addresses and ports get the names of their hosts and neighbours.
+day in some unit, if it is a long random word or a long number that is called an id, or if it is
+another each time that a message is repeated. Addresses and ports get the names of their hosts and
+neighbours.
 """
 
+import base64
 import re
 from collections import Counter
 from collections.abc import Iterable
@@ -23,7 +25,11 @@ _VALUE = re.compile(r"(?<![\w.])(?:0x)?[0-9a-f.-]*\d[0-9a-f]*(?!\w)")
 _RANDOM_WORD = re.compile(r"(?=.*[a-f])(0x)?[0-9a-f-]{16,}")
 _ADDRESS = re.compile(r"\b(?:[0-9a-f]{2}(?::[0-9a-f]{2}){5}|\d+(?:\.\d+){3})(?![\w/])")
 _PORT = re.compile(r"(?:output:|\bport |in_port=)(\d{1,10})\b")
-_PRINTABLE = re.compile(rb"[ -~]{4,}")
+_PRINTABLE = re.compile(rb"[ -~]+")
+_WORD = re.compile(rb"[A-Za-z]{4}")
+_BASE64 = re.compile(r'"([A-Za-z0-9+/]{10,}={0,2})"')
+_HTTP_HEAD = re.compile(rb"\A(?:[^\r]*HTTP/1\.[01](?s:.*?)\r\n\r\n)?(?:[0-9a-f]+\r\n)?")
+_NAMED_ID = re.compile(r"(?<=[a-z_][iI]d:)\d{9,}")
 # As in "2027-01-05 03:37:39,639", "[03:33:12.988]", "Jan 05 03:37:39" or "I0105 03:37:39.639".
 _TIME_OF_DAY = re.compile(
     r"\[?(?:\d{4}[-/]\d\d[-/]\d\d[ T]|[A-Z][a-z]{2} +\d\d? |(?<=^[IWEF])\d{4} )?"
@@ -34,7 +40,7 @@ _UNITS_IN_A_SECOND = (1, 1e3, 1e6, 1e9)
 # In a message that is not periodic, a short number that always changes is a term or an index, and
 # tells the order of things.
 _SHORTEST_ID = 9
-_SHOWN_BYTES = 48
+_SHOWN_BYTES = 40
 
 
 class Wording:
@@ -58,7 +64,7 @@ class Wording:
             is_ticking = (form, next(places)) in self._ticking
             return HIDDEN if is_ticking or self._is_id_or_clock(value[0]) else value[0]
 
-        return self._with_names(_plainly(_VALUE.sub(shown, text)))
+        return self._with_names(_NAMED_ID.sub(HIDDEN, _plainly(_VALUE.sub(shown, text))))
 
     def of_openflow(self, text: str, switch: int) -> str:
         def with_neighbour(port: re.Match[str]) -> str:
@@ -90,16 +96,28 @@ class Wording:
 
 
 def whole_text_of(message: Message) -> str:
-    """Of a message between replicas. Of a binary one: the words in it, or else its first bytes."""
-    data = message.data[:LONGEST_TEXT]
+    """Of a message between processes. Of a binary one: the words in it, or else its first bytes."""
+    data = message.data[: 2 * LONGEST_TEXT]
     if int.from_bytes(data[:4]) == len(message.data) - 4:
         data = data[4:]
-    text = data.decode(errors="replace").strip()
+    if message.label:  # which says all that matters of an HTTP message's head
+        data = _HTTP_HEAD.sub(b"", data)
+    text = _BASE64.sub(_decoded, data.decode(errors="replace").strip())
     if "\N{REPLACEMENT CHARACTER}" in text or not "".join(text.split()).isprintable():
-        words = b" ".join(_PRINTABLE.findall(data)).decode()
-        text = words or data[:_SHOWN_BYTES].hex(" ")
+        words = b" ".join(filter(_WORD.search, _PRINTABLE.findall(data))).decode()
+        # A few bytes can be read with the protocol in hand. Nobody reads a page of them.
+        text = words or (data.hex(" ") if len(data) <= _SHOWN_BYTES else "binary")
         text += f" ({len(message.data):,} bytes)"
-    return " ".join(f"{message.label} {text}".split())
+    return " ".join(f"{message.label} {text}".split())[:LONGEST_TEXT]
+
+
+def _decoded(quoted: re.Match[str]) -> str:
+    """Gateways from JSON to gRPC send every key and value in base64."""
+    with suppress(ValueError):
+        text = base64.b64decode(quoted[1], validate=True).decode("ascii")
+        if text.isprintable():
+            return f'"{text}"'
+    return quoted[0]
 
 
 def form_of(text: str) -> str:
