@@ -10,13 +10,14 @@ Every request has a key that follows from the night's, so the same night begun a
 and verdicts already there.
 """
 
+import time
 from collections.abc import Callable, Sequence
 from multiprocessing.pool import ThreadPool
 from typing import Literal, TypeVar
 
 from msgspec import Struct
 
-from winnow.farm.client import Client
+from winnow.farm.client import Client, FarmError
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.triage.records import Bug, BugFilter, FixCheck, FixVerdict, StoredBuild
@@ -30,6 +31,7 @@ from winnow.trace.target import Target
 # A thread for each bug only waits for the farm, but holds that bug's traces in memory.
 BUGS_AT_ONCE = 32
 CHECK_TIMES = 10
+RETRY_S = 5.0
 # Of one build, in a bisection. One hit settles it, so many more would mostly be wasted.
 PROBES_AT_ONCE = 10
 
@@ -62,7 +64,9 @@ class KnownBugs:
         """Replays every known bug of this target on its build, and records what has changed."""
         listing = self._client.bugs(wanted=BugFilter(target=self._stored.target))
         bugs = [bug for bug in listing.bugs if bug.state != "unsorted" and self._is_in_doubt(bug)]
-        return _for_each(bugs, lambda bug: self._recheck(bug, self._site(bug, deadline_s)))
+        return _for_each(
+            bugs, lambda bug: self._recheck(bug, self._site(bug, deadline_s)), deadline_s
+        )
 
     def bisect(self, bugs: Sequence[Bug], deadline_s: float) -> list[Origin]:
         """Of those that have a result, and were first seen in this build."""
@@ -76,7 +80,7 @@ class KnownBugs:
                 return Origin(bug.bug, [], str(error))
 
         new = [bug for bug in bugs if bug.shape and bug.first_build == self._stored.build]
-        return _for_each(new, origin_of) if len(builds) > 1 else []
+        return _for_each(new, origin_of, deadline_s) if len(builds) > 1 else []
 
     def back_in_this_build(self, bugs: Sequence[Bug], rechecks: Sequence[Recheck]) -> list[Bug]:
         """Those that were fixed once and are here again, whether or not the fuzzer met them."""
@@ -155,10 +159,21 @@ def bisect_stored(
     return Origin(bug.bug, suspects, f"brought in by {' or '.join(map(str, suspects))}"), found
 
 
-def _for_each(bugs: Sequence[Bug], work: Callable[[Bug], Answer]) -> list[Answer]:
+def _for_each(
+    bugs: Sequence[Bug], work: Callable[[Bug], Answer], deadline_s: float
+) -> list[Answer]:
+    def insist(bug: Bug) -> Answer:
+        """Waits out failures of the farm. Begun again, the work finds what it had done."""
+        while time.monotonic() < deadline_s:
+            try:
+                return work(bug)
+            except FarmError:
+                time.sleep(RETRY_S)
+        return work(bug)
+
     # This pool's threads are daemons, so Ctrl-C need not wait for the farm.
     with ThreadPool(BUGS_AT_ONCE) as threads:
-        return threads.map(work, bugs, chunksize=1)
+        return threads.map(insist, bugs, chunksize=1)
 
 
 def fails_a_night(bug: Bug, known: Sequence[Bug], only_news: bool) -> bool:
