@@ -5,6 +5,8 @@
 
 ## What the diagram shows
 
+This is of the first diagram. [The page that says why it fails](why-it-fails.md) tells how it was redrawn.
+
 A lane for each of 400 switches, or a row for each message, cannot be read. The diagram has lanes for the replicas, for up to four
 switches that the inputs or the witness name, and one for all the others. It leaves out what the replayer has learned to be chatter, and draws
 a wave of like messages as one row. That gives some 25 rows for a race of three inputs. Time is in order and not to scale: the

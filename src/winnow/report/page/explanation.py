@@ -186,7 +186,7 @@ def _comparisons(
     if not (passing and steps and run.trace.summary.violation):
         return []
     comparer = Comparer([run, *map(told, also_failing)], suspects, steps)
-    comparisons = [comparer.beside(told(each)) for each in passing[: 2 * _MOST_COMPARISONS]]
+    comparisons = [*filter(None, map(comparer.beside, map(told, passing[: 2 * _MOST_COMPARISONS])))]
     comparisons.sort(key=attrgetter("merit"), reverse=True)
     distinct = {tuple(each.without_steps): each for each in reversed(comparisons)}
     comparisons = [each for each in comparisons if distinct[tuple(each.without_steps)] is each]

@@ -89,12 +89,15 @@ class Comparer:
         self._steps = steps
         self._failing = [self._classes_of(run) for run in failing]
 
-    def beside(self, passing: ToldRun) -> Comparison:
+    def beside(self, passing: ToldRun) -> Comparison | None:
+        """None if no step can be compared, as when the run only goes without the last one."""
         own, theirs = self._by_step(self._shown), self._by_step(passing)
         without = sorted(own.keys() - theirs.keys())
         # Up to an input that is left out the runs are the same, and what that input itself sets off
         # is no news. What counts is how the controller then takes the inputs that both runs have.
         compared = {step for step in own.keys() & theirs.keys() if step > min(without, default=0)}
+        if not compared:
+            return None
         partings = [*self._partings(self._classes_of(passing), compared)]
         partings.sort(key=lambda each: (each.step, _since_step_s(each, own, theirs)))
         weightiest = sorted(partings, key=self._weight_of, reverse=True)[:_MOST_DIFFERENCES]
