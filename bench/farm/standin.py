@@ -92,10 +92,17 @@ class StandinPerformer:
                 for blob in logs.values():
                     await self._blobs.get(blob)
                 return messages.Assembled(await self._blobs.put(msgspec.json.encode(certificate)))
+            case messages.Audit():
+                return await self._audit(task.work)
             case messages.Fuzz(campaign):
                 self.warm_job = None
                 await asyncio.sleep(self._campaign_s)
                 return messages.Fuzzed(campaign.events)
+
+    async def _audit(self, audit: messages.Audit) -> Outcome:
+        claimed = audit.replayed[1] if audit.replayed else audit.certificate
+        is_sound = await self._blobs.get(audit.file) == msgspec.json.encode(claimed)
+        return messages.Audited("" if is_sound else "it is of another run")
 
     async def _load(self, job: str, trace: str) -> Planted:
         if trace not in self._known:

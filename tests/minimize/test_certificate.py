@@ -9,6 +9,8 @@ from tests.minimize.planted import ANOTHER, RECORDED, Bug
 from winnow.minimize.certificate import (
     CERTIFICATE,
     CertificateError,
+    audit_log,
+    audit_result,
     build_result,
     log_name,
     verify,
@@ -16,7 +18,7 @@ from winnow.minimize.certificate import (
 from winnow.minimize.entries import Certificate, NumberedAttempt
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.events import Trace
-from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.file import Cover, encode_trace, parse_trace
 
 BUG = Bug(10, (frozenset([2, 5]),))
 KEPT = Subsequence((2, 5), orderings=())
@@ -42,6 +44,28 @@ def test_a_result_shows_a_hit_and_holds_all_five_logs() -> None:
     assert verify(data) == CLAIM
     assert result.summary.violation == RECORDED
     assert [result.attachments[log_name(number)] for number in LOGS] == list(LOGS.values())
+
+
+def test_an_audit_ties_a_log_and_a_result_to_the_trace_that_was_submitted() -> None:
+    hit, result = CLAIM.attempts[1], build_result(CLAIM, LOGS)
+    log = parse_trace(LOGS[hit.number])
+    original = Cover(replace(log.header, run_id=CLAIM.original.run_id), log.summary, {})
+    audit_log(original, KEPT, hit.attempt, LOGS[hit.number])
+    audit_result(original, CLAIM, result)
+
+    other_build = replace(original.header.target, command=("other",))
+    for other in (
+        replace(original, header=replace(original.header, target=other_build)),
+        replace(original, summary=replace(original.summary, violation=ANOTHER)),
+    ):
+        with pytest.raises(CertificateError):
+            audit_log(other, KEPT, hit.attempt, LOGS[hit.number])
+        with pytest.raises(CertificateError, match="another trace"):
+            audit_result(other, CLAIM, result)
+    with pytest.raises(CertificateError, match="another run"):
+        audit_log(original, KEPT, hit.attempt, LOGS[0])
+    with pytest.raises(CertificateError, match="another certificate"):
+        audit_result(original, CLAIM, build_result(*batch("hhhhh")))
 
 
 def test_no_result_is_built_from_two_hits() -> None:

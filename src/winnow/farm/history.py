@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from winnow.farm.messages import Timing
+from winnow.farm.messages import Place, Timing
 from winnow.minimize import entries as search
 from winnow.minimize.entries import Verdict
 from winnow.replay.attempt import Phases
@@ -35,6 +35,13 @@ class Permitted(_Entry, frozen=True):
 
     number: int
     worker: str
+    place: Place | None = None
+
+
+class Discredited(_Entry, frozen=True):
+    """The search no longer believes in the hits that this worker has reported outside batches."""
+
+    worker: str  # as in its Place
 
 
 class Probed(_Entry, frozen=True):
@@ -64,7 +71,17 @@ class Published(_Entry, frozen=True):
     gist: Gist | None = None
 
 
-Entry = search.Entry | Claimed | Outlined | Permitted | Probed | Logged | Timed | Published
+Entry = (
+    search.Entry
+    | Discredited
+    | Claimed
+    | Outlined
+    | Permitted
+    | Probed
+    | Logged
+    | Timed
+    | Published
+)
 
 
 class Stamped(Struct, frozen=True, array_like=True):
@@ -97,6 +114,7 @@ class AttemptRow(Struct):
     outcome: Literal["running", "reproduced", "missed", "inconclusive", "lost"] = "running"
     is_probe: bool = False
     worker: str | None = None
+    machine: str | None = None
     ended_unix_s: float | None = None
     reason: str = ""
     run_id: str = ""
@@ -163,8 +181,9 @@ def history_of(job_id: str, log: Iterable[bytes]) -> History:
                 attempts[number] = AttemptRow(
                     number, kept.identity(), len(kept.inputs), in_batch, position, unix_s
                 )
-            case Permitted(number, worker):
+            case Permitted(number, worker, place):
                 attempts[number].worker = worker
+                attempts[number].machine = place.machine if place else None
             case Probed(number):
                 attempts[number].is_probe = True
             case Logged(number, blob):

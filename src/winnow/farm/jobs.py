@@ -113,7 +113,7 @@ class Job(Struct, frozen=True, kw_only=True):
 
     @property
     def is_active(self) -> bool:
-        """Open, and not waiting for a blob that no store can give."""
+        """Open, and neither waiting for a blob that no store can give, nor resting."""
         return self.is_open and not self.reason
 
     def standing(self) -> str:

@@ -10,6 +10,7 @@ A worker repeats where it stands (a Call), and its coordinator answers with wher
 
 import re
 import secrets
+from collections.abc import Collection
 from typing import Annotated, Literal
 
 import msgspec
@@ -57,6 +58,16 @@ def unpack_outline(packed: bytes) -> Outline:
     return msgspec.msgpack.decode(zstandard.decompress(packed), type=Outline)
 
 
+class Place(Struct, frozen=True, array_like=True, gc=False):
+    """Where a worker is. Both names are unique in the farm, and outlast the worker's restart."""
+
+    machine: Annotated[str, Meta(max_length=200)]
+    worker: Annotated[str, Meta(max_length=400)]
+
+    def is_among(self, names: Collection[str]) -> bool:
+        return self.machine in names or self.worker in names
+
+
 class _Tagged(Struct, frozen=True, tag=True, omit_defaults=True):
     pass
 
@@ -85,11 +96,20 @@ class Assemble(_Tagged, frozen=True):
     logs: dict[int, str]  # a blob for each attempt's number
 
 
+class Audit(_Tagged, frozen=True):
+    """Check another worker's file against the original trace: a replay's log, or a result."""
+
+    trace: str
+    file: str
+    replayed: tuple[Subsequence, Attempt] | None = None  # what a log is said to show
+    certificate: Certificate | None = None  # what a result is said to hold
+
+
 class Fuzz(_Tagged, frozen=True):
     campaign: Campaign
 
 
-Work = Survey | Replay | Assemble | Fuzz
+Work = Survey | Replay | Assemble | Audit | Fuzz
 
 
 class Task(Struct, frozen=True):
@@ -101,7 +121,7 @@ class Task(Struct, frozen=True):
 
 # "load" is starting a sandbox, parsing the trace and preparing its replays.
 Activity = Literal[
-    "idle", "fetch", "load", "permit", "replay", "save", "survey", "assemble", "fuzz"
+    "idle", "fetch", "load", "permit", "replay", "save", "survey", "assemble", "audit", "fuzz"
 ]
 
 
@@ -127,6 +147,11 @@ class Assembled(_Tagged, frozen=True):
     gist: Gist | None = None
 
 
+class Audited(_Tagged, frozen=True):
+    objection: str = ""  # empty if the file bears the claim out
+    timing: Timing | None = None
+
+
 class Replayed(_Tagged, frozen=True):
     attempt: Attempt
     log: str | None = None
@@ -146,7 +171,7 @@ class Failed(_Tagged, frozen=True):
     blame: Literal["task", "worker", "blob"]
 
 
-Outcome = Surveyed | Assembled | Replayed | Fuzzed | Failed
+Outcome = Surveyed | Assembled | Audited | Replayed | Fuzzed | Failed
 
 
 class Call(_Tagged, frozen=True):
@@ -162,6 +187,12 @@ class Call(_Tagged, frozen=True):
     failures: int = 0  # of its latest tasks, in a row
     resting: bool = False  # it takes no task for now
     spent_s: dict[Activity, float] = {}  # since its last call
+    place: Place | None = None
+
+    @property
+    def where(self) -> Place:
+        """A worker that does not say is taken to have a machine to itself."""
+        return self.place or Place(self.worker, self.worker)
 
 
 class Order(_Tagged, frozen=True):

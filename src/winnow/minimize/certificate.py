@@ -10,11 +10,12 @@ from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
-from winnow.replay.attempt import ATTEMPT, Attempt
+from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
-from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.file import Cover, encode_trace, parse_trace
 from winnow.trace.sameness import same_violation
+from winnow.trace.violation import Violation
 
 CERTIFICATE = "certificate"
 
@@ -100,11 +101,47 @@ def verified(result: Trace) -> Verified:
     return Verified(result, certificate, dict(zip(numbers, logs, strict=True)))
 
 
+def audit_log(original: Cover, subsequence: Subsequence, attempt: Attempt, data: bytes) -> None:
+    """For one who did not make the log, and has the original trace to hold it against."""
+    violation = original.summary.violation
+    assert violation is not None
+    log = _log_of(data, "its log", subsequence, attempt, violation)
+    _require(log.header.target == original.header.target, "its log is of another controller")
+    _require(log.header.run_id != original.header.run_id, "its log is not of a fresh run")
+
+
+def audit_result(original: Cover, certificate: Certificate | None, data: bytes) -> None:
+    """`winnow verify` shows that a result agrees with itself. This also ties it to its job."""
+    checked = verified(parse_trace(data))
+    _require(checked.certificate == certificate, "it holds another certificate")
+    claimed, header = checked.certificate.original, original.header
+    _require(
+        (claimed.run_id, claimed.violation, checked.result.header.target)
+        == (header.run_id, original.summary.violation, header.target),
+        "it is the result of another trace",
+    )
+
+
 def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt) -> Trace:
     name, attempt = f"the log of attempt {claim.number}", claim.attempt
     data = result.attachments.get(log_name(claim.number))
     if data is None:
         raise CertificateError(f"{name} is missing")
+    log = _log_of(data, name, certificate.subsequence, attempt, certificate.original.violation)
+    _require(
+        (log.header.target, log.header.topology) == (result.header.target, result.header.topology),
+        f"{name} is of another controller or topology",
+    )
+    _require(log.header.target.speed == certificate.original.speed, f"{name} ran at another speed")
+    if attempt.outcome == "reproduced":
+        _require(attempt.orderings <= certificate.orderings, f"{name} needed more orderings")
+    return log
+
+
+def _log_of(
+    data: bytes, name: str, subsequence: Subsequence, attempt: Attempt, recorded: Violation
+) -> Trace:
+    """Parses it, and requires that it shows this attempt of this subsequence."""
     try:
         log = parse_trace(data)
         logged = msgpack.decode(log.attachments[ATTEMPT], type=Attempt)
@@ -115,24 +152,17 @@ def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt
         f"{name} tells of another run or outcome than the certificate does",
     )
     _require(attempt.outcome != "inconclusive", f"{name} is inconclusive, and does not count")
-    _require(
-        (log.header.target, log.header.topology) == (result.header.target, result.header.topology),
-        f"{name} is of another controller or topology",
-    )
-    _require(log.header.target.speed == certificate.original.speed, f"{name} ran at another speed")
     applied = {record.number for record in log.records if isinstance(record, Input)}
     _require(
-        attempt.subsequence == certificate.subsequence.identity()
-        and applied <= set(certificate.subsequence.inputs),
+        attempt.subsequence == subsequence.identity() and applied <= set(subsequence.inputs),
         f"{name} is of another subsequence",
     )
     if attempt.outcome == "reproduced":
         seen = log.summary.violation
         _require(
-            seen is not None and same_violation(certificate.original.violation, seen),
+            seen is not None and same_violation(recorded, seen),
             f"{name} does not end in the recorded violation",
         )
-        _require(attempt.orderings <= certificate.orderings, f"{name} needed more orderings")
     return log
 
 

@@ -203,7 +203,7 @@ async def test_a_cancelled_job_lets_its_workers_go(world: World) -> None:
     assert 0 < _starts(world, job) == len(world.sightings) / 2
 
 
-@pytest.mark.parametrize("harm", ["crashes its child", "kills its worker", "trips up the search"])
+@pytest.mark.parametrize("harm", ["crashes its child", "trips up the search"])
 def test_a_poisonous_trace_fails_its_own_job_and_no_other(
     harm: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -213,13 +213,7 @@ def test_a_poisonous_trace_fails_its_own_job_and_no_other(
 
     async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
         if task.job in poisoned and isinstance(task.work, Replay):
-            if harm == "crashes its child":
-                return Failed("it died", "task")
-            machine = current_machine()
-            assert machine is not None
-            machine.is_dead = True
-            world.workers.append(world.new_worker())
-            await asyncio.sleep(1000)
+            return Failed("it died", "task")
         return await harmless(self, task, permit)
 
     def bad_plan(self: Search, slots: int) -> Any:

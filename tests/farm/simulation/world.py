@@ -13,7 +13,7 @@ from bench.farm.standin import Planted, StandinPerformer
 from tests.farm.simulation.clock import Machine, SimulatedLoop, current_machine
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job
-from winnow.farm.messages import Replay
+from winnow.farm.messages import Place, Replay
 from winnow.farm.store.interface import Bus, UnavailableError
 from winnow.farm.store.memory import Contents, Faults, MemoryStorage
 from winnow.farm.worker.node import Worker
@@ -100,7 +100,8 @@ class World:
         coordinator = Coordinator(machine.name, storage, 0.1, self._limits)
         return Node(machine, storage.faults, machine.run(coordinator.serve()), coordinator)
 
-    def new_worker(self) -> Node:
+    def new_worker(self, host: str | None = None) -> Node:
+        """Workers with one `host` say that they share a machine."""
         machine, storage = self._new_machine("worker")
 
         def watch(event: str, job: str, replay: Replay) -> None:
@@ -110,7 +111,8 @@ class World:
         performer = StandinPerformer(
             storage.blobs, self.chance, self._known, watch, self.campaign_s
         )
-        worker = Worker(machine.name, storage.bus, self.chance)
+        place = Place(host, machine.name) if host else None
+        worker = Worker(machine.name, storage.bus, self.chance, place)
         return Node(machine, storage.faults, machine.run(worker.serve(performer)))
 
     def kill_current_machine(self) -> None:

@@ -7,6 +7,7 @@ hold it, or has been silent for longer than any permit lasts. So no replay start
 import math
 from collections.abc import Callable
 
+from winnow.farm.coordinator.census import sample_of
 from winnow.farm.coordinator.duties import Duty, Holding, Worker
 from winnow.farm.coordinator.minimize_run import MinimizeRun, cut_lingering_short
 from winnow.farm.coordinator.planner import Planner
@@ -139,6 +140,7 @@ class Dispatcher:
                 self.changed.add(holding.run.job.job)
         self._reckon(now_s)
         self.place_idle(now_s)
+        self._count_unfit()
         for pick in self.scheduler.victims(now_s):
             self._pre_empt(pick, now_s)
         return self.bulletin()
@@ -148,9 +150,12 @@ class Dispatcher:
 
     def _head_count(self) -> HeadCount:
         calls = [worker.call for worker in self.workers.values() if not worker.call.resting]
-        sound = sum(not call.failures for call in calls)
+        sound = [call.where for call in calls if not call.failures]
         idle, resting = len(self._idle) + len(self._stopping), len(self.workers) - len(calls)
-        return HeadCount(len(calls), idle, sound, resting)
+        # A job that is barred from all the idle workers must still be able to pre-empt a busy one.
+        passed_over = sum(worker.is_passed_over for worker in self._idle.values())
+        idle -= passed_over
+        return HeadCount(len(calls), idle, len(sound), resting, passed_over, sample_of(sound))
 
     def _reckon(self, now_s: float) -> None:
         self.scheduler.reckon(self._head_count(), now_s)
@@ -196,7 +201,7 @@ class Dispatcher:
     def _ask_permit(self, duty: Duty) -> None:
         work, run = duty.task.work, duty.run
         if isinstance(work, Replay) and isinstance(run, LoggedRun):
-            run.permit(work, duty.worker.call.worker)
+            run.permit(work, duty.worker.call.worker, duty.worker.call.where)
             duty.permit_until_s = duty.worker.call.clock_s + PERMIT_S
         duty.permit_needs = run.recorded
         self.changed.add(run.job.job)
@@ -217,7 +222,8 @@ class Dispatcher:
     def _place(self, worker: Worker, now_s: float) -> bool:
         """Gives it a task, or sends it to another coordinator. False if nobody has use for it."""
         call = worker.call
-        while pick := self.scheduler.pick(call.warm_job, call.referrals >= MAX_REFERRALS):
+        only_own = call.referrals >= MAX_REFERRALS
+        while pick := self.scheduler.pick(call.warm_job, only_own, call.where):
             if pick.claim.session != self._session:
                 self.scheduler.count_on(pick)
                 del self.workers[call.worker]
@@ -226,6 +232,7 @@ class Dispatcher:
                 return True
             if self._assign(worker, pick, now_s):
                 return True
+        worker.is_passed_over = self.scheduler.bars(call.where)
         return False
 
     def place_idle(self, now_s: float) -> None:
@@ -242,7 +249,7 @@ class Dispatcher:
 
         for worker in sorted(self._idle.values(), key=cost):
             if not self._place(worker, now_s):
-                if worker.call.referrals >= MAX_REFERRALS:
+                if worker.call.referrals >= MAX_REFERRALS or worker.is_passed_over:
                     continue
                 break
             del self._idle[worker.call.worker]
@@ -256,7 +263,7 @@ class Dispatcher:
         )
         task = None
         with holding.run.taking_the_blame:
-            task = holding.run.next_task(pick.speculative)
+            task = holding.run.next_task(pick.speculative, worker.call.where)
         self._count_wants(holding)
         if task is None:
             return False
@@ -271,7 +278,7 @@ class Dispatcher:
 
     def _review(self, holding: Holding, now_s: float) -> None:
         run = holding.run
-        run.retry_absent(now_s)
+        run.tell_time(now_s)
         holding.claim.is_resuming = holding.is_resuming
         holding.claim.overdue_s = (
             holding.overdue_s(now_s) if now_s < self._recovering_until_s else 0
@@ -300,7 +307,9 @@ class Dispatcher:
         wants = holding.run.wants()
         holding.claim.waiting += wants[0] - holding.counted[0]
         holding.claim.spare_waiting += wants[1] - holding.counted[1]
-        self._has_new_tasks |= sum(wants) > sum(holding.counted)
+        barred, shunned = holding.run.barred()
+        self._has_new_tasks |= sum(wants) > sum(holding.counted) or barred != holding.claim.barred
+        holding.claim.barred, holding.claim.shunned = barred, shunned
         holding.counted = wants
 
     @staticmethod
@@ -310,14 +319,26 @@ class Dispatcher:
         else:
             claim.running += change
 
+    def _count_unfit(self) -> None:
+        for claim in self.scheduler.own.values():
+            claim.unfit = 0
+        barred = self.scheduler.barred_by_all()
+        for holding in self._holdings.values() if barred else ():
+            holding.claim.unfit += sum(
+                duty.worker.call.where.is_among(barred)
+                for duty in holding.duties.values()
+                if not duty.speculative and duty.stop_reason is None
+            )
+
     def _pre_empt(self, pick: Pick, now_s: float) -> None:
+        barred = self.scheduler.barred_by_all()
         duties = [
             duty
             for holding in self._holdings.values()
             if holding.claim is pick.claim
             for duty in holding.duties.values()
             if duty.speculative == pick.speculative and duty.stop_reason is None
-            if not duty.is_safe(now_s)
+            if not duty.is_safe(now_s) and not duty.worker.call.where.is_among(barred)
         ]
         if duties:
             youngest = max(duties, key=lambda duty: duty.began_s)
@@ -343,7 +364,7 @@ class Dispatcher:
         if holding is not None and not duty.speculative:
             holding.interrupt(now_s)  # even if the task was pre-empted since: it may never have run
         if duty.is_sent and duty.stop_reason is None:
-            if duty.run.strike(reason, duty.began_s, now_s):
+            if duty.run.note_lost_worker(duty.began_s, now_s):
                 self._written_off[name] = (duty.run, now_s)
             if holding is not None and not duty.speculative:
                 holding.claim.urgent += 1

@@ -52,6 +52,7 @@ class Worker:
     call: Call  # its latest
     heard_s: float
     duty: Duty | None = None
+    is_passed_over: bool = False  # when last it got no task, there were tasks for others
 
 
 @dataclass(eq=False)

@@ -142,7 +142,7 @@ class Keeper:
             return ReplayRun(job)
         if job.lane == "probing":
             return ProbeRun(job, self._backlog.known(job.group))
-        return MinimizeRun(job, limits)
+        return MinimizeRun(job, limits, self._dispatcher.scheduler.census)
 
     async def _take_lease(self, log: str) -> list[history.Entry]:
         claim = history.encode(history.Claimed(self._session, self._tenure), time.time())

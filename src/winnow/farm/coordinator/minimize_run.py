@@ -1,14 +1,18 @@
 """The run of a minimization job: one search, with the farm's workers as its executor."""
 
+import logging
 import math
 from collections import deque
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, without_hits
+from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Progress, Run
 from winnow.farm.history import (
     Claimed,
+    Discredited,
     Entry,
     Logged,
     Outlined,
@@ -21,7 +25,10 @@ from winnow.farm.jobs import Job
 from winnow.farm.messages import (
     Assemble,
     Assembled,
+    Audit,
+    Audited,
     Outcome,
+    Place,
     Replay,
     Replayed,
     Survey,
@@ -29,12 +36,15 @@ from winnow.farm.messages import (
     Work,
     unpack_outline,
 )
+from winnow.minimize import entries
 from winnow.minimize.agenda import Ask
 from winnow.minimize.causes import cause_of
 from winnow.minimize.cutting import NEEDED_WIDTH
-from winnow.minimize.entries import Certificate, Closed, Reported, Started
+from winnow.minimize.entries import Certificate, Closed, Ended, Reported, Sealed, Started
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import for_a_batch
+
+logger = logging.getLogger(__name__)
 
 # How long asks are used after an answer has made them stale: at no strain, and at the most.
 STALE_FOR_S = (0.25, 2.0)
@@ -55,7 +65,7 @@ def cut_lingering_short(runs: Iterable[Run]) -> None:
 class MinimizeRun(LoggedRun):
     """Surveys the trace, runs its search, and has a file made of each result."""
 
-    def __init__(self, job: Job, limits: Limits) -> None:
+    def __init__(self, job: Job, limits: Limits, census: Census) -> None:
         super().__init__(job)
         assert job.trace is not None
         self.cost_s = 0.0  # of its recent replays
@@ -63,13 +73,19 @@ class MinimizeRun(LoggedRun):
         self._study: str | None = None
         self._limits = limits
         self._search: Search | None = None
+        self._searched: list[entries.Entry] = []  # all that it has been told
         self._original_s = 0.0
         self._most_asks = 0
         self._logs: dict[int, str] = {}
         self._reports: dict[str, Reported] = {}  # by subsequence
         self._published: dict[bool, tuple[Certificate, Published]] = {}  # the last, extra or not
         self._to_publish: dict[bool, Certificate] = {}  # the same
-        self._chore: Work | None = None  # a survey or an assembly that a worker holds
+        self._chore: Work | None = None  # a survey or an assembly that is out, or unchecked
+        self._assembler: Place | None = None
+        self._audits = Audits(census)
+        self._makers: dict[int, Place] = {}  # of attempts
+        self._in_batches: set[int] = set()
+        self._spot_checks: set[int] = set()  # other attempts whose logs are to be checked
         self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}
         self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
         self._answers = 0  # since then
@@ -105,6 +121,9 @@ class MinimizeRun(LoggedRun):
 
         The more `strain` is on the coordinator, from 0 to 1, the longer the asks must last.
         """
+        for worker in self._audits.newly_at_fault:
+            logger.warning("job %s no longer trusts the worker %s", self.job.job, worker)
+            self._record(Discredited(worker))
         search = self._search
         assert search is not None
         if now_s > self.close_at_s:
@@ -116,6 +135,8 @@ class MinimizeRun(LoggedRun):
         while (plan := search.plan(offered)).entries:
             for entry in plan.entries:
                 self._record(entry)
+            assert self._search is not None
+            search = self._search  # a verdict may have had it built anew
         if search.ledger.finished is not None:
             self.close_at_s = min(self.close_at_s, now_s + EXTRA_SEARCH_S)
         self._planned, self._answers = (min(slots, most), now_s), 0
@@ -132,7 +153,28 @@ class MinimizeRun(LoggedRun):
     def _wants(self) -> tuple[int, int]:
         if "trace" in self.absences:
             return int(self._due_chore() is not None), 0
-        return len(self._asks[False]) + (self._due_chore() is not None), len(self._asks[True])
+        chores = len(self._audits.waiting) + (self._due_chore() is not None)
+        return len(self._asks[False]) + chores, len(self._asks[True])
+
+    def barred(self) -> tuple[frozenset[str], frozenset[str]]:
+        shunned = self._audits.shunned
+        if self._due_chore() is not None or any(not ask.in_batch for ask in self._asks[False]):
+            return shunned, shunned
+        bars = [self._audits.barred_from_checking(each) for each in self._audits.waiting]
+        bars += map(self._barred_from, self._asks[False])
+        return shunned | (frozenset.intersection(*bars) if bars else frozenset()), shunned
+
+    def _barred_from(self, ask: Ask) -> frozenset[str]:
+        assert self._search is not None
+        standing = self._search.ledger.standings.get(ask.subsequence) if ask.in_batch else None
+        if standing is None:
+            return frozenset()
+        numbers = [*standing.running, *(each.number for each in standing.batch)]
+        return self._audits.barred_from_batch(
+            self._makers[number]
+            for number in numbers
+            if number in self._in_batches and number in self._makers
+        )
 
     def _due_chore(self) -> Work | None:
         if self._chore is not None:
@@ -149,19 +191,29 @@ class MinimizeRun(LoggedRun):
     def _unpublished(self) -> list[Certificate]:
         return list(self._to_publish.values())
 
-    def _next_work(self, speculative: bool) -> tuple[Work, float] | None:
+    def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
         if not speculative and (chore := self._due_chore()):
-            self._chore = chore
+            self._chore, self._assembler = chore, place
             return chore, CHORE_LIMIT_S
+        if not speculative and (audit := self._audits.hand_out(place)):
+            return audit, CHORE_LIMIT_S
         asks = self._asks[speculative]
-        while asks and self._search is not None:
-            ask, ledger = asks.popleft(), self._search.ledger
-            if ledger.may_start(ask.subsequence, ask.in_batch):
+        for ask in list(asks):
+            assert self._search is not None
+            is_barred = place.is_among(self._barred_from(ask))
+            if is_barred and not speculative:
+                continue
+            asks.remove(ask)  # a guess is not worth waiting with
+            ledger = self._search.ledger
+            if not is_barred and ledger.may_start(ask.subsequence, ask.in_batch):
                 number = ledger.next_number
                 self._record(Started(number, ask.subsequence, ask.in_batch))
                 ample_s = self._search.waits.ample_s(ask.subsequence, ask.in_batch)
+                if not (ask.in_batch or self._audits.is_trusted(place)):
+                    self._spot_checks.add(number)
+                keep_log = ask.in_batch or number in self._spot_checks
                 replay = Replay(
-                    self._trace, number, ask.subsequence, ask.in_batch, self._study, ample_s
+                    self._trace, number, ask.subsequence, keep_log, self._study, ample_s
                 )
                 return replay, 120 + 10 * max(self._original_s, ask.cost_s)
         return None
@@ -172,46 +224,97 @@ class MinimizeRun(LoggedRun):
                 self._chore = None
                 if self._search is None:
                     self._record(Outlined(outline, timing, study))
-            case Assemble(certificate), Assembled(blob, shape, explanation, timing, gist):
-                self._chore = None
-                identity = certificate.subsequence.identity()
-                self._record(Published(identity, blob, shape, explanation, timing, gist))
+            case Assemble(certificate), Assembled(blob):
+                assert self._assembler is not None
+                audit = Audit(self._trace, blob, certificate=certificate)
+                self._audits.add((work, outcome), audit, self._assembler)
+            case Audit(), Audited(objection):
+                self._take_audit(work, objection)
             case Replay(), Replayed():
                 return self._take_attempt(work, outcome)
             case _:
                 return False
         return True
 
+    def _is_in_batch(self, replay: Replay) -> bool:
+        return replay.number in self._in_batches
+
     def _take_attempt(self, replay: Replay, replayed: Replayed) -> bool:
+        if self._makers[replay.number].worker in self._audits.shunned:
+            self._give_back(replay, "its worker was found to be faulty", was_tried=False)
+            return True
+        if self._is_in_batch(replay):
+            replayed = replace(replayed, attempt=for_a_batch(replayed.attempt))
+        is_trusted = self._audits.is_trusted(self._makers[replay.number])
+        if replayed.attempt.outcome == "inconclusive" and not is_trusted:
+            replayed = replace(replayed, log=None)  # or a result could wait for ever for this file
+        is_checked = self._is_in_batch(replay) or replay.number in self._spot_checks
+        if not is_checked or replayed.attempt.outcome == "inconclusive":
+            return self._count_attempt(replay, replayed)
+        if replayed.log is None or replayed.attempt.subsequence != replay.subsequence.identity():
+            return False
+        audit = Audit(self._trace, replayed.log, (replay.subsequence, replayed.attempt))
+        self._audits.add((replay, replayed), audit, self._makers[replay.number])
+        return self._awaits_audit(replay, replayed) or self._count_attempt(replay, replayed)
+
+    def _awaits_audit(self, replay: Replay, replayed: Replayed) -> bool:
+        return self._is_in_batch(replay) or replayed.attempt.outcome == "reproduced"
+
+    def _count_attempt(self, replay: Replay, replayed: Replayed) -> bool:
         if replayed.log is not None:
             self._record(Logged(replay.number, replayed.log))
-        elif replay.keep_log and replayed.attempt.outcome != "inconclusive":
-            return False
-        if replay.keep_log:
-            replayed = replace(replayed, attempt=for_a_batch(replayed.attempt))
         if not self._end(replay, replayed):
             return False
         self._answers += 1
         self.cost_s += (replayed.attempt.seconds - self.cost_s) / 3
         return True
 
+    def _take_audit(self, audit: Audit, objection: str) -> None:
+        checked = self._audits.conclude(audit, is_sound=not objection)
+        assert checked.auditor is not None
+        reason = (
+            f"{checked.auditor.worker} rejected the work of {checked.maker.worker}: {objection}"
+        )
+        match checked.answer:
+            case Replay() as replay, Replayed() as replayed if self._awaits_audit(replay, replayed):
+                if objection:
+                    self._give_back(replay, reason, was_tried=False)
+                else:
+                    self._count_attempt(replay, replayed)
+            case Assemble(certificate), Assembled(blob, shape, explanation, timing, gist):
+                self._chore = None
+                if not objection:
+                    identity = certificate.subsequence.identity()
+                    self._record(Published(identity, blob, shape, explanation, timing, gist))
+        if objection:
+            logger.warning("job %s: %s", self.job.job, reason)
+        if self._audits.disputes_in_a_row >= MOST_DISPUTES:
+            self.failure = f"{MOST_DISPUTES} files in a row failed their check; the last: {reason}"
+
     def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
-        if not isinstance(work, Replay):
+        if isinstance(work, Audit):
+            self._audits.give_back(work)
+        elif isinstance(work, Replay):
+            self._answers += 1
+            self._end_unanswered(work, reason, was_tried)
+        else:
             self._chore = None
-            return
-        self._answers += 1
-        self._end_unanswered(work, reason, was_tried)
 
     def _apply(self, entry: Entry) -> None:
         match entry:
-            case Claimed() | Permitted() | Probed() | Timed():
+            case Claimed() | Probed() | Timed():
                 pass
+            case Permitted(number, worker, place):
+                self._makers[number] = place or Place(worker, worker)
             case Outlined(packed):
                 self._study = entry.study
                 outline = unpack_outline(packed)
                 self._search = Search(outline, self._limits)
                 self._most_asks = max(ASKS_TIMES_INPUTS // (len(outline.inputs) + 1), 1)
                 self._original_s = outline.startup_s + outline.end_s + outline.grace_s
+            case Discredited(worker):
+                self._audits.discredited |= {worker}
+                self._forget_doubtful_hits()
             case Logged(number, blob):
                 self._logs[number] = blob
             case Published(subsequence):
@@ -222,9 +325,30 @@ class MinimizeRun(LoggedRun):
             case _:
                 assert self._search is not None
                 self._search.record(entry)
-                if isinstance(entry, Reported):
-                    self._reports[entry.certificate.subsequence.identity()] = entry
-                    self._to_publish[entry.extra] = entry.certificate
+                self._searched.append(entry)
+                self._follow_search(entry)
+
+    def _forget_doubtful_hits(self) -> None:
+        assert self._search is not None
+        faulty = self._audits.discredited
+        doubtful = {number for number, maker in self._makers.items() if maker.worker in faulty}
+        self._searched = list(without_hits(self._searched, doubtful))
+        self._search = Search(self._search.outline, self._limits)
+        for entry in self._searched:
+            self._search.record(entry)
+
+    def _follow_search(self, entry: Entry) -> None:
+        match entry:
+            case Started(number, in_batch=True):
+                self._in_batches.add(number)
+            case Ended(number, attempt) if attempt.outcome != "inconclusive":
+                is_hit = attempt.outcome == "reproduced"
+                self._audits.note_outcome(attempt.subsequence, self._makers[number], is_hit=is_hit)
+            case Sealed(verdict="flaky") if self._audits.discredited:
+                self._forget_doubtful_hits()
+            case Reported(certificate):
+                self._reports[certificate.subsequence.identity()] = entry
+                self._to_publish[entry.extra] = certificate
 
     def _progress(self) -> Progress:
         if self._search is None:

@@ -4,7 +4,16 @@ from winnow.farm.coordinator.backlog import Known
 from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Needs, Progress
 from winnow.farm.history import Entry, Outlined, Probed
 from winnow.farm.jobs import Job, Line, Ranking
-from winnow.farm.messages import Outcome, Replay, Replayed, Survey, Surveyed, Work, unpack_outline
+from winnow.farm.messages import (
+    Outcome,
+    Place,
+    Replay,
+    Replayed,
+    Survey,
+    Surveyed,
+    Work,
+    unpack_outline,
+)
 from winnow.minimize.entries import Ended, Lost, Started
 from winnow.minimize.probe import Conclusion, Probe
 from winnow.replay.attempt import Subsequence
@@ -44,7 +53,7 @@ class ProbeRun(LoggedRun):
     def _wants(self) -> tuple[int, int]:
         return int(not self.tasks), 0
 
-    def _next_work(self, speculative: bool) -> tuple[Work, float] | None:
+    def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
         if self._probe is None:
             return Survey(self._trace), CHORE_LIMIT_S
         subsequence = self._next_step()

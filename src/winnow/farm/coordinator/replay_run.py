@@ -3,7 +3,7 @@
 from winnow.farm.coordinator.runs import LoggedRun, Progress
 from winnow.farm.history import Entry
 from winnow.farm.jobs import Job
-from winnow.farm.messages import Outcome, Replay, Replayed, Work
+from winnow.farm.messages import Outcome, Place, Replay, Replayed, Work
 from winnow.minimize.entries import Ended, Lost, Started
 from winnow.replay.attempt import Attempt, Subsequence
 
@@ -40,7 +40,7 @@ class ReplayRun(LoggedRun):
             missing = min(missing, int(self._may_try("trace") and not self._running))
         return missing, 0
 
-    def _next_work(self, speculative: bool) -> tuple[Work, float] | None:
+    def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
         if not self._wants()[0]:
             return None
         number = self._next_number

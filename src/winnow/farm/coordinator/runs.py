@@ -15,13 +15,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.farm.history import Entry, Logged, Permitted, Timed
-from winnow.farm.jobs import Job, Ranking, State
+from winnow.farm.jobs import OPEN_STATES, Job, Ranking, State
 from winnow.farm.messages import (
     Assemble,
     Failed,
     Fuzz,
     Fuzzed,
     Outcome,
+    Place,
     Replay,
     Replayed,
     Task,
@@ -36,9 +37,14 @@ from winnow.report.gist import Gist
 
 logger = logging.getLogger(__name__)
 
-# A job whose tasks keep killing their workers first gets one worker at a time, and then none.
-STRIKES_FOR_PROBATION = 2
+# A strike is a task that went wrong under a worker that lived to tell of it: the job's own doing.
 STRIKES_TO_FAIL = 6
+# A worker that vanishes tells nothing: a trace may bring a machine down, but so may anything else.
+# So lost workers never fail a job. After this many in a row it rests, twice as long each time.
+LOSSES_TO_REST = 10
+REST_S = (5.0, 1800.0)
+# After this many of either, a job gets one worker at a time.
+MISHAPS_FOR_PROBATION = 2
 
 CHORE_LIMIT_S = 600.0
 
@@ -118,14 +124,16 @@ class Run(ABC):
         # Once this is set, it takes no more tasks, and goes back to wait when it has none out.
         self.ranking: Ranking | None = None
         self._strikes = 0
+        self._losses = 0
         self._struck_s = float("-inf")
+        self._is_resting = False
         self._serial = 0
 
     @abstractmethod
     def _wants(self) -> tuple[int, int]: ...
 
     @abstractmethod
-    def _next_work(self, speculative: bool) -> tuple[Work, float] | None:
+    def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
         """With its time limit."""
 
     @abstractmethod
@@ -158,15 +166,19 @@ class Run(ABC):
 
     def wants(self) -> tuple[int, int]:
         """How many more tasks it needs, and how many more it could use."""
-        if self.failure is not None or self.ranking is not None:
+        if self.failure is not None or self.ranking is not None or self._is_resting:
             return 0, 0
         needed, speculative = self._wants()
-        if self._strikes >= STRIKES_FOR_PROBATION:
+        if self._strikes + self._losses >= MISHAPS_FOR_PROBATION:
             return (0 if self.tasks else min(needed, 1)), 0
         return needed, speculative
 
-    def next_task(self, speculative: bool) -> Task | None:
-        found = self._next_work(speculative) if self.ranking is None else None
+    def barred(self) -> tuple[frozenset[str], frozenset[str]]:
+        """The workers and machines that may have none of the tasks it needs; or none at all."""
+        return frozenset(), frozenset()
+
+    def next_task(self, speculative: bool, place: Place) -> Task | None:
+        found = self._next_work(speculative, place) if self.ranking is None else None
         if found is None:
             return None
         self._serial += 1
@@ -177,7 +189,7 @@ class Run(ABC):
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
         if not isinstance(outcome, Failed) and self._take_outcome(task.work, outcome):
             self.tasks -= 1
-            self._strikes = 0
+            self._strikes = self._losses = 0
             self.absences.pop(_needs_of(task.work), None)
             return
         if not isinstance(outcome, Failed):
@@ -185,11 +197,12 @@ class Run(ABC):
         self.tasks -= 1
         self._give_back(task.work, outcome.reason, was_tried=outcome.blame == "task")
         if outcome.blame == "task":
-            self.strike(outcome.reason, began_s, now_s)
+            self._strike(outcome.reason, began_s, now_s)
         elif outcome.blame == "blob":
             self._back_off(_needs_of(task.work), outcome.reason, began_s, now_s)
 
-    def retry_absent(self, now_s: float) -> None:
+    def tell_time(self, now_s: float) -> None:
+        self._is_resting = now_s < self._struck_s + self._rest_s
         for absence in self.absences.values():
             absence.is_due = now_s >= absence.found_s + absence.wait_s
 
@@ -209,24 +222,45 @@ class Run(ABC):
         self.tasks -= 1
         self._give_back(task.work, reason, was_tried=False)
 
-    def strike(self, reason: str, began_s: float, now_s: float) -> bool:
-        # Tasks that were lost together, as when a rack fails, count once.
+    def _strike(self, reason: str, began_s: float, now_s: float) -> None:
+        if self._is_new_mishap(began_s, now_s):
+            self._strikes += 1
+            if self._strikes >= STRIKES_TO_FAIL:
+                self.failure = f"{self._strikes} tasks in a row came to nothing; the last: {reason}"
+
+    def note_lost_worker(self, began_s: float, now_s: float) -> bool:
+        """False if it does not count."""
+        counts = self._is_new_mishap(began_s, now_s)
+        self._losses += counts
+        return counts
+
+    def _is_new_mishap(self, began_s: float, now_s: float) -> bool:
+        """Tasks that were lost together, as when a rack fails, count once."""
         if began_s < self._struck_s:
             return False
         self._struck_s = now_s
-        self._strikes += 1
-        if self._strikes >= STRIKES_TO_FAIL:
-            self.failure = f"{self._strikes} tasks in a row came to nothing; the last: {reason}"
         return True
 
     def forgive(self) -> None:
         """A worker that was written off has turned up alive."""
-        self._strikes = max(self._strikes - 1, 0)
+        self._losses = max(self._losses - 1, 0)
+
+    @property
+    def _rest_s(self) -> float:
+        first_s, longest_s = REST_S
+        doublings = self._losses - LOSSES_TO_REST
+        return min(first_s * 2.0 ** min(doublings, 20), longest_s) if doublings >= 0 else 0.0
 
     def progress(self) -> Progress:
         if self.failure is not None:
             return Progress("failed", self.failure)
         progress = self._progress()
+        if progress.state in OPEN_STATES and self._rest_s:
+            reason = (
+                f"{self._losses} workers in a row vanished while they ran it, so it is tried only "
+                f"every {self._rest_s:.0f} s (cancel it, if it is what brings them down)"
+            )
+            return replace(progress, reason=reason)
         if progress.state != "running" or not self.absences:
             return progress
         needs, absence = next(iter(self.absences.items()))
@@ -260,8 +294,11 @@ class LoggedRun(Run):
         for number in numbers:
             self._record(Lost(number, "its coordinator was replaced"))
 
-    def permit(self, replay: Replay, worker: str) -> None:
-        self._record(Permitted(replay.number, worker))
+    def permit(self, replay: Replay, worker: str, place: Place) -> None:
+        self._record(Permitted(replay.number, worker, place))
+
+    def _is_in_batch(self, replay: Replay) -> bool:
+        return False
 
     def _end(self, replay: Replay, replayed: Replayed) -> bool:
         """False if it is no answer to that replay."""
@@ -271,14 +308,14 @@ class LoggedRun(Run):
             return False
         if replayed.timing is not None:
             self._record(Timed(replay.number, replayed.timing))
-        count_replay(replayed.attempt, in_batch=replay.keep_log)
+        count_replay(replayed.attempt, in_batch=self._is_in_batch(replay))
         return True
 
     def _end_unanswered(self, replay: Replay, reason: str, was_tried: bool) -> None:
         if was_tried:  # what was lost is asked for again, however often it crashes
             attempt = Attempt("inconclusive", replay.subsequence.identity(), reason=reason)
             self._record(Ended(replay.number, attempt))
-            count_replay(attempt, in_batch=replay.keep_log)
+            count_replay(attempt, in_batch=self._is_in_batch(replay))
         else:
             self._record(Lost(replay.number, reason))
 
@@ -302,7 +339,7 @@ class CampaignRun(Run):
     def _wants(self) -> tuple[int, int]:
         return int(not self.tasks and not self.is_over and self._may_try("plan")), 0
 
-    def _next_work(self, speculative: bool) -> tuple[Work, float]:
+    def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float]:
         campaign = self.job.campaign
         assert campaign is not None
         # A controller with slow timers may make only a few events a second.

@@ -19,7 +19,9 @@ from itertools import islice
 
 from msgspec import Struct
 
+from winnow.farm.coordinator.census import Census
 from winnow.farm.jobs import CAMPAIGNS, Lane
+from winnow.farm.messages import Place
 
 # Debts fade, so that time which nobody got (a worker between two jobs) does not pile up.
 DEBT_FADES_S = 300.0
@@ -56,6 +58,13 @@ class Claim(Struct, array_like=True, gc=False):
     lane: Lane = "ordinary"
     overdue_s: float = 0.0  # after a loss, how long it has gone without a replay, if too long
     is_done: bool = False  # nobody waits for it: it only seeks a smaller topology
+    # Workers and machines that may have none of the tasks it needs; or no guess either (audits.py).
+    barred: frozenset[str] = frozenset()
+    shunned: frozenset[str] = frozenset()
+    unfit: int = 0  # of its running tasks, those on workers that no waiting job could use
+
+    def waits_for(self, place: Place | None) -> bool:
+        return self.waiting > 0 and not (self.barred and place and place.is_among(self.barred))
 
     @property
     def precedence(self) -> int:
@@ -90,6 +99,8 @@ class HeadCount(Struct, frozen=True):
     idle: int = 0
     sound: int = 0  # their last task did not fail
     resting: int = 0  # these take no task for now, and are not among the others
+    passed_over: int = 0  # idle, though there are tasks for others; not among the `idle`
+    places: list[Place] = []  # of some that are sound
 
 
 class Bulletin(Struct, frozen=True):
@@ -121,6 +132,8 @@ class Scheduler:
         self.idle = 0
         self.sound = 0
         self.resting = 0
+        self.census = Census()
+        self._passed_over = 0
         self._campaign_share = campaign_share
         self._bulletins: dict[str, tuple[Bulletin, float]] = {}
         self._claims: list[Claim] = []
@@ -166,6 +179,8 @@ class Scheduler:
         self.idle = sum(heads.idle for heads in counts)
         self.sound = sum(heads.sound for heads in counts)
         self.resting = sum(heads.resting for heads in counts)
+        self._passed_over = sum(heads.passed_over for heads in counts)
+        self.census.note((place for heads in counts for place in heads.places), now_s)
         self._gather()
         self._divide()
 
@@ -177,33 +192,52 @@ class Scheduler:
             expected = self._unclaimed / max(len(self._claims), 1)
         return max(1, min(math.floor(expected) + 1, self.workers, MOST_SLOTS))
 
-    def pick(self, warm_job: str | None, only_own: bool = False) -> Pick | None:
+    def pick(
+        self, warm_job: str | None, only_own: bool = False, place: Place | None = None
+    ) -> Pick | None:
         warm = self.own.get(warm_job or "")
-        if warm is not None and warm.waiting and warm.lane == "probing":
+        if warm is not None and warm.waits_for(place) and warm.lane == "probing":
             return Pick(warm)  # it is nearly over, and loading the trace was most of its cost
-        chosen = self._neediest(is_own=True)
-        if warm is not None and warm.waiting and not warm.must_yield_to(chosen):
+        chosen = self._neediest(place, is_own=True)
+        if warm is not None and warm.waits_for(place) and not warm.must_yield_to(chosen):
             chosen = warm
-        other = None if only_own else self._neediest(is_own=False)
+        other = None if only_own else self._neediest(place, is_own=False)
         if chosen is None or chosen.must_yield_to(other):
             chosen = other
         if chosen is not None:
             return Pick(chosen)
-        claims = self.own.values() if only_own else self._claims
+        claims = [
+            claim
+            for claim in (self.own.values() if only_own else self._claims)
+            if not (claim.shunned and place and place.is_among(claim.shunned))
+        ]
         if speculating := _best_speculation(claims, warm_job):
             return Pick(speculating, speculative=True)
-        return next((Pick(claim) for claim in claims if claim.waiting), None)
+        return next((Pick(claim) for claim in claims if claim.waits_for(place)), None)
 
-    def _neediest(self, is_own: bool) -> Claim | None:
+    def _neediest(self, place: Place | None, *, is_own: bool) -> Claim | None:
         if is_own not in self._ranked:
             claims = (each for each in self._claims if (each.session == self.session) == is_own)
             self._ranked[is_own] = sorted(claims, key=Claim.need, reverse=True)
         entitled = (
             claim
             for claim in self._ranked[is_own]
-            if claim.waiting and (claim.group != CAMPAIGNS or claim.running < claim.share)
+            if claim.waits_for(place) and (claim.group != CAMPAIGNS or claim.running < claim.share)
         )
         return max(islice(entitled, SHORTLIST), key=Claim.need, default=None)
+
+    def bars(self, place: Place) -> bool:
+        """Whether some job has a task, but not for a worker there."""
+        return any(
+            place.is_among(claim.barred if claim.waiting else claim.shunned)
+            for claim in self._claims
+            if claim.barred or claim.shunned
+        )
+
+    def barred_by_all(self) -> frozenset[str]:
+        """The workers and machines that no waiting job could use, so that to free one is futile."""
+        bars = [each.barred for each in self._claims if each.waiting and each.group != CAMPAIGNS]
+        return frozenset.intersection(*bars) if bars and all(bars) else frozenset()
 
     def count_on(self, pick: Pick) -> None:
         """Notes a worker sent to another coordinator's job, until its next bulletin says so."""
@@ -246,6 +280,7 @@ class Scheduler:
         for claim in self._claims:
             speculative = claim.group != CAMPAIGNS
             count = claim.spare_running if speculative else claim.running - math.ceil(claim.share)
+            count = count if speculative else min(count, claim.running - claim.unfit)
             ranked += [(speculative, rank, claim.key, claim) for rank in range(count)]
         # A campaign that is stopped has more to lose than a guess.
         ranked.sort(key=lambda each: each[:3], reverse=True)
@@ -258,7 +293,7 @@ class Scheduler:
         ranked = [
             ((round(claim.running - taken - claim.share, 6), -claim.owed_s), claim.key, claim)
             for claim in self._claims
-            for taken in range(min(count, claim.running))
+            for taken in range(min(count, claim.running - claim.unfit))
             if claim.running - taken > claim.share and not claim.urgent
         ]
         ranked.sort(key=lambda each: each[:2], reverse=True)
@@ -282,7 +317,8 @@ class Scheduler:
         guesses = sum(claim.spare_running + claim.spare_waiting for claim in self._claims)
         wanted = sum(claim.demand for claim in campaigns)
         kept = min(wanted, self._campaign_share * self.workers)
-        _share_out(max(kept, self.workers - sum(demands) - guesses), campaigns)
+        spare = self.workers - self._passed_over - sum(demands) - guesses
+        _share_out(max(kept, spare), campaigns)
 
         capacity = self.workers - kept
         shares = fill(capacity, demands)

@@ -5,11 +5,12 @@ import fcntl
 import logging
 import random
 import shutil
+import socket
 from pathlib import Path
 
 from winnow.farm import service
 from winnow.farm.config import WorkerConfig, load_config
-from winnow.farm.messages import new_session
+from winnow.farm.messages import Place, new_session
 from winnow.farm.store.client import connect
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
@@ -33,7 +34,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         if sandbox.warning:
             logger.warning(sandbox.warning)
         async with connect(config.access, folder) as storage:
-            worker = Worker(new_session(name), storage.bus, random.Random())
+            worker = Worker(new_session(name), storage.bus, random.Random(), _place_of(name))
             logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
             outbox = Outbox(folder / "outbox", storage.blobs, worker.offer)
             installer = Installer(sandbox, storage.blobs, config.may_install)
@@ -46,6 +47,12 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
                     tasks.create_task(worker.serve(performer))
             finally:
                 await performer.close()
+
+
+def _place_of(name: str) -> Place:
+    # Not the host name: containers on one machine differ in that, and clones of an image do not.
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
+    return Place(f"machine-{boot_id}", f"{name[:200]}@{socket.gethostname()}-{boot_id}")
 
 
 async def _wait_for_sandbox(config: WorkerConfig, config_path: Path, folder: Path) -> Sandbox:

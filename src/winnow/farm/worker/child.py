@@ -17,14 +17,14 @@ import msgspec
 from winnow.farm.worker import chores
 from winnow.farm.worker.chores import LENGTH, Answer, Chore
 from winnow.fuzz.campaign import fuzz
-from winnow.minimize.certificate import Verified, assemble
+from winnow.minimize.certificate import Verified, assemble, audit_log, audit_result
 from winnow.minimize.outline import outline_of
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
 from winnow.report.gist import gist_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
-from winnow.trace.file import encode_trace, parse_trace, skim_trace
+from winnow.trace.file import encode_trace, parse_cover, parse_trace, skim_trace
 
 LONGEST_BURST_S = 1800
 
@@ -92,6 +92,10 @@ class Child:
                 return self._attempt(chore)
             case chores.BuildResult(certificate, logs):
                 return _with_explanation(assemble(certificate, logs))
+            case chores.CheckFile(audit, original, file) if audit.replayed:
+                audit_log(parse_cover(original), *audit.replayed, file)
+            case chores.CheckFile(audit, original, file):
+                audit_result(parse_cover(original), audit.certificate, file)
             case chores.RunFuzzer(plan, seed, events):
                 _expect_a_burst(0)
                 target, topology = plan.target, plan.topology

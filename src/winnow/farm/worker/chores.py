@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from winnow.farm.jobs import CampaignPlan
+from winnow.farm.messages import Audit
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Attempt, Subsequence
@@ -53,6 +54,14 @@ class BuildResult(_Tagged, frozen=True):
     logs: dict[int, bytes]
 
 
+class CheckFile(_Tagged, frozen=True):
+    """Complain unless the file bears out what `audit` says of it."""
+
+    audit: Audit
+    trace: bytes
+    file: bytes
+
+
 class RunFuzzer(_Tagged, frozen=True):
     plan: CampaignPlan
     seed: int
@@ -63,7 +72,7 @@ class Abort(_Tagged, frozen=True):
     """Cuts short the chore at hand, if there is one. It has no answer of its own."""
 
 
-Chore = Greet | Load | Survey | RunAttempt | BuildResult | RunFuzzer | Abort
+Chore = Greet | Load | Survey | RunAttempt | BuildResult | CheckFile | RunFuzzer | Abort
 
 
 class Answer(Struct, frozen=True, omit_defaults=True):

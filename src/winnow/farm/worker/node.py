@@ -17,6 +17,7 @@ from winnow.farm.messages import (
     CALL_EVERY_S,
     Activity,
     Assemble,
+    Audit,
     Call,
     Failed,
     Found,
@@ -24,6 +25,7 @@ from winnow.farm.messages import (
     Fuzzed,
     Order,
     Outcome,
+    Place,
     Replay,
     Replayed,
     Survey,
@@ -52,6 +54,7 @@ _FIRST_ACTIVITY: dict[type, Activity] = {
     Survey: "survey",
     Replay: "load",
     Assemble: "assemble",
+    Audit: "audit",
     Fuzz: "fuzz",
 }
 
@@ -81,8 +84,11 @@ class _Duty:
 
 
 class Worker:
-    def __init__(self, session: str, bus: Bus, chance: random.Random) -> None:
+    def __init__(
+        self, session: str, bus: Bus, chance: random.Random, place: Place | None = None
+    ) -> None:
         self.session = session
+        self._place = place
         self.meter = Meter()
         self._bus = bus
         self._chance = chance
@@ -147,6 +153,7 @@ class Worker:
             failures=self._failures,
             resting=now_s < self._rest_until_s,
             spent_s=self.meter.tell(),
+            place=self._place,
         )
         subject = messages.coordinator_subject(self._coordinator)
         await self._bus.publish(subject, msgspec.msgpack.encode(call))

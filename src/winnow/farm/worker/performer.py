@@ -12,6 +12,8 @@ from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import (
     Assemble,
     Assembled,
+    Audit,
+    Audited,
     Failed,
     Fuzz,
     Fuzzed,
@@ -23,7 +25,13 @@ from winnow.farm.messages import (
     Task,
     pack_outline,
 )
-from winnow.farm.store.interface import MAX_APPEND_BYTES, Blobs, StoreError
+from winnow.farm.store.interface import (
+    MAX_APPEND_BYTES,
+    Blobs,
+    DamagedError,
+    NoSuchBlobError,
+    StoreError,
+)
 from winnow.farm.worker import chores
 from winnow.farm.worker.booth import Booth, ChildFailedError
 from winnow.farm.worker.chores import Answer, Chore
@@ -92,6 +100,8 @@ class SandboxedPerformer:
                     return await self._replay(task, task.work, permit)
                 case Assemble():
                     return await self._assemble(task, task.work)
+                case Audit():
+                    return await self._audit(task, task.work)
                 case Fuzz():
                     return await self._fuzz(task, task.work)
         except (BadInputError, ChildFailedError) as error:
@@ -162,6 +172,21 @@ class SandboxedPerformer:
         explanation = await self._save(answer.explanation) if has_explanation else ""
         shape = answer.shape[:MAX_SHAPE_LENGTH]
         return Assembled(await self._save(answer.file), shape, explanation, gist=answer.gist)
+
+    async def _audit(self, task: Task, audit: Audit) -> Outcome:
+        with self._meter.during("fetch"):
+            trace = await self._cache.get(audit.trace)
+            try:
+                file = await self._blobs.get(audit.file)
+            except (DamagedError, NoSuchBlobError) as error:
+                return Audited(str(error))  # it can be made again, and may never have been there
+        await self._enter(task)
+        try:
+            await self._ask(task, chores.CheckFile(audit, trace, file))
+        except ChildFailedError as error:
+            self._sandbox.require_room()
+            return Audited(str(error)[-MAX_REASON_LENGTH:] or "it gave no reason")
+        return Audited()
 
     async def _fuzz(self, task: Task, work: Fuzz) -> Outcome:
         campaign = work.campaign

@@ -1,0 +1,65 @@
+"""Which workers the farm has had lately, as far as keeping tasks apart needs to know. No I/O.
+
+"Not on the same machine" can be asked for only if there is another machine. On a farm of one
+machine the rule falls back to "not on the same worker", and with one worker it lapses.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
+
+from winnow.farm.messages import Place
+
+# Workers vanish for a moment when they restart or change coordinators, and the rules must not
+# lapse for that. After a real loss, a task may wait this long for a worker that will not come.
+REMEMBERED_S = 20.0
+# How long a worker's word is taken for replays that only steer a search, after a log of its passed.
+TRUSTED_FOR_S = 600.0
+# No rule asks for more than three, and a few of those that are told of may be shunned.
+_TOLD_OF = 6
+
+
+def sample_of(places: Iterable[Place]) -> list[Place]:
+    """A few, of as many machines as there are."""
+    every = list(dict.fromkeys(places))
+    one_of_each_machine = list({place.machine: place for place in every}.values())
+    return list(dict.fromkeys(one_of_each_machine[:_TOLD_OF] + every[:_TOLD_OF]))
+
+
+class Census:
+    def __init__(self) -> None:
+        self._seen_s: dict[Place, float] = {}
+        self._passed_s: dict[Place, float] = {}
+        self._now_s = 0.0
+
+    def is_trusted(self, place: Place) -> bool:
+        return self._now_s - self._passed_s.get(place, -math.inf) < TRUSTED_FOR_S
+
+    def note_audit(self, maker: Place, *, has_passed: bool) -> None:
+        self._passed_s[maker] = self._now_s if has_passed else -math.inf
+
+    def note(self, places: Iterable[Place], now_s: float) -> None:
+        self._now_s = now_s
+        self._seen_s |= dict.fromkeys(places, now_s)
+        self._seen_s = {
+            place: at_s for place, at_s in self._seen_s.items() if now_s - at_s < REMEMBERED_S
+        }
+
+    def full(
+        self, used: Sequence[Place], most_each: int, needed: int, shunned: Collection[str]
+    ) -> frozenset[str]:
+        """The names of the machines, or else the workers, that have had `most_each` already.
+
+        Empty unless the farm has `needed` of them, not counting the workers that are shunned.
+        """
+        if len(used) < most_each:
+            return frozenset()
+        present = [place for place in self._seen_s if place.worker not in shunned]
+        for kind in ("machine", "worker"):
+            if len({getattr(place, kind) for place in present}) >= needed:
+                counts = Counter(getattr(place, kind) for place in used)
+                return frozenset(name for name, count in counts.items() if count >= most_each)
+        return frozenset()
+
+    def has_others_than(self, shunned: Collection[str]) -> bool:
+        return any(place.worker not in shunned for place in self._seen_s)

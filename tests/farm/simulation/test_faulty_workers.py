@@ -1,0 +1,144 @@
+"""Workers that lie, and workers that die, in simulated time."""
+
+import asyncio
+from collections import Counter
+
+import msgspec
+import pytest
+
+from bench.farm.standin import (
+    TARGET,
+    TOPOLOGY,
+    Planted,
+    StandinPerformer,
+    standin_trace,
+)
+from tests.farm.simulation.clock import current_machine
+from tests.farm.simulation.schedule import check_answer
+from tests.farm.simulation.world import World
+from tests.minimize.planted import RECORDED, Bug
+from winnow.farm import history
+from winnow.farm.jobs import CampaignPlan
+from winnow.farm.messages import (
+    Assemble,
+    Assembled,
+    Audit,
+    Audited,
+    Outcome,
+    Replay,
+    Replayed,
+    Task,
+)
+from winnow.farm.worker.node import Permit
+from winnow.replay.attempt import Attempt
+
+CAUSE = frozenset([4, 10])
+TRACE = standin_trace(Planted(Bug(20, (CAUSE,)), replay_s=1.0), "look", "run")
+
+
+def _history(world: World, job: str) -> history.History:
+    appends = world.contents.logs[history.log_name(job)]
+    return history.history_of(job, (entry for append in appends for entry in append.entries))
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("lie", ["wrong logs", "forged logs", "wrong results", "rejects all"])
+def test_one_faulty_worker_among_four_changes_no_result(
+    lie: str, seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, honest = World(seed), StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        work = task.work
+        if current_machine() is not world.workers[0].machine:
+            return await honest(self, task, permit)
+        if isinstance(work, Replay) and lie.endswith("logs"):
+            await permit()
+            hit = Attempt("reproduced", work.subsequence.identity(), task.id, violation=RECORDED)
+            log = msgspec.json.encode(hit) if lie == "forged logs" else TRACE
+            return Replayed(hit, await self._blobs.put(log))
+        if isinstance(work, Assemble) and lie != "rejects all":
+            return Assembled(await self._blobs.put(TRACE))
+        if isinstance(work, Audit):
+            return Audited("no" if lie == "rejects all" else "")
+        return await honest(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=4)
+        job = await world.submit(TRACE, "key")
+        await world.until(lambda: not world.job(job).is_open, within_s=1000)
+        check_answer(world, job, CAUSE)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
+@pytest.mark.parametrize(("hosts", "kind"), [("aaaaaabc", "machine"), ("aaa", "worker")])
+def test_a_batch_is_spread_even_if_the_others_are_busy_for_hours(hosts: str, kind: str) -> None:
+    world = World(seed=1)
+    world.campaign_s = 10_000
+
+    async def story() -> None:
+        world.workers += [world.new_worker(host) for host in hosts[-2:]]
+        await world.start(coordinators=3, workers=0)
+        plan = CampaignPlan(TARGET, TOPOLOGY)
+        await world.ask(lambda each: each.desk.start_campaign(plan, range(2), 10**5, "k", "me"))
+        await asyncio.sleep(5)
+        world.workers += [world.new_worker(host) for host in hosts[:-2]]
+        job = await world.submit(TRACE, "key")
+        await world.until(lambda: not world.job(job).is_open, within_s=300)
+        check_answer(world, job, CAUSE)
+        told = _history(world, job)
+        where = {row.number: getattr(row, kind) for row in told.attempts}
+        for report in told.reports:
+            assert max(Counter(where[number] for number in report.attempts).values()) <= 2
+
+    world.run(story())
+
+
+def test_a_farm_that_shrinks_to_one_worker_still_finishes() -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=4)
+        for node in world.workers[1:]:
+            node.machine.is_dead = True
+        job = await world.submit(TRACE, "key")
+        await world.until(lambda: not world.job(job).is_open, within_s=300)
+        check_answer(world, job, CAUSE)
+
+    world.run(story())
+
+
+def test_workers_that_die_under_a_job_slow_it_down_and_never_fail_it(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, harmless = World(seed=1), StandinPerformer.perform
+    doomed: list[str] = []
+    deaths_s: list[float] = []
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if task.job in doomed and isinstance(task.work, Replay):
+            deaths_s.append(world.now_s)
+            world.kill_current_machine()
+            world.workers.append(world.new_worker())
+            await asyncio.sleep(10_000)
+        return await harmless(self, task, permit)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=8)
+        job = await world.submit(TRACE, "key")
+        doomed.append(job)
+        innocent = await world.submit(TRACE, "another key")
+        await world.until(lambda: not world.job(innocent).is_open, within_s=120)
+        check_answer(world, innocent, CAUSE)
+        await asyncio.sleep(600)
+        assert world.job(job).is_open
+        assert "vanished" in world.job(job).reason
+        assert sum(at_s > world.now_s - 300 for at_s in deaths_s) <= 1
+        doomed.clear()
+        await world.until(lambda: not world.job(job).is_open, within_s=800)
+        check_answer(world, job, CAUSE)
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
