@@ -72,7 +72,8 @@ async def first_answers(
             if not ended:
                 for store in running.values():
                     store.distrust()
-                ask_more(wanted - len(answers))
+                # Two may be frozen at once, and the second should not cost another wait.
+                ask_more(max(wanted - len(answers), COPIES - 1))
             for task in ended:
                 del running[task]
                 try:

@@ -1,0 +1,117 @@
+"""The two places for blobs side by side, on one machine, with no ledger and no coordinator.
+
+    python -m bench.storage.blobs pace --gigabytes-a-minute 6 --seconds 40 [--bucket] [--lose kill]
+    python -m bench.storage.blobs restart --gigabytes 20
+
+Traces come at random moments and in uneven sizes, whether or not the earlier ones are done. Every
+one is read back afterwards.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import random
+import shutil
+import signal
+import statistics
+import tempfile
+import time
+from pathlib import Path
+
+from bench.storage.blob_rig import STORES, BlobRig, S3Server, blob_servers
+from winnow.farm.blobs.client import StoredBlobs
+from winnow.farm.blobs.folder import BlobFolder
+from winnow.farm.blobs.sealed import Key, seal
+from winnow.trace.hashing import blob_id, manifest_of
+
+TRACE_BYTES = 3 * 10**6
+_NOISE = random.Random(0).randbytes(20 * TRACE_BYTES)
+
+
+def trace_of(number: int) -> bytes:
+    """3 MB in the mean, and up to twenty times that."""
+    size_bytes = int(TRACE_BYTES * random.Random(number).lognormvariate(-0.32, 0.8))
+    return b"%d\n" % number + _NOISE[:size_bytes]
+
+
+async def _timed_put(blobs: StoredBlobs, number: int) -> tuple[str, float]:
+    began_s = time.monotonic()
+    return await blobs.put(trace_of(number)), time.monotonic() - began_s
+
+
+async def pace(rig: BlobRig, options: argparse.Namespace) -> None:
+    chance, puts = random.Random(options.seed), []
+    per_s = options.gigabytes_a_minute * 1e9 / 60 / TRACE_BYTES
+    async with rig.client() as blobs:
+        began_s = due_s = time.monotonic()
+        if options.lose:
+            fault = signal.SIGKILL if options.lose == "kill" else signal.SIGSTOP
+            asyncio.get_running_loop().call_later(
+                options.seconds / 3, rig.signal, fault, *STORES[:2]
+            )
+        while due_s < began_s + options.seconds:
+            await asyncio.sleep(due_s - time.monotonic())
+            puts.append(asyncio.create_task(_timed_put(blobs, len(puts))))
+            due_s += chance.expovariate(per_s)
+        names, waits_s = zip(*await asyncio.gather(*puts), strict=True)
+        took_s, size_bytes = time.monotonic() - began_s, 0
+        began_s = time.monotonic()
+        for number, name in enumerate(names):
+            data = await blobs.get(name)
+            assert data == trace_of(number)
+            size_bytes += len(data)
+        read_s = time.monotonic() - began_s
+    print(
+        f"{len(names)} traces at {size_bytes / 1e9 / took_s * 60:.1f} GB a minute: saved after "
+        f"{statistics.median(waits_s):.3f} s in the median, 99% within "
+        f"{statistics.quantiles(waits_s, n=100, method='inclusive')[98]:.2f} s, the slowest {max(waits_s):.2f} s; "
+        f"all read back, one at a time, at {size_bytes / 1e6 / read_s:.0f} MB/s"
+    )
+
+
+async def restart(folder: Path, gigabytes: float) -> None:
+    """One store alone is filled, since five would need three times the disk."""
+    with contextlib.closing(BlobRig(folder)) as rig:
+        copies, size_bytes, count = BlobFolder(folder / STORES[0] / "blobs", 0), 0, 0
+        while size_bytes < gigabytes * 1e9:
+            data = trace_of(count)
+            await copies.save(Key(blob_id(data)), seal(data, manifest_of(data)))
+            size_bytes, count = size_bytes + len(data), count + 1
+        await rig.start(STORES[0])
+        for _ in range(3):
+            rig.kill(STORES[0])
+            with contextlib.suppress(OSError):
+                Path("/proc/sys/vm/drop_caches").write_text("3")
+            began_s = time.monotonic()
+            await rig.start(STORES[0])
+            async with rig.client() as blobs:
+                data = trace_of(random.randrange(count))
+                assert await blobs.get(blob_id(data)) == data
+            print(f"with {count} traces, it served one {time.monotonic() - began_s:.1f} s later")
+
+
+async def main(options: argparse.Namespace) -> None:
+    folder = Path(tempfile.mkdtemp(dir=options.dir))
+    async with contextlib.AsyncExitStack() as stack:
+        stack.callback(shutil.rmtree, folder)
+        if options.what == "restart":
+            await restart(folder, options.gigabytes)
+            return
+        server = stack.enter_context(contextlib.closing(S3Server(folder / "s3")))
+        if options.bucket:
+            await server.start()
+        servers = blob_servers(folder, server.bucket if options.bucket else None)
+        await pace(await stack.enter_async_context(servers), options)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("what", choices=["pace", "restart"])
+    parser.add_argument("--dir", type=Path, help="on the disk to be measured")
+    parser.add_argument("--gigabytes", type=float, default=20)
+    parser.add_argument("--gigabytes-a-minute", type=float, default=6)
+    parser.add_argument("--seconds", type=float, default=40)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--bucket", action="store_true", help="in SeaweedFS, on the same machine")
+    parser.add_argument("--lose", choices=["kill", "freeze"], help="two stores, a third of the way")
+    asyncio.run(main(parser.parse_args()))
