@@ -61,10 +61,11 @@ async def pace(rig: BlobRig, options: argparse.Namespace) -> None:
             assert data == trace_of(number)
             size_bytes += len(data)
         read_s = time.monotonic() - began_s
+    high_s = statistics.quantiles(waits_s, n=100, method="inclusive")[98]
     print(
         f"{len(names)} traces at {size_bytes / 1e9 / took_s * 60:.1f} GB a minute: saved after "
         f"{statistics.median(waits_s):.3f} s in the median, 99% within "
-        f"{statistics.quantiles(waits_s, n=100, method='inclusive')[98]:.2f} s, the slowest {max(waits_s):.2f} s; "
+        f"{high_s:.2f} s, the slowest {max(waits_s):.2f} s; "
         f"all read back, one at a time, at {size_bytes / 1e6 / read_s:.0f} MB/s"
     )
 
