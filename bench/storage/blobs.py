@@ -40,7 +40,8 @@ async def _timed_put(blobs: StoredBlobs, number: int) -> tuple[str, float]:
 
 
 async def pace(rig: BlobRig, options: argparse.Namespace) -> None:
-    chance, puts = random.Random(options.seed), []
+    chance = random.Random(options.seed)
+    puts: list[asyncio.Task[tuple[str, float]]] = []
     per_s = options.gigabytes_a_minute * 1e9 / 60 / TRACE_BYTES
     async with rig.client() as blobs:
         began_s = due_s = time.monotonic()
