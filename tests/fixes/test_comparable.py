@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from winnow.fixes.comparable import comparable_build
 from winnow.testbed.workspace import Workspace
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import Check, Switches, Target, TargetFile
+from winnow.trace.target import Check, Fingerprints, Switches, Target, TargetFile
 from winnow.trace.target_file import load_target
 from winnow.trace.topology_file import load_topology
 
@@ -22,6 +22,12 @@ def test_a_longer_grace_and_larger_tables_fix_nothing() -> None:
     build = comparable_build(KESTREL, lax)
     assert build.check == replace(KESTREL.check, startup_s=77)
     assert build.switches == KESTREL.switches
+
+
+def test_nor_do_a_faster_clock_a_shorter_warm_up_or_a_blinded_replay() -> None:
+    recorded = replace(KESTREL, check=replace(KESTREL.check, warmup_s=2))
+    lax = replace(KESTREL, speed=50, states=(), fingerprints=Fingerprints(periodic=("FLOW_MOD",)))
+    assert comparable_build(recorded, lax) == recorded
 
 
 def test_the_users_invariant_is_judged_as_it_was_written_then() -> None:

@@ -90,3 +90,19 @@ def test_a_run_does_not_end_while_a_switch_is_warming_up_again(tmp_path: Path) -
     trace = run(tmp_path, target, *reboot)
     opened_us = max(each.time_us for each in all_of(trace, Connection) if each.is_open)
     assert all_of(trace, Settle)[-1].time_us - opened_us >= 499_000
+
+
+def test_one_that_dies_gets_no_verdict_though_crash_is_no_invariant(tmp_path: Path) -> None:
+    target = replace(toy(MODE="crash"), check=Check(("one-master",)))
+    summary = run(tmp_path, target, LINK_DOWN).summary
+    assert summary.violation is None
+    assert "no majority left" in summary.unjudged
+
+
+def test_one_that_is_lost_in_a_computation_gets_no_verdict(tmp_path: Path) -> None:
+    assert run(tmp_path, toy(WORK="600", grace_s=0.3), LINK_DOWN).summary.unjudged
+
+
+def test_a_run_that_ends_with_the_controller_down_says_so(tmp_path: Path) -> None:
+    summary = run(tmp_path, toy(), {"do": "controller-crash", "replica": 0}).summary
+    assert any("only `crash` was judged" in warning for warning in summary.warnings)

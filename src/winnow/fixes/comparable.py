@@ -25,23 +25,37 @@ def comparable_build(recorded: Target, build: Target) -> Target:
     """`build`, to be judged as `recorded` was. Raises BadInputError if that would prove nothing."""
     if obstacle := _obstacle(recorded, build):
         raise BadInputError(f"this target cannot be compared with the trace's: {obstacle}")
+    old, new = recorded.check, build.check
+    # On a faster clock, a slow repair by a timer would come within `grace`.
+    speed = min(recorded.speed, build.speed)
+    slower = recorded.speed / speed
     check = replace(
-        recorded.check,
-        invariants=tuple(dict.fromkeys(recorded.check.invariants + build.check.invariants)),
-        # As many of the controller's own seconds as before, and never fewer real ones.
-        grace_s=recorded.check.grace_s * max(recorded.speed / build.speed, 1.0),
-        # These only say how long the build takes over its work, and excuse no violation.
-        startup_s=build.check.startup_s,
-        warmup_s=build.check.warmup_s,
-        quiet_s=build.check.quiet_s,
+        old,
+        invariants=tuple(dict.fromkeys(old.invariants + new.invariants)),
+        grace_s=old.grace_s * slower,
+        # A build may take longer over its work. With less, inputs could come before it is ready.
+        startup_s=max(old.startup_s * slower, new.startup_s),
+        warmup_s=max(old.warmup_s * slower, new.warmup_s),
+        quiet_s=old.quiet_s and max(old.quiet_s, new.quiet_s or 0.0),
     )
+    # A race may be set up by waiting for one of these.
+    named = {state.name for state in build.states}
+    states = build.states + tuple(each for each in recorded.states if each.name not in named)
     files = build.files
     if set(recorded.check.invariants) - set(INVARIANTS):
         # Beside the build's files and not over them: an invariant may share its file with the fix.
         files += tuple(
             replace(file, path=f"{RECORDED_FILES}/{file.path}") for file in recorded.files
         )
-    return replace(build, check=check, switches=recorded.switches, files=files)
+    return replace(
+        build,
+        check=check,
+        speed=speed,
+        states=states,
+        files=files,
+        switches=recorded.switches,
+        fingerprints=recorded.fingerprints,
+    )
 
 
 def _obstacle(recorded: Target, build: Target) -> str:
@@ -56,6 +70,8 @@ def _obstacle(recorded: Target, build: Target) -> str:
             f"the trace was recorded with {recorded.replicas} replicas, and the target has "
             f"{build.replicas} (give a target with as many)"
         )
+    if bool(build.openflow.own_switches) != bool(recorded.openflow.own_switches):
+        return "only one of them brings its own switches, whose tables cannot be judged"
     if build.peers.framing != recorded.peers.framing:
         return (
             f'its replicas\' framing is "{build.peers.framing}" and was "{recorded.peers.framing}",'

@@ -96,7 +96,9 @@ def _judge(attempts: list[Attempt]) -> Regression:
             reason = f"it reproduced in {counts.reproduced} of {counts.replays} replays{symptom}"
             return Regression("back", reason, counts, seconds)
     # Another violation ends a replay early, and may be this bug in a new guise.
-    if counts.clean <= counts.other_violations:
+    # Nor do one or two clean replays say much among a dozen that could not be judged.
+    is_thin = counts.clean < min(counts.inconclusive, DEFAULT_TIMES)
+    if counts.clean <= counts.other_violations or is_thin:
         reason = f"{counts.clean} of {counts.replays} replays were clean ({counts.complaint})"
         return Regression("inconclusive", reason, counts, seconds)
     reason = f"{counts.clean} of {counts.replays} replays were clean"

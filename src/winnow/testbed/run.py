@@ -18,7 +18,7 @@ from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.quiet import PATIENT_S
 from winnow.testbed.recording import Recording
-from winnow.testbed.settling import LONGEST_IN_GRACES, Settled, settle, start_up
+from winnow.testbed.settling import LONGEST_IN_GRACES, Settled, is_judged, settle, start_up
 from winnow.testbed.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
@@ -33,6 +33,10 @@ from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation, fault_made_by
 
 _WARNINGS_IN_AN_ERROR = 5
+_ENDED_UNJUDGED = (
+    "the run ended with most replicas down or cut off, or with a channel down or slow, so only "
+    "`crash` was judged at its end"
+)
 _NEVER = 2**31 - 1
 
 
@@ -83,6 +87,7 @@ class Run:
         self._end_settle(SETTLE, 0, start_up(self.testbed, self._patient_s()))
         self.startup_s = self.testbed.now_s
         self.testbed.has_started = True
+        self.testbed.spin_watch.note_started()
 
     def apply(self, number: int, line: Line) -> None:
         """Puts in one input, whose replicas are given by number."""
@@ -124,6 +129,8 @@ class Run:
             awaits_takeover=self._master_was_cut_off,
         )
         # After an upset, a pause in the controller's work may be a timeout or an election.
+        if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):
+            testbed.recording.warn(_ENDED_UNJUDGED)
         was_plain = not any(KINDS[each.do].upsets for each in self._burst)
         if self._burst and was_plain and not (line.wait_s or line.after):
             testbed.quiet.learn()
@@ -139,9 +146,10 @@ class Run:
         testbed.recording.begin_step()
         self._violation, self.violation_seen_s = settled.violation, settled.seen_s
         self._was_starved |= settled.was_starved
-        if settled.unjudged and not (self._unjudged or settled.violation):
+        unjudged = settled.unjudged or testbed.spin_watch.doubt
+        if unjudged and not (self._unjudged or settled.violation):
             when = f"after input {self._last_burst[-1][0]}" if self._last_burst else "at the start"
-            self._unjudged = f"{when}, {settled.unjudged}"
+            self._unjudged = f"{when}, {unjudged}"
         self._burst = []
         self._master_was_cut_off = False
 

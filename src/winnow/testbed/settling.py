@@ -125,7 +125,7 @@ def settle(
             continue
         if looked_at != (testbed.network.changes, testbed.recording.next_position):
             looked_at = (testbed.network.changes, testbed.recording.next_position)
-            found = testbed.checker.check() if _is_judged(testbed) else None
+            found = testbed.checker.check() if is_judged(testbed) else None
             testbed.poller.keep_up()
             if found != violation:
                 violation, seen_s = found, testbed.now_s
@@ -137,7 +137,7 @@ def settle(
                 unjudged = _why_unconnected(testbed) or work.why_unfinished(elapsed_s)
                 unjudged = unjudged or (_why_cold(testbed) if awaits_warmup else "")
                 if not unjudged or elapsed_s >= patience_s:
-                    return Settled(None, unjudged=unjudged)
+                    return Settled(None, unjudged=unjudged or _why_dead(testbed))
         else:
             sound_since_s = elapsed_s
             fair_s = testbed.target.check.grace_s / 2
@@ -150,10 +150,10 @@ def settle(
 
 def is_violated(testbed: Testbed) -> bool:
     """Just now, which may be only for a moment."""
-    return _is_judged(testbed) and testbed.checker.check() is not None
+    return is_judged(testbed) and testbed.checker.check() is not None
 
 
-def _is_judged(testbed: Testbed) -> bool:
+def is_judged(testbed: Testbed) -> bool:
     is_hindered = testbed.cut_channels or testbed.exchange.conditions.is_slow
     return not is_hindered and testbed.has_majority()
 
@@ -174,6 +174,12 @@ def _why_unconnected(testbed: Testbed) -> str:
     has_spoken = any(port.has_spoken for port in testbed.control_ports)
     if not (has_spoken or testbed.target.openflow.own_switches):
         return "the controller has said nothing in OpenFlow 1.3"
+    return ""
+
+
+def _why_dead(testbed: Testbed) -> str:
+    if testbed.excused_exit and not testbed.has_majority():
+        return f"{testbed.excused_exit}, and with no majority left the invariants do not apply"
     return ""
 
 
@@ -199,7 +205,7 @@ class _Newcomers:
         """Returns whether anyone did."""
         testbed, network = self._testbed, self._testbed.network
         is_again = bool(self._ports) and is_violated and elapsed_s >= self._due_s
-        if not (is_again or network.new_ports) or not _is_judged(testbed):
+        if not (is_again or network.new_ports) or not is_judged(testbed):
             return False
         fresh = {place for place in network.new_ports if network.is_up(place[0])}
         if not (is_again or fresh):

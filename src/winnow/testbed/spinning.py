@@ -3,6 +3,9 @@
 Both use all the CPU that they can get. But one that polls in a tight loop tells nothing by being
 busy, and a settle that waited for it would never end. So a replica that has been busy for a long
 time *in which nothing changed* counts as idle, until it is next seen to rest.
+
+That is safe for one that has done so from its start. One that takes it up after an input may just
+as well be deep in a computation, so the run goes on, but can no longer be called clean.
 """
 
 from collections.abc import Callable, Hashable, Iterable
@@ -16,7 +19,13 @@ class SpinWatch:
         self._limit_s = _SPINS_AFTER_GRACES * grace_s
         self._warn = warn
         self._spinning: set[int] = set()
+        self._is_habit = False
+        self._has_started = False
+        self.doubt = ""
         self._busy_since: tuple[float, Hashable] | None = None
+
+    def note_started(self) -> None:
+        self._has_started, self._is_habit = True, bool(self._spinning)
 
     def are_idle(
         self, replicas: Iterable[int], is_idle: Callable[[int], bool], news: Hashable, now_s: float
@@ -36,4 +45,8 @@ class SpinWatch:
             for replica in [first, *busy]:
                 self._spinning.add(replica)
                 self._warn(f"replica {replica} seems to spin, so settles do not wait for it")
+            if self._has_started and not self._is_habit:
+                self.doubt = (
+                    f"replica {first} was busy for {self._limit_s:g} s, with no end in sight"
+                )
         return False

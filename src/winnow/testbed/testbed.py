@@ -74,6 +74,7 @@ class Testbed:
 
         self.cut_channels: set[tuple[int, int]] = set()  # by switch and replica
         self.crash: Violation | None = None
+        self.excused_exit = ""  # the latest, if `crash` is not among the invariants
         # Everything was idle, with nothing to read, at the end of the last turn.
         self.is_still = False
         # Before any switch has a master or an entry, a stall only delays.
@@ -82,7 +83,7 @@ class Testbed:
         self._wait_s = _FIRST_LOOK_S
         self._changes = 0
         self.inputs = 0
-        self._spin_watch = SpinWatch(target.check.grace_s, recording.warn)
+        self.spin_watch = SpinWatch(target.check.grace_s, recording.warn)
 
     def _build_machines(self, options: Options) -> None:
         target, resources, layout = self.target, self._resources, self.layout
@@ -185,7 +186,7 @@ class Testbed:
 
     def _is_idle(self) -> bool:
         heard = self.exchange.latest_at
-        return self._spin_watch.are_idle(
+        return self.spin_watch.are_idle(
             range(len(self.machines)),
             lambda number: self.machines[number].is_idle(heard(number)),
             (self.network.changes, self.inputs),
@@ -244,6 +245,7 @@ class Testbed:
         if "crash" in self.target.check.invariants:
             self.crash = self.crash or violation
         else:
+            self.excused_exit = f"{member} {process.ending}"
             self.recording.warn(violation.witnesses[0].text)
 
     def await_listening(self, number: int) -> bool:
