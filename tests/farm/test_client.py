@@ -1,4 +1,5 @@
 import socket
+from typing import Any
 
 import pytest
 
@@ -53,8 +54,8 @@ def test_a_refusal_after_a_lost_answer_is_unknown_until_the_key_settles_it(
     with served() as farm:
         append = farm.storage.ledger.append
 
-        async def land_and_fail(log: str, entries: list[bytes], after: int, write_id: str) -> int:
-            version = await append(log, entries, after, write_id)
+        async def land_and_fail(log: str, entries: list[bytes], after: int, *more: Any) -> int:
+            version = await append(log, entries, after, *more)
             if log.startswith("job."):
                 farm.storage.faults.cut_off = True
                 raise UnknownOutcomeError("no answer")

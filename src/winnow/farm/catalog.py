@@ -43,20 +43,31 @@ CREATE INDEX by_trace ON jobs (trace);
 _decoder = msgspec.json.Decoder(Job)
 
 
-async def append_settled(ledger: Ledger, log: str, entry: bytes, after: int) -> int:
+async def append_settled(
+    ledger: Ledger, log: str, entry: bytes, after: int, keep_up_to: int | None = None
+) -> int:
     """An append that tries to find out what became of a write that was not acknowledged."""
     write_id = uuid.uuid4().hex
     try:
-        return await ledger.append(log, [entry], after, write_id)
+        return await ledger.append(log, [entry], after, write_id, keep_up_to)
     except UnknownOutcomeError:
         for _ in range(SETTLE_TRIES):
             try:
-                return await ledger.append(log, [entry], after, write_id)
+                return await ledger.append(log, [entry], after, write_id, keep_up_to)
             except ConflictError:
                 raise
             except StoreError:
                 await asyncio.sleep(0.25)
         raise
+
+
+def _rewritten(record: bytes, old: Job, new: Job) -> bytes:
+    """Keeps whatever a newer coordinator has put in the record that this one does not know."""
+    if record == msgspec.json.encode(old):
+        return msgspec.json.encode(new)
+    before, after = msgspec.to_builtins(old), msgspec.to_builtins(new)
+    changes = {name: value for name, value in after.items() if before.get(name) != value}
+    return msgspec.json.encode(after | msgspec.json.decode(record) | changes)
 
 
 class Catalog:
@@ -75,13 +86,16 @@ class Catalog:
         self._database.execute("PRAGMA journal_mode = OFF")
         self._database.execute(f"PRAGMA cache_size = -{MEMORY_KIB}")
         self._database.executescript(_SCHEMA)
+        # For a job and the version of a count that we wrote: that of its last other record.
+        self._counts: dict[tuple[str, int], int] = {}
         self._reads = SharedRead(self._read)
 
     async def refresh(self) -> None:
         await self._reads.join()
 
     def get(self, job_id: str) -> Job | None:
-        return self._look_up(job_id)[0]
+        record, _ = self._look_up(job_id)
+        return None if record is None else _decoder.decode(record)
 
     def starting_with(self, short: str, column: Literal["job", "trace"]) -> list[str]:
         """A few of the ids of jobs, or of their traces."""
@@ -129,29 +143,37 @@ class Catalog:
     async def create(self, job: Job) -> Job:
         """Gives the job that has this id, which is an earlier one if there is one."""
         while (existing := self.get(job.job)) is None:
-            if await self._write(job, EMPTY):
+            if await self._write(job.job, msgspec.json.encode(job), EMPTY):
                 return job
         return existing
 
     async def update(self, job_id: str, change: Callable[[Job], Job]) -> Job:
         """Applies `change` to the latest record. To leave it be, `change` returns it as it is."""
         while True:
-            job, version = self._look_up(job_id)
-            assert job is not None
+            record, version = self._look_up(job_id)
+            assert record is not None
+            job = _decoder.decode(record)
             changed = change(job)
             if changed == job:
                 return job
+            is_count = replace(changed, replays=job.replays, worker_s=job.worker_s) == job
             changed = replace(changed, version=job.version + 1)
-            if await self._write(changed, version):
+            if await self._write(job_id, _rewritten(record, job, changed), version, is_count):
                 return changed
 
-    async def _write(self, job: Job, after: int) -> bool:
-        record = msgspec.json.encode(job)
+    async def _write(self, job_id: str, record: bytes, after: int, is_count: bool = False) -> bool:
+        """A mere count of replays supersedes the counts before it. All other records stay, since
+        bugs are filed in the order in which their jobs changed."""
+        keep_up_to = self._counts.get((job_id, after), after) if is_count else None
         try:
-            version = await append_settled(self._ledger, f"job.{job.job}", record, after)
+            version = await append_settled(self._ledger, f"job.{job_id}", record, after, keep_up_to)
         except ConflictError:
             await self.refresh()
             return False
+        finally:
+            self._counts.pop((job_id, after), None)
+        if keep_up_to is not None:
+            self._counts[job_id, version] = keep_up_to
         self.newest_write = max(self.newest_write, version)
         # A new job is left for a read to bring, so that every coordinator has the same queues.
         if after != EMPTY:
@@ -172,10 +194,10 @@ class Catalog:
             if len(page.appends) < PAGE:
                 return
 
-    def _look_up(self, job_id: str) -> tuple[Job | None, int]:
+    def _look_up(self, job_id: str) -> tuple[bytes | None, int]:
         query = "SELECT record, last FROM jobs WHERE job = ?"
         row = self._database.execute(query, [job_id]).fetchone()
-        return (None, EMPTY) if row is None else (_decoder.decode(row[0]), row[1])
+        return (None, EMPTY) if row is None else (row[0], row[1])
 
     def _take(self, job: Job, record: bytes, version: int) -> None:
         is_news = self._database.execute(

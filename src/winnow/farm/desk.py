@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm import history
+from winnow.farm.archive import read_history
 from winnow.farm.catalog import Catalog, append_settled
 from winnow.farm.jobs import (
     CAMPAIGNS,
@@ -162,8 +163,8 @@ class Desk:
         return job
 
     async def attempts(self, job: Job) -> list[Attempt]:
-        page = await self._storage.ledger.read(history.log_name(job.job))
-        entries = await asyncio.to_thread(lambda: [*map(history.decode, page.entries)])
+        log = await read_history(self._storage, job.job)
+        entries = await asyncio.to_thread(lambda: [*map(history.decode, log)])
         return [each.entry.attempt for each in entries if isinstance(each.entry, Ended)]
 
     async def status(self, job_id: str) -> Job:
@@ -188,8 +189,8 @@ class Desk:
         return await self._catalog.update((await self.status(job_id)).job, change)
 
     async def history(self, job: Job) -> history.History:
-        page = await self._storage.ledger.read(history.log_name(job.job))
-        return await asyncio.to_thread(history.history_of, job.job, page.entries)
+        log = await read_history(self._storage, job.job)
+        return await asyncio.to_thread(history.history_of, job.job, log)
 
     async def _examine(self, data: bytes) -> tuple[Cover, str, Build]:
         async with self._examining:

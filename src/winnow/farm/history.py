@@ -71,9 +71,16 @@ class Published(_Entry, frozen=True):
     gist: Gist | None = None
 
 
+class Archived(_Entry, frozen=True):
+    """The job is over, and all the entries before this one are in that blob (see `archive`)."""
+
+    blob: str
+
+
 Entry = (
     search.Entry
     | Discredited
+    | Archived
     | Claimed
     | Outlined
     | Permitted

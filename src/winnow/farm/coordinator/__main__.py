@@ -15,6 +15,7 @@ import uvicorn
 
 from winnow.farm import service
 from winnow.farm.api.app import make_app
+from winnow.farm.archive import archive_ended_jobs
 from winnow.farm.config import CoordinatorConfig, Identity, load_config
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.messages import new_session
@@ -32,6 +33,7 @@ DAY_S = 86400
 # Far longer than it takes to give a saved trace its job, which is what keeps it from then on.
 LEAST_RETENTION_S = 3600
 SWEEP_EVERY_S = 600
+ARCHIVE_EVERY_S = 20
 # New objects. At the default of 700, each that lives for one replay is looked at twice or more.
 COLLECT_EVERY = 20_000
 
@@ -66,6 +68,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         tasks.create_task(_Server(settings).serve([listener]))
         tasks.create_task(_start_afresh_if_replaced(storage.ledger))
         tasks.create_task(_stop_if_outdated(storage.ledger))
+        tasks.create_task(_keep_archiving(coordinator))
         if config.webhook is not None:
             address = _address_of(config, name)
             tasks.create_task(keep_announcing(coordinator, config.webhook, address))
@@ -109,6 +112,16 @@ def _write_identity(identity: Identity, folder: Path) -> Path:
     path.touch(mode=0o600)
     path.write_text(f"{identity.key}\n{identity.certificate}")
     return path
+
+
+async def _keep_archiving(coordinator: Coordinator) -> None:
+    while True:
+        await asyncio.sleep(ARCHIVE_EVERY_S)
+        if coordinator.present()[:1] == [coordinator.session]:
+            try:
+                await archive_ended_jobs(coordinator.storage)
+            except StoreError as error:
+                logger.warning("the histories of ended jobs must wait: %s", error)
 
 
 async def _keep_sweeping(shelf: Shelf, retention_days: float) -> None:

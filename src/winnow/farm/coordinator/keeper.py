@@ -159,6 +159,8 @@ class Keeper:
                 entry = history.decode(data).entry
                 if isinstance(entry, history.Claimed) and entry.tenure >= self._tenure:
                     raise ConflictError(f"{log} has a later owner")
+                if isinstance(entry, history.Archived):
+                    raise ConflictError(f"{log} has been closed")
                 entries.append(entry)
                 if position % 200 == 0:
                     await asyncio.sleep(0)

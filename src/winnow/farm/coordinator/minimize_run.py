@@ -11,6 +11,7 @@ from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, without_hits
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Progress, Run
 from winnow.farm.history import (
+    Archived,
     Claimed,
     Discredited,
     Entry,
@@ -302,7 +303,7 @@ class MinimizeRun(LoggedRun):
 
     def _apply(self, entry: Entry) -> None:
         match entry:
-            case Claimed() | Probed() | Timed():
+            case Archived() | Claimed() | Probed() | Timed():
                 pass
             case Permitted(number, worker, place):
                 self._makers[number] = place or Place(worker, worker)

@@ -75,15 +75,13 @@ class MemoryLedger:
 
         def look() -> Page:
             if "*" in logs:
-                dropped = self._contents.dropped
-                later = [
-                    each for each in self._contents.appends[after:] if each.version not in dropped
-                ]
+                later = self._contents.appends[after:]
                 found = tuple(append for append in later if names.matches(logs, append.log))
             else:
                 whole = self._contents.logs.get(logs, [])
                 found = tuple(append for append in whole if append.version > after)
-            found = found[:limit]
+            dropped = self._contents.dropped
+            found = tuple(append for append in found if append.version not in dropped)[:limit]
             return Page(found, found[-1].version if found else after)
 
         return await self._faults.read(look)
@@ -106,8 +104,8 @@ class MemoryLedger:
             if after != (earlier[-1].version if earlier else EMPTY):
                 raise ConflictError(f"the log {log} is no longer at version {after}")
             append = Append(log, len(contents.appends) + 1, tuple(entries))
-            while keep_up_to is not None and earlier and earlier[-1].version > keep_up_to:
-                contents.dropped.add(earlier.pop().version)
+            if keep_up_to is not None:
+                contents.dropped |= {each.version for each in earlier if each.version > keep_up_to}
             earlier.append(append)
             contents.appends.append(append)
             if write_id is not None:
