@@ -17,14 +17,12 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from bench.alternatives.blind_fuzzer import fuzz_blindly
 from bench.corpus import BUGS, fired, kestrel, noting, read_notes
 from winnow.fuzz.campaign import fuzz
 from winnow.trace.events import Summary
 from winnow.trace.topology_file import load_topology
 
 NO_BUG = "none"
-FUZZERS = {"aimed": fuzz, "blind": fuzz_blindly}
 
 
 @dataclass(frozen=True)
@@ -32,7 +30,6 @@ class Trial:
     bug: str
     seed: int
     topology: str
-    fuzzer: str
     limit_s: float
     keep: Path | None
 
@@ -57,7 +54,7 @@ def run_trial(trial: Trial) -> Result:
     deadline_s = time.monotonic() + trial.limit_s
     with tempfile.TemporaryDirectory() as folder:
         notes = Path(folder) / "notes"
-        summary = FUZZERS[trial.fuzzer](
+        summary = fuzz(
             kestrel([] if trial.bug == NO_BUG else [trial.bug]),
             load_topology(trial.topology),
             trial.seed,
@@ -102,7 +99,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bugs", nargs="+", choices=[*BUGS, NO_BUG], default=[*BUGS, NO_BUG])
     parser.add_argument("--topology", default="fat-tree:16")
-    parser.add_argument("--fuzzer", choices=FUZZERS, default="aimed")
     parser.add_argument("--seeds", type=int, default=3, help="runs for each bug")
     parser.add_argument("--first-seed", type=int, default=secrets.randbelow(10**6))
     parser.add_argument("--limit", type=float, default=300, help="seconds for each run")
@@ -112,7 +108,7 @@ def main() -> None:
     if arguments.keep:
         arguments.keep.mkdir(parents=True, exist_ok=True)
     # No two runs share a seed, so one lucky sequence of faults cannot find several bugs.
-    settings = (arguments.topology, arguments.fuzzer, arguments.limit, arguments.keep)
+    settings = (arguments.topology, arguments.limit, arguments.keep)
     trials = [
         Trial(bug, arguments.first_seed + index, *settings)
         for index, bug in enumerate(arguments.bugs * arguments.seeds)

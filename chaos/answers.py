@@ -24,6 +24,7 @@ class Status(Struct, frozen=True, omit_defaults=True):
     replays: int = 0
     trace: str | None = None
     found_job: str | None = None
+    duplicate_of: str | None = None
     owner: str | None = None
     lane: str = "ordinary"
     ranking: Ranking | None = None

@@ -43,7 +43,7 @@ Two seeds for each bug, on `fat-tree:16`:
 | the same faults with no holds, drops or timing (`--fuzzer blind`) | 200 s | 5 | 9 of 20 | 41 | 37 |
 
 Aiming is the one difference that stands out of the noise. The last step was kept for its speed; whether it finds more or
-fewer bugs is not shown. The blind fuzzer is in `bench/alternatives/`.
+fewer bugs is not shown. Commit 4488833 holds both fuzzers; [a-fuzzer-that-learns.md](a-fuzzer-that-learns.md) tells what replaced them.
 
 ## A missed aim must be cheap
 

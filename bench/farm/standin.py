@@ -18,9 +18,12 @@ from winnow.farm import messages
 from winnow.farm.messages import Outcome, Replay, Task
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.node import Permit
+from winnow.fuzz.knowledge import Knowledge, Reached
 from winnow.minimize.agenda import Ask
 from winnow.minimize.outline import Outline
 from winnow.minimize.search import Plan, Search
+from winnow.night.book import pack
+from winnow.night.shift import Lesson
 from winnow.replay.attempt import Gap, Subsequence
 from winnow.trace.events import Header, Summary, Trace
 from winnow.trace.file import encode_trace, parse_cover
@@ -94,6 +97,12 @@ class StandinPerformer:
                 return messages.Assembled(await self._blobs.put(msgspec.json.encode(certificate)))
             case messages.Audit():
                 return await self._audit(task.work)
+            case messages.Fuzz(book=str(), seconds=seconds):
+                self.warm_job = None
+                await asyncio.sleep(seconds)
+                knowledge = Knowledge({f"{task.job} | at last": Reached(times=1)})
+                lesson = Lesson(task.job, knowledge, runs=1, seconds=seconds)
+                return messages.Fuzzed(0, lesson=await self._blobs.put(pack(lesson)))
             case messages.Fuzz(campaign):
                 self.warm_job = None
                 await asyncio.sleep(self._campaign_s)

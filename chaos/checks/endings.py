@@ -17,9 +17,24 @@ def every_job_ends_with_the_right_answer(history: History) -> Iterator[str]:
     for job, status in final.items():
         if status.state == "cancelled" and job in may_be_cancelled:
             continue
+        if status.state == "duplicate":
+            if flaw := _flaw_of_duplicate(status, final.get(status.duplicate_of or "")):
+                yield f"job {job} ({labels[job]}) {flaw}"
+            continue
         result = results.get(status.result) if status.result else None
         if flaw := _flaw(status, planted.get(labels[job]), result):
             yield f"job {job} ({labels[job]}) {flaw}"
+
+
+def _flaw_of_duplicate(status: Status, original: Status | None) -> str:
+    """We never ask for it, so only what a campaign found may end so."""
+    if not status.submitted_by.startswith("campaign "):
+        return "was submitted to be minimized in full, and ended as a duplicate"
+    if status.result is not None or status.trace is None:
+        return "is a duplicate, and has a result or no trace"
+    if not (original and original.state == "done" and original.result):
+        return f"is a duplicate of {status.duplicate_of}, which has no result"
+    return "" if original.target == status.target else "is a duplicate of another target's failure"
 
 
 def _flaw(status: Status, planted: Planted | None, result: Result | None) -> str:

@@ -216,6 +216,8 @@ DOCTORED: dict[str, list[Events]] = {
         ending(replace(DONE, target=FLOOD_TARGET)) | {"planted": Planted("label", (3,), True)},
         ending(RUNNING),
         ending(replace(DONE, state="failed")),
+        ending(replace(DONE, state="duplicate", result=None, duplicate_of="job")),
+        ending(replace(DONE, state="duplicate", result=None, submitted_by="campaign 1")),
         ending(replace(DONE, state="cancelled")),
         {"planted": Planted("label", (3,), is_certain=True)},
         {"planted": Planted("label", (3, 4), is_certain=False)},

@@ -126,7 +126,7 @@ def test_a_controller_that_fails_to_start_is_shown_with_its_log(tmp_path: Path) 
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM])
-def test_an_interrupt_leaves_no_traceback_and_no_partial_trace(tmp_path: Path, ending: int) -> None:
+def test_an_interrupted_fuzzer_keeps_its_trace(tmp_path: Path, ending: int) -> None:
     command = [WINNOW, "fuzz", str(KESTREL), "-t", "ring:4", "-o", str(tmp_path / "run.trace")]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         while not any(tmp_path.iterdir()):
@@ -137,7 +137,13 @@ def test_an_interrupt_leaves_no_traceback_and_no_partial_trace(tmp_path: Path, e
         _, errors = process.communicate()
     assert process.returncode == 130
     assert "Traceback" not in errors
-    assert not any(tmp_path.iterdir())
+    assert [path.name for path in tmp_path.iterdir()] == ["run.trace"]
+    assert read_trace(tmp_path / "run.trace").summary.violation is None
+
+
+def test_the_fuzzer_stops_on_time() -> None:
+    result = as_json("fuzz", KESTREL, "-t", "ring:4", "--seconds", "0")
+    assert (result["inputs"], result["violation"]) == (0, None)
 
 
 @pytest.mark.parametrize("error", [KeyError("oops"), EOFError(), BrokenPipeError()], ids=repr)

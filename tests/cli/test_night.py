@@ -3,10 +3,13 @@
 import asyncio
 import json
 import shutil
+import signal
+import subprocess
 import threading
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from subprocess import PIPE
 from typing import Any
 from xml.etree import ElementTree
 
@@ -14,9 +17,10 @@ import httpx
 import pytest
 
 from bench.farm.rig import wait_until
-from tests.cli.test_commands import KESTREL, as_json, winnow
+from tests.cli.test_commands import KESTREL, WINNOW, as_json, winnow
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm
+from winnow.night.book import Book, unpack
 
 # Broken by any one link or switch that is down at a settle. XML cannot hold its words as such.
 INVARIANT = """
@@ -87,11 +91,45 @@ def test_a_night_ends_with_its_bugs_listed_drawn_and_announced(
     metrics = [httpx.get(f"{url}/metrics", headers=headers).text for url in farm.config().urls]
     assert any("winnow_reproduction_ratio NaN" not in text for text in metrics)
 
+    failed = [job for job in as_json("status")["jobs"] if job["result"]]
+    twin = as_json("submit", failed[0]["trace"][:12], "--allow-duplicate")["job"]
+    settled = as_json("status", twin, "--wait")
+    assert (settled["state"], settled["result"]) == ("duplicate", None)
+    assert settled["replays"] <= 4
+    assert sum(bug["failures"] for bug in as_json("bugs")["bugs"] if bug["shape"]) == 4
+    page = httpx.get(f"{farm.config().urls[0]}/jobs/{night['job']}", headers=headers, timeout=60)
+    assert "Which fault went in at which moment" in page.text
+
     jobs = len(as_json("status")["jobs"])
     again = winnow(*command)
     assert (again.returncode, again.stderr, len(as_json("status")["jobs"])) == (1, "", jobs)
 
-    cut_short = as_json("night", KESTREL, "-t", "ring:4", "--count", "5", "--hours", "0", status=3)
-    assert (cut_short["unfinished"], cut_short["bugs"]) == (5, [])
+    sound = ("night", str(KESTREL), "-t", "ring:4", "--count", "1", "--events", "300", "--hours")
+    cut_short = as_json(*sound, "0", status=3)
+    assert (cut_short["runs"], cut_short["bugs"]) == (0, [])
+    retried = as_json(*sound, "1")
+    assert (retried["clean"], retried["coverage"]["situations"] > 0) == (1, True)
     logs = [farm.log_of(node.name) for node in farm.nodes() if node.role == "coordinator"]
     assert not any(hook[0] in log.read_text() for log in logs), "its URL may be a secret"
+
+
+def test_on_one_machine_it_goes_on_past_each_bug_and_remembers_them(tmp_path: Path) -> None:
+    target, folder = fragile_target(tmp_path / "target"), tmp_path / "night"
+    command = [WINNOW, "fuzz", str(target), "-t", "ring:4", "--keep-going", "-o", str(folder)]
+    with subprocess.Popen(
+        [*command, "--weight", "switch-down=0", "-j2", "--json"],
+        stdout=PIPE,
+        stderr=PIPE,
+        text=True,
+    ) as night:
+        assert night.stderr is not None
+        for line in night.stderr:
+            if "is a duplicate of" in line:
+                break
+        night.send_signal(signal.SIGINT)
+        result = json.loads(night.communicate()[0])
+    assert night.returncode == 1
+    bugs = [bug for bug in result["bugs"] if bug["shape"]]
+    assert bugs and all(as_json("verify", bug["trace"])["inputs"] == 1 for bug in bugs)
+    assert result["coverage"]["failures"]["duplicate"] >= 1
+    assert unpack((folder / "book").read_bytes(), Book).triggers

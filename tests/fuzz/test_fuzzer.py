@@ -1,20 +1,24 @@
 """The fuzzer's choices, against a make-believe controller that always answers in the same way."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache
+from itertools import combinations
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
 
+from winnow.fuzz.drawing import DRAWERS
 from winnow.fuzz.fuzzer import Fuzzer
-from winnow.fuzz.mix import DEFAULT_WEIGHTS
+from winnow.fuzz.knowledge import Knowledge
+from winnow.fuzz.steering import Trigger, TriggerInput
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Fate, Input, Message, Record, StateChange
+from winnow.trace.events import Fate, Input, Message, Record, Settle, StateChange
 from winnow.trace.generators import generate
 from winnow.trace.kinds import FAULT_KINDS, RECOVERY_OF
-from winnow.trace.lines import Line
+from winnow.trace.lines import SETTLE, Line
 from winnow.trace.openflow_types import TYPE_NUMBERS
 from winnow.trace.scenario import format_line, load_scenario
 from winnow.trace.target import Peers, Target
@@ -47,18 +51,25 @@ def answers_to(line: Line, time_us: int) -> Iterator[Record]:
 
 
 def run(
-    seed: int, topology: Topology, target: Target = TARGET, count: int = 1500, mute: bool = False
+    seed: int,
+    topology: Topology,
+    target: Target = TARGET,
+    count: int = 1500,
+    answer: Callable[[Line, int], Iterable[Record]] = answers_to,
+    **how: Any,
 ) -> list[Burst]:
-    fuzzer = Fuzzer(seed, topology, target)
+    fuzzer = Fuzzer(seed, topology, target, **how)
     bursts: list[Burst] = []
-    seen: list[Record] = []
     for number in range(count):
-        bursts.append(fuzzer.burst(seen))
-        seen = []
+        bursts.append(fuzzer.next_burst())
+        seen: list[Record] = []
+        time_us = number * 1_000_000
         for line in bursts[-1][:-1]:
+            time_us += 5000
             numbered = replace(line, replica=0) if line.replica == "master" else line
-            seen.append(Input(number * 50_000, 0, numbered, master=0, changed=True))
-            seen += [] if mute else answers_to(line, number * 50_000)
+            seen.append(Input(time_us, 0, numbered, master=0, changed=True))
+            seen += answer(line, time_us)
+        fuzzer.learn([*seen, Settle(time_us + 200_000, SETTLE, time_us, master=0)])
     return bursts
 
 
@@ -69,11 +80,6 @@ def usual_run(spec: str, replicas: int = 3) -> list[Burst]:
 
 def lines_of(bursts: list[Burst]) -> list[Line]:
     return [line for burst in bursts for line in burst]
-
-
-def faults_of(bursts: list[Burst]) -> list[Line]:
-    lines = [line for line in lines_of(bursts) if line.selector is None]
-    return [replace(line, wait_s=0, after=None, within_s=None) for line in lines]
 
 
 def with_outages(bursts: list[Burst]) -> Iterator[tuple[Line, set[tuple[object, ...]]]]:
@@ -88,11 +94,9 @@ def with_outages(bursts: list[Burst]) -> Iterator[tuple[Line, set[tuple[object, 
             outages.remove((FAILURE_OF[line.do], *subject))
 
 
-def test_the_seed_fixes_the_faults_whatever_the_controller_does() -> None:
+def test_the_seed_and_the_controllers_answers_fix_the_inputs() -> None:
     ring = generate("ring:8")
-    assert run(1, ring, count=200) == run(1, ring, count=200)
-    assert faults_of(run(1, ring, count=200)) == faults_of(run(1, ring, count=200, mute=True))
-    assert faults_of(run(1, ring, count=200)) != faults_of(run(2, ring, count=200))
+    assert run(1, ring, count=200) == run(1, ring, count=200) != run(2, ring, count=200)
 
 
 @pytest.mark.parametrize("replicas", [1, 2, 3, 5])
@@ -119,19 +123,21 @@ def test_a_majority_and_every_channel_are_up_at_each_settle(replicas: int) -> No
 def test_every_kind_of_fault_comes_and_most_overlap_with_another() -> None:
     bursts = usual_run("fat-tree:100")
     assert {line.do for line in lines_of(bursts)} >= {
-        *DEFAULT_WEIGHTS,
-        *(RECOVERY_OF.get(kind, kind) for kind in DEFAULT_WEIGHTS),
+        *("hold", "drop", "release", *DRAWERS),
+        *(RECOVERY_OF.get(kind, kind) for kind in DRAWERS),
     }
     overlaps = [bool(outages) for line, outages in with_outages(bursts) if line.do in FAULT_KINDS]
     assert sum(overlaps) > len(overlaps) / 2
 
 
-def test_a_few_links_take_many_of_the_failures() -> None:
-    lines = lines_of(usual_run("fat-tree:400")[:300])
-    failures = Counter((line.a, line.b) for line in lines if line.do == "link-down")
-    busiest = sum(count for _, count in failures.most_common(15))  # a hundredth of the links
-    assert busiest > 0.3 * failures.total()
-    assert len(failures) > 60
+def test_links_fail_on_the_routes_that_the_tables_give() -> None:
+    topology = generate("leaf-spine:400")
+    leaves = {host.name: host.switch for host in topology.hosts}
+    fuzzer = Fuzzer(1, topology, replace(TARGET, fuzz_weights={"host-move": 0}))
+    fuzzer.find_route = lambda sender, addressee: (leaves[sender], 3, leaves[addressee])
+    lines = [line for _ in range(600) for line in fuzzer.next_burst() if line.do == "link-down"]
+    in_use = [line for line in lines if line.a == 3 and line.b in leaves.values()]
+    assert len(lines) > len(in_use) > len(lines) / 2  # the links in use are one in fifty
 
 
 def test_a_weight_of_zero_switches_a_kind_off_and_a_large_one_makes_it_common() -> None:
@@ -153,14 +159,69 @@ def test_it_aims_only_at_what_the_controller_has_done() -> None:
     assert {hold.type for hold in holds} == {"PORT_STATUS", "FLOW_MOD", "PACKET_IN", None}
     assert {hold.contains for hold in holds} >= {"commit", "vote"}
     assert any(line.after and line.after.state == "leader" for line in lines)
-    unaimed = lines_of(run(1, generate("ring:8"), mute=True))
+    unaimed = lines_of(run(1, generate("ring:8"), answer=lambda *_: ()))
     assert not any(line.selector or line.within_s not in (None, TIME_TO_HEAR_S) for line in unaimed)
+
+
+class Lock:
+    """Says a new word for each input of a secret series, and starts again at any other."""
+
+    SERIES = ("link-down", "switch-down", "host-send", "channel-down", "switch-down", "link-down")
+    WORDS = (b"one", b"two", b"three", b"four", b"five", b"six")
+
+    def __init__(self) -> None:
+        self.opened = self._depth = 0
+
+    def answer(self, line: Line, time_us: int) -> Iterator[Record]:
+        self._depth = self._depth + 1 if line.do == self.SERIES[self._depth] else 0
+        if self._depth:
+            data = b'{"type": "%s"}' % self.WORDS[self._depth - 1]
+            yield Message(time_us + 1000, ~0, ~1, data, -1, Fate.DELIVERED)
+        if self._depth == len(self.SERIES):
+            self.opened, self._depth = self.opened + 1, 0
+
+
+SIMPLE = replace(TARGET, fuzz_weights={"hold": 0, "drop": 0})
+
+
+def test_feedback_climbs_a_series_that_chance_does_not_and_a_lesson_passes_it_on() -> None:
+    blind, learning, taught, knowledge = Lock(), Lock(), Lock(), Knowledge()
+    run(1, generate("mesh:6"), SIMPLE, 6000, blind.answer, uses_feedback=False)
+    run(1, generate("mesh:6"), SIMPLE, 6000, learning.answer, knowledge=knowledge)
+    assert learning.opened > 10 * max(blind.opened, 1)
+    run(2, generate("ring:9"), SIMPLE, 600, taught.answer, knowledge=knowledge.faded())
+    assert taught.opened
+
+
+def test_it_steers_round_a_trigger_and_still_does_its_parts() -> None:
+    def triggered(bursts: list[Burst]) -> int:
+        return sum(
+            earlier.do == "switch-up"
+            and line.do == "link-down"
+            and earlier.switch in (line.a, line.b)
+            for burst in bursts
+            for earlier, line in combinations(burst, 2)
+        )
+
+    inputs = (TriggerInput("switch-up", near=(0,)), TriggerInput("link-down", ends_burst=True))
+    steered = run(1, generate("ring:8"), triggers=[Trigger(inputs, share_let_through=0)])
+    assert triggered(steered) == 0
+    assert any({"switch-up", "link-down"} <= {line.do for line in burst} for burst in steered)
+    assert triggered(run(1, generate("ring:8"), triggers=[Trigger(inputs, 1)])) > 3
+
+
+def test_it_steers_round_a_count_that_builds_up_over_a_whole_run() -> None:
+    moves = tuple(TriggerInput("host-move", tuple(range(4 - at)), (), True) for at in range(5))
+    lines = lines_of(run(1, generate("ring:8"), triggers=[Trigger(moves, 0)]))
+    assert set(Counter(line.host for line in lines if line.do == "host-move").values()) == {4}
 
 
 def test_a_missed_aim_costs_little_more_than_the_reaction_takes() -> None:
     aimed = [line for line in lines_of(usual_run("ring:8")) if line.after and line.after.type]
     assert all(line.within_s for line in aimed)
-    assert max(line.within_s or 0 for line in aimed if line.within_s != TIME_TO_HEAR_S) < 0.01
+    patiences_s = sorted(line.within_s or 0 for line in aimed if line.within_s != TIME_TO_HEAR_S)
+    assert patiences_s[len(patiences_s) // 2] < 0.01  # the reaction takes 1 ms
+    assert patiences_s[-1] < 0.1
 
 
 def test_no_packet_in_and_no_piece_of_an_unframed_stream_is_dropped() -> None:
@@ -175,7 +236,7 @@ def test_drops_pile_up_only_as_far_as_the_target_allows() -> None:
         sum(line.do == "drop" for line in burst) for burst in run(1, generate("ring:8"), target)
     ]
     assert max(drops) == 4  # two pieces of news, each of which may travel two ways
-    harsh = run(1, generate("ring:8"), replace(target, fuzz_drops_per_burst=50), count=200)
+    harsh = run(1, generate("ring:8"), replace(target, fuzz_drops_per_burst=50))
     assert max(sum(line.do == "drop" for line in burst) for burst in harsh) > 20
 
 
@@ -191,12 +252,12 @@ def test_a_moved_hosts_announcement_is_never_put_at_risk(spec: str, replicas: in
         if line.do == "settle":
             unheard, unusable, replicas_were_disturbed = {}, set(places.values()), False
             trapped.clear()
-        elif line.selector:
-            trapped.add(line.selector.type)
         elif line.after and line.within_s == TIME_TO_HEAR_S and line.after.type == "FLOW_MOD":
             assert list(unheard.values()) == [line.after.switch]
             assert trapped <= {"FLOW_MOD"}
             unheard = {}
+        if line.selector:
+            trapped.add(line.selector.type)
         if FAILURE_OF.get(line.do, line.do) in REPLICA_FAULTS:
             assert not unheard
             replicas_were_disturbed = True

@@ -30,8 +30,8 @@ def _needing(*cause: int) -> Callable[[set[int]], Outcome]:
     return lambda kept: "reproduced" if kept.issuperset(cause) else "missed"
 
 
-def test_a_duplicate_costs_one_hit_and_one_miss_for_each_other_input() -> None:
-    assert _probe([FLAP], _needing(0, 2)) == (Conclusion("duplicate", 0), 2)
+def test_a_duplicate_costs_one_hit_and_two_misses() -> None:
+    assert _probe([FLAP], _needing(0, 2)) == (Conclusion("duplicate", 0), 3)
 
 
 def test_a_bug_that_needs_more_than_the_known_cause_is_no_duplicate() -> None:
@@ -47,7 +47,7 @@ def test_a_trace_that_fails_without_a_kind_that_the_known_cause_needs_is_novel()
 
 
 def test_failing_without_one_known_cause_is_not_enough_if_it_may_be_another() -> None:
-    causes = [FLAP, cause_made_of("host-move host h9", "host-move host h9")]
+    causes = [FLAP, cause_made_of("host-move host h9")]
     assert _probe(causes, _needing(0, 1))[0] == Conclusion("unexplained")
 
 
@@ -71,3 +71,15 @@ def test_a_trace_that_never_fails_in_a_probe_but_ends_as_a_known_cause_does_is_a
 
 def test_a_probe_ends_though_every_replay_is_inconclusive() -> None:
     assert _probe([FLAP], lambda _: "inconclusive") == (Conclusion("unexplained"), 5)
+
+
+def test_a_trace_that_has_the_known_cause_and_also_fails_without_it_is_no_duplicate() -> None:
+    def by_either(kept: set[int]) -> Outcome:
+        return "reproduced" if kept >= {0, 2} or kept >= {0, 1} else "missed"
+
+    assert _probe([FLAP], by_either)[0].finding == "fails-with-less"
+
+
+def test_an_inconclusive_replay_does_not_show_that_it_needs_the_cause() -> None:
+    found = _probe([FLAP], lambda kept: "reproduced" if kept == {0, 2} else "inconclusive")
+    assert found[0].finding == "alike"

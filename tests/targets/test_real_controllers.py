@@ -47,7 +47,8 @@ def record_the_idle_timeout_crash(out: Path) -> None:
     def lines(testbed: Testbed) -> Iterator[Line]:
         inputs = 0
         while inputs < NOISE_INPUTS:
-            burst = fuzzer.burst(testbed.recording.take_news())
+            fuzzer.learn(testbed.recording.take_news())
+            burst = fuzzer.next_burst()
             inputs += len(burst) - 1
             yield from burst
         yield from [Line("host-send", host=talker.name, to=others[0].name, wait_s=0.4)] * 20

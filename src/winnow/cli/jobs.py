@@ -1,6 +1,7 @@
 """The commands that talk to a farm: `submit`, `campaign`, `status`, `fetch` and `cancel`."""
 
 import random
+import re
 import time
 import uuid
 from collections.abc import Iterator
@@ -56,8 +57,14 @@ def at_the_farm(as_json: bool, key: str | None = None) -> Iterator["Client"]:
 
 @app.command(epilog=example("winnow submit failure.trace --key nightly-412"))
 def submit(
-    trace: Annotated[Path, typer.Argument(metavar="TRACE")],
+    trace: Annotated[
+        Path, typer.Argument(metavar="TRACE", help="A file, or the id of a trace on the farm.")
+    ],
     key: KeyOption = None,
+    allow_duplicate: Annotated[
+        bool,
+        typer.Option("--allow-duplicate", help="Do not minimize it if a known result explains it."),
+    ] = False,
     minimize: Annotated[bool, typer.Option(help="Whether to give the trace a job.")] = True,
     build: Annotated[
         str,
@@ -76,11 +83,15 @@ def submit(
     """
     from winnow.trace.file import parse_cover, read_trace_bytes
 
-    data = read_trace_bytes(trace)
+    if not trace.exists() and re.fullmatch("[0-9a-f]{6,64}", str(trace)):
+        with at_the_farm(as_json) as client:
+            data = client.fetch(str(trace))
+    else:
+        data = read_trace_bytes(trace)
     parse_cover(data, str(trace))
     key = key or uuid.uuid4().hex
     with at_the_farm(as_json, key) as client:
-        receipt = client.submit(data, key, minimize, build)
+        receipt = client.submit(data, key, minimize, build, allow_duplicate)
     text = f"Saved as trace {receipt.trace}."
     if receipt.job is not None:
         text += f"\nIts job is {receipt.job}; follow it with `winnow status {receipt.job} --wait`."
@@ -191,6 +202,9 @@ def describe(job: Job) -> str:
     if job.campaign is not None:
         what = f"campaign on {job.target}, seed {job.campaign.seed}"
         found = f"; see job {job.found_job}" if job.found_job else ""
+    elif job.night is not None:
+        done = (job.night.runs, "run"), (job.night.situations, "situation")
+        what, found = f"night of {job.target}, {', '.join(counted(*each) for each in done)}", ""
     elif job.replaying is not None:
         what, found = f"{counted(job.replaying.times, 'replay')} on {job.build or job.target}", ""
     else:

@@ -1,8 +1,10 @@
 """`winnow record` and `winnow fuzz`."""
 
+import math
 import secrets
 import signal
 import sys
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -19,6 +21,8 @@ from winnow.trace.events import Summary
 from winnow.trace.target import Target
 
 app = typer.Typer()
+
+_USUAL_EVENTS = 200_000
 
 TargetArgument = Annotated[
     Path, typer.Argument(metavar="TARGET", help="A target file, or a folder with a target.toml.")
@@ -98,6 +102,7 @@ def record(
     epilog=example(
         "winnow fuzz target.toml --topology fat-tree:20 --seed 1 --events 50000 -o run.trace",
         "winnow fuzz target.toml -t ring:8 --weight drop=0 --weight partition=5 -o run.trace",
+        "winnow fuzz target.toml -t fat-tree:400 --keep-going --seconds 3600 -o bugs",
     )
 )
 def fuzz(
@@ -108,8 +113,28 @@ def fuzz(
         typer.Option(min=-(2**63), max=2**63 - 1, metavar="N", help="Random, unless given."),
     ] = None,
     events: Annotated[
-        int, typer.Option(min=0, metavar="N", help="Stop after about this many events.")
-    ] = 200_000,
+        int | None,
+        typer.Option(
+            min=0,
+            metavar="N",
+            help="Stop a run after about this many events. Without --seconds, 200,000.",
+        ),
+    ] = None,
+    seconds: Annotated[
+        float | None, typer.Option(min=0, metavar="S", help="Stop after this long.")
+    ] = None,
+    keep_going: Annotated[
+        bool,
+        typer.Option(
+            "--keep-going", help="Go on past each bug, as a night does. -o then names a folder."
+        ),
+    ] = False,
+    jobs: Annotated[
+        int | None,
+        typer.Option(
+            "--jobs", "-j", min=1, metavar="N", help="Cores for --keep-going. Default: half."
+        ),
+    ] = None,
     out: OutOption = None,
     weight: WeightOption = None,
     env: EnvOption = None,
@@ -121,10 +146,14 @@ def fuzz(
     """Throw bursts of faults at a controller, and record what happens.
 
     It stops at the first violation, and then exits with 1. If it could not tell, it exits with 4.
+    Ctrl-C ends the run after the burst that is under way, and keeps its trace.
 
-    The kinds of fault are link-down, switch-down, controller-crash, controller-pause, partition,
-    channel-down, hold, drop, host-move, host-send and run.
+    With --keep-going it makes run after run, minimizes each new failure, and steers round the bugs
+    that it knows. It keeps them, and what it has learned, in a folder for the next time.
+
+    docs/fuzzing.md lists the kinds of fault, such as link-down, partition, hold and drop.
     """
+    began_s = time.monotonic()
     from winnow.fuzz import campaign
     from winnow.testbed.options import Options
     from winnow.trace.topology_file import load_topology
@@ -134,11 +163,28 @@ def fuzz(
     if seed is None:
         seed = secrets.randbelow(10**9)
     install_aloud(target)
+    if keep_going:
+        from winnow.cli import keep_going as night
+
+        folder, events = out or Path("winnow-night"), _USUAL_EVENTS if events is None else events
+        with _noting_interrupts() as is_interrupted:
+            night.keep_going(
+                target, topology_spec, seed, events, seconds, folder, jobs, is_interrupted, as_json
+            )
+    if events is None:
+        events = _USUAL_EVENTS if seconds is None else sys.maxsize
+    end_s = began_s + (math.inf if seconds is None else seconds)
     note(f"Fuzzing {target.name} on {topology_spec} with seed {seed}.")
-    with _ending_cleanly(), _progress(events) as on_burst:
+    with _noting_interrupts() as is_interrupted, _progress() as show:
+
+        def on_burst(count: int) -> bool:
+            now_s = time.monotonic()
+            show(max(count / max(events, 1), (now_s - began_s) / max(end_s - began_s, 0.001)))
+            return now_s < end_s and not is_interrupted()
+
         options = Options(switch_processes)
         summary = campaign.fuzz(target, topology, seed, events, out, options, on_burst)
-    _finish_run(summary, out, as_json, seed=seed)
+    _finish_run(summary, out, as_json, is_interrupted(), seed=seed)
 
 
 def with_speed(target: Target, speed: float | None) -> Target:
@@ -202,24 +248,34 @@ def install_aloud(target: Target) -> None:
 
 
 @contextmanager
-def _progress(events: int) -> Iterator[Callable[[int], bool]]:
-    """Drawn between bursts, since a thread of its own would disturb their timing."""
-    with typer.progressbar(
-        length=events,
-        label="events",
-        show_pos=True,
-        file=sys.stderr,
-        hidden=not sys.stderr.isatty(),
-    ) as bar:
+def _noting_interrupts() -> Iterator[Callable[[], bool]]:
+    """The first Ctrl-C or SIGTERM only asks for an end. The second is one."""
+    signals = signal.SIGINT, signal.SIGTERM
+    interrupts: list[int] = []
 
-        def on_burst(count: int) -> bool:
-            bar.update(count - bar.pos)
-            return True
+    def take(number: int, _frame: object) -> None:
+        if interrupts:
+            raise KeyboardInterrupt
+        interrupts.append(number)
 
-        yield on_burst
+    earlier = [signal.signal(number, take) for number in signals]
+    try:
+        yield lambda: bool(interrupts)
+    finally:
+        for number, handler in zip(signals, earlier, strict=True):
+            signal.signal(number, handler)
 
 
-def _finish_run(summary: Summary, out: Path | None, as_json: bool, **more: object) -> NoReturn:
+@contextmanager
+def _progress() -> Iterator[Callable[[float], None]]:
+    """Takes the part that is done. Drawn between bursts: a thread would disturb their timing."""
+    with typer.progressbar(length=1000, file=sys.stderr, hidden=not sys.stderr.isatty()) as bar:
+        yield lambda part: bar.update(int(1000 * min(part, 1)) - bar.pos)
+
+
+def _finish_run(
+    summary: Summary, out: Path | None, as_json: bool, was_interrupted: bool = False, **more: object
+) -> NoReturn:
     for warning in warning_lines(summary):
         note(warning)
     saved = f"The trace is in {out}." if out else "No trace was kept (-o names a file for it)."
@@ -231,4 +287,5 @@ def _finish_run(summary: Summary, out: Path | None, as_json: bool, **more: objec
     ]
     result = {**summary_fields(summary), "trace": out and str(out), **more}
     status = Status.NOT_CERTIFIED if summary.unjudged else Status.DONE
+    status = Status.INTERRUPTED if was_interrupted else status
     finish("\n".join(lines), result, as_json, Status.VIOLATION if summary.violation else status)

@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm import ids
-from winnow.farm.jobs import Job
+from winnow.farm.jobs import NIGHTS, Job
 from winnow.farm.shared_read import SharedRead
 from winnow.farm.store.interface import (
     EMPTY,
@@ -32,12 +32,13 @@ MEMORY_KIB = 32 * 1024
 _SCHEMA = """
 CREATE TABLE jobs (
     job TEXT PRIMARY KEY, first INTEGER, last INTEGER,
-    state TEXT, kind TEXT, job_group TEXT, trace TEXT, record BLOB
+    state TEXT, kind TEXT, job_group TEXT, trace TEXT, part_of TEXT, record BLOB
 );
 CREATE INDEX by_age ON jobs (first);
 CREATE INDEX by_state ON jobs (state, first);
 CREATE INDEX by_group ON jobs (job_group, first);
 CREATE INDEX by_trace ON jobs (trace);
+CREATE INDEX by_night ON jobs (part_of, last);
 """
 
 _decoder = msgspec.json.Decoder(Job)
@@ -112,7 +113,7 @@ class Catalog:
     def records(
         self, filters: dict[str, str], before: str | None, limit: int
     ) -> list[tuple[str, bytes]]:
-        """Ids and JSON, newest first. A filter's key is `state`, `kind`, `job_group` or `trace`."""
+        """Ids and JSON, newest first. A filter's key is a column, such as `state`."""
         conditions = [f"{column} = ?" for column in filters]
         values: list[str | int] = list(filters.values())
         if before is not None:
@@ -131,6 +132,27 @@ class Catalog:
                 yield run
             elif run.submitted_unix_s < since_unix_s - LONGEST_RUN_S:
                 return
+
+    def parts_of(self, night: str, after: int = EMPTY) -> list[tuple[Job, int]]:
+        """A night's jobs that last changed after that version, in order, each with its own.
+
+        It goes only as far as we have read, so no later call finds one that this has passed over.
+        """
+        query = """SELECT record, last FROM jobs
+            WHERE part_of = ? AND last > ? AND last <= ? ORDER BY last"""
+        rows = self._database.execute(query, [night, after, self.read_up_to])
+        return [(_decoder.decode(record), version) for record, version in rows]
+
+    def ids_in(self, night: str, kind: str) -> list[str]:
+        query = "SELECT job FROM jobs WHERE part_of = ? AND kind = ?"
+        return [job for (job,) in self._database.execute(query, [night, kind])]
+
+    def nights(self) -> Iterator[Job]:
+        """Newest first."""
+        query = "SELECT record FROM jobs WHERE job_group = ? ORDER BY first DESC"
+        return (
+            _decoder.decode(each) for (each,) in self._database.execute(query, [NIGHTS]).fetchall()
+        )
 
     def count_by_state(self) -> dict[str, int]:
         return dict(self._database.execute("SELECT state, count(*) FROM jobs GROUP BY state"))
@@ -201,10 +223,20 @@ class Catalog:
 
     def _take(self, job: Job, record: bytes, version: int) -> None:
         is_news = self._database.execute(
-            """INSERT INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (job) DO UPDATE
+            """INSERT INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (job) DO UPDATE
             SET last = excluded.last, state = excluded.state, trace = excluded.trace,
                 record = excluded.record WHERE excluded.last > last""",
-            [job.job, version, version, job.state, job.kind, job.group, job.trace, record],
+            [
+                job.job,
+                version,
+                version,
+                job.state,
+                job.kind,
+                job.group,
+                job.trace,
+                job.part_of,
+                record,
+            ],
         ).rowcount
         if not is_news:
             return

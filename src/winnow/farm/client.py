@@ -25,6 +25,8 @@ from winnow.farm.api.shapes import (
     FarmView,
     FileName,
     JobPage,
+    NightReport,
+    NightRequest,
     Problem,
 )
 from winnow.farm.history import History
@@ -120,17 +122,31 @@ class Client:
         return cls(urls, token, os.environ.get("WINNOW_CA_FILE") or None)
 
     def submit(
-        self, trace: bytes, key: str | None = None, minimize: bool = True, build: str = ""
+        self,
+        trace: bytes,
+        key: str | None = None,
+        minimize: bool = True,
+        build: str = "",
+        may_be_duplicate: bool = False,
     ) -> Receipt:
         """`build` is a label, in place of the one that the trace has."""
         self.send_bundle(_bundle_named_in(trace))
         query = {"key": key or uuid.uuid4().hex, "minimize": str(minimize).lower(), "build": build}
+        query["may_be_duplicate"] = str(may_be_duplicate).lower()
         return _decode(self._request("POST", "/v1/traces", query, trace), Receipt)
 
     def start_campaign(self, request: CampaignRequest, key: str | None = None) -> list[str]:
         self.send_bundle(request.target.bundle)
         query, body = {"key": key or uuid.uuid4().hex}, msgspec.json.encode(request)
         return _decode(self._request("POST", "/v1/campaigns", query, body), CampaignReceipt).jobs
+
+    def start_night(self, request: NightRequest, key: str | None = None) -> Job:
+        self.send_bundle(request.target.bundle)
+        query, body = {"key": key or uuid.uuid4().hex}, msgspec.json.encode(request)
+        return _decode(self._request("POST", "/v1/nights", query, body), Job)
+
+    def night(self, job: str) -> NightReport:
+        return _decode(self._request("GET", f"/v1/nights/{_segment(job)}"), NightReport)
 
     def store_build(self, target: Target, use: BuildUse, key: str | None = None) -> StoredBuild:
         self.send_bundle(target.bundle)

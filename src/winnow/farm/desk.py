@@ -65,7 +65,13 @@ class Desk:
         self._examining = asyncio.Semaphore(EXAMINE_AT_ONCE)
 
     async def submit(
-        self, data: bytes, key: str, minimize: bool, by: str, label: str = ""
+        self,
+        data: bytes,
+        key: str,
+        minimize: bool,
+        by: str,
+        label: str = "",
+        may_be_duplicate: bool = False,
     ) -> Receipt:
         """The caller has seen to it that storage is writable. `label` replaces the trace's own."""
         cover, trace, build = await self._examine(data)
@@ -73,6 +79,7 @@ class Desk:
         build = replace(build, label=label or build.label)
         job = _minimization(cover, trace, build, job_id_for(key), by) if minimize else None
         if job is not None:
+            job = replace(job, may_be_duplicate=may_be_duplicate)
             await self._catalog.refresh()
             _require_same(self._catalog.get(job.job) or job, job)
         await self._put(data)
@@ -85,6 +92,9 @@ class Desk:
         by = f"campaign {campaign}"
         # No client's key holds a line break.
         job = _minimization(cover, trace, build, job_id_for(f"found\n{trace}"), by)
+        await self._catalog.refresh()
+        run = self._catalog.get(campaign)
+        job = replace(job, may_be_duplicate=True, part_of=run.part_of if run else None)
         return await self._acknowledge(data, cover, trace, job, by)
 
     async def start_campaign(

@@ -13,8 +13,8 @@ from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation
 
-Kind = Literal["minimize", "campaign", "replay"]
-State = Literal["queued", "running", "done", "not-certified", "failed", "cancelled"]
+Kind = Literal["minimize", "campaign", "replay", "night"]
+State = Literal["queued", "running", "done", "duplicate", "not-certified", "failed", "cancelled"]
 # A group's share is divided among its lanes. All its jobs are ordinary unless some have to wait.
 Lane = Literal["ordinary", "probing", "front"]
 Line = Literal["unprobed", "novel", "unexplained", "alike", "duplicate", "set-aside"]
@@ -25,6 +25,11 @@ OPEN_STATES = ("queued", "running")
 CAMPAIGNS = "campaigns"
 # So do the jobs that only replay, such as those that check a fix.
 REPLAYS = "replays"
+# A night needs no worker itself: it starts campaigns.
+NIGHTS = "nights"
+
+# Why a night's campaign was cancelled, if all went well.
+NIGHT_IS_OVER = "its night has no more time for it"
 
 _WAITS: dict[Line, str] = {
     "unprobed": "it waits for a place among the active jobs",
@@ -51,6 +56,28 @@ class Campaign(Struct, frozen=True):
     plan: str  # the blob that holds its CampaignPlan
     seed: int
     events: int
+    topology: str = ""  # in a night, the name that its book has for the plan's topology
+
+
+class Night(Struct, frozen=True, kw_only=True):
+    """What a job of the kind `night` was asked to do, and how far it has come."""
+
+    plans: dict[str, str]  # a CampaignPlan's blob, by the name of its topology; the main one first
+    seed: int
+    events: int  # of one run, at most
+    most_campaigns: int | None = None
+    fuzz_until_unix_s: float
+    until_unix_s: float
+    kinds: tuple[str, ...] = ()  # the faults that the target allows
+    states: tuple[str, ...] = ()  # that it declares
+    book: str  # the blob of its night.book.Book
+    earlier_book: str | None = None  # workers may still be fetching it
+    booked_up_to: int = 0  # the book has every job of the night that ended by this ledger version
+    # From the book, for those who only ask for the job.
+    runs: int = 0
+    faults: int = 0
+    situations: int = 0
+    failures: int = 0  # that have been settled
 
 
 class Replaying(Struct, frozen=True):
@@ -70,7 +97,7 @@ class Ranking(Struct, frozen=True):
 
 
 class Job(Struct, frozen=True, kw_only=True):
-    """A minimization, one run of a campaign, or some replays. Each change gets a new `version`."""
+    """A minimization, a campaign, some replays or a night. Each change gets a new `version`."""
 
     job: str
     kind: Kind
@@ -98,6 +125,11 @@ class Job(Struct, frozen=True, kw_only=True):
     campaign: Campaign | None = None
     replaying: Replaying | None = None
     found_job: str | None = None  # the minimization of what a campaign found
+    night: Night | None = None
+    part_of: str | None = None  # the night, of a campaign or of what it found
+    lesson: str | None = None  # the blob of what a night's campaign learned, until it is booked
+    may_be_duplicate: bool = False  # whether a probe may settle it, with no search of its own
+    duplicate_of: str | None = None  # the job whose result explains it
     submitted_by: str
     submitted_unix_s: float
     started_unix_s: float | None = None
@@ -121,6 +153,8 @@ class Job(Struct, frozen=True, kw_only=True):
         why = f": {self.ranking.why}" if self.ranking else ""
         if not self.is_open or self.kind != "minimize":
             return ""
+        if self.owner is None and self.may_be_duplicate:
+            return "it waits for a probe, or for the results of its look-alikes" + why
         if self.owner is None:
             return _WAITS[self.ranking.line if self.ranking else "unprobed"] + why
         if self.lane == "probing":
@@ -132,6 +166,8 @@ class Job(Struct, frozen=True, kw_only=True):
     def file(self) -> str:
         """The id of its best result yet; or, for a campaign, of the failing trace."""
         blob = self.trace if self.kind == "campaign" else self.result
+        if self.state == "duplicate":
+            raise NotFoundError(f"job {self.job} has no result: {self.reason}")
         if blob is None:
             why = "yet" if self.is_open else f"({self.state}: {self.reason})"
             raise NotFoundError(f"job {self.job} has no result {why}")

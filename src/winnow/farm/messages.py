@@ -107,6 +107,9 @@ class Audit(_Tagged, frozen=True):
 
 class Fuzz(_Tagged, frozen=True):
     campaign: Campaign
+    # For a shift of a night, which has many runs: the night's book, and how long it lasts.
+    book: str | None = None
+    seconds: float = 0.0
 
 
 Work = Survey | Replay | Assemble | Audit | Fuzz
@@ -162,6 +165,7 @@ class Fuzzed(_Tagged, frozen=True):
     events: int
     invariant: str | None = None
     receipt: Receipt | None = None
+    lesson: BlobId | None = None  # of a shift
     unjudged: str = ""  # why the lack of a violation proves nothing, if it does not
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from winnow.farm.jobs import Job
+from winnow.farm.jobs import NIGHT_IS_OVER, Job
 
 MOST_REASONS = 5
 
@@ -44,7 +44,7 @@ def tally_runs(runs: Iterable[Job]) -> RunTally:
             counts["open"] += 1
         elif run.state == "done":
             counts["clean" if run.invariant is None else "failing"] += 1
-        else:
+        elif run.reason != NIGHT_IS_OVER:
             counts["unjudged"] += 1
             # A reason ends with the controller's log, whose last line is the part that repeats.
             last_line = run.reason.strip().rpartition("\n")[2]

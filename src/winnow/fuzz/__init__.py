@@ -1,1 +1,1 @@
-"""Chooses inputs. No I/O."""
+"""Chooses inputs, and learns from what they make the controller do. Start at fuzzer.py."""

@@ -1,139 +1,138 @@
 """Where faults fall.
 
 On a large network, a link that is picked blindly seldom carries traffic, and two such picks are
-never related. So most picks come from the shortest paths between hosts, a few places are far busier
-than the rest, and the faults of one burst tend to lie next to each other.
+never related. So the faults of one sketch fall in one *scene*: a few spots along the route that the
+switches' tables give between two hosts just now.
+
+    h1 - 9 - 5 - 1 - 7 - 12 - h3       spot 0: switch 5, link 5-1, host h3
+             |                         spot 1: switch 1, link 1-7, host h1    one hop further
+             2                         spot 2: switch 2, link 2-5             the detour
+                                       spot 3: switch 12, link 12-7, host h3  the edge
+
+Spot 4 is anywhere on the route as it is when the spot is first used, which may be the mended one.
+Spot 5 belongs to another scene.
 """
 
-import itertools
 import random
-from collections.abc import Sequence
-from typing import Generic, TypeVar
+from collections.abc import Callable, Sequence
+from itertools import pairwise
+from typing import NamedTuple
 
 from winnow.trace.topology import EdgePort, Topology
 
-LinkEnds = tuple[int, int]  # the lower switch first
-Place = TypeVar("Place")
+SPOTS = 6
 
-_BUSY_COUNT = 4
+# The switches that a frame from one host to another enters, in order.
+RouteFinder = Callable[[str, str], Sequence[int]]
+
+_BUSY_HOSTS = 3  # they stay for the whole run, so that their history grows long
 _BUSY_SHARE = 0.5
-_CARRYING_SHARE = 0.4
-_NEARBY_SHARE = 0.5
-_SAMPLED_SENDERS = 16
+_BLIND_SHARE = 0.1  # what carries no traffic today is tomorrow's detour
 
 
-class _Pool(Generic[Place]):
-    def __init__(self, chance: random.Random, places: Sequence[Place]) -> None:
-        self._chance = chance
-        self._places = places
-        self._carrying = places
-        self._busy: list[Place] = []
-
-    def refresh(self, carrying: Sequence[Place]) -> None:
-        """`carrying` names a place once for each path that crosses it."""
-        self._carrying = carrying or self._places
-        if self._busy:
-            # The busiest place stays for the whole run, so that its history grows long.
-            del self._busy[self._chance.randrange(1, _BUSY_COUNT)]
-        while self._places and len(self._busy) < _BUSY_COUNT:
-            self._busy.append(self._chance.choice(self._carrying))
-
-    def pick(self) -> Place:
-        draw = self._chance.random()
-        if draw < _BUSY_SHARE:
-            return self._chance.choices(self._busy, weights=range(_BUSY_COUNT, 0, -1))[0]
-        is_carrying = draw < _BUSY_SHARE + _CARRYING_SHARE
-        return self._chance.choice(self._carrying if is_carrying else self._places)
+class Spot(NamedTuple):
+    switch: int
+    neighbour: int | None  # at the other end of its link
+    host: str | None
 
 
 class Terrain:
-    """Picks links, switches and hosts. `near` is a switch that the burst has already touched."""
-
-    def __init__(self, chance: random.Random, topology: Topology) -> None:
-        self._chance = chance
+    def __init__(self, chance: random.Random, topology: Topology, find_route: RouteFinder) -> None:
+        self.chance = chance
         self.places = {host.name: EdgePort(host.switch, host.port) for host in topology.hosts}
+        self.former_places: dict[str, EdgePort] = {}
         spare_ports = [EdgePort(spare.switch, spare.port) for spare in topology.spare_ports]
         self.edge_ports = list(dict.fromkeys([*self.places.values(), *spare_ports]))
+        self._find_route = find_route
+        self._switches = topology.switches
         self._tenants = {host.name: host.tenant for host in topology.hosts}
         self._neighbours: dict[int, list[int]] = {switch: [] for switch in topology.switches}
         for link in topology.links:
             self._neighbours[link.a].append(link.b)
             self._neighbours[link.b].append(link.a)
-        self._links = _Pool(chance, [_ends(link.a, link.b) for link in topology.links])
-        self._switches = _Pool(chance, topology.switches)
-        self._hosts = _Pool(chance, list(self.places))
-        self._carrying_at: dict[int, list[int]] = {}
+        self._busy = chance.sample(list(self.places), min(len(self.places), _BUSY_HOSTS))
 
-    def survey(self) -> None:
-        """Works out afresh where traffic flows, since hosts move, and shifts the busy places."""
-        paths = self._sample_paths()
-        links = [_ends(*hop) for path in paths for hop in itertools.pairwise(path)]
-        self._carrying_at = {}
-        for a, b in links:
-            self._carrying_at.setdefault(a, []).append(b)
-            self._carrying_at.setdefault(b, []).append(a)
-        self._links.refresh(links)
-        self._switches.refresh([switch for path in paths for switch in path])
-        self._hosts.refresh(())
+    def move(self, host: str, place: EdgePort) -> None:
+        self.former_places[host], self.places[host] = self.places[host], place
 
-    def pick_link(self, near: int | None) -> LinkEnds:
-        if near is not None and self._neighbours[near] and self._stays_near():
-            return _ends(near, self._pick_neighbour(near))
-        return self._links.pick()
+    def pick_host(self) -> str | None:
+        hosts = self._busy if self.chance.random() < _BUSY_SHARE else list(self.places)
+        return self.chance.choice(hosts) if hosts else None
 
-    def pick_switch(self, near: int | None) -> int:
-        if near is not None and self._stays_near():
-            is_itself = not self._neighbours[near] or self._chance.random() < 0.6
-            return near if is_itself else self._pick_neighbour(near)
-        return self._switches.pick()
+    def pick_fellow(self, host: str | None) -> str | None:
+        """Another host, mostly of the same tenant."""
+        others = [name for name in self.places if name != host]
+        fellows = [name for name in others if self._tenants[name] == self._tenants.get(host or "")]
+        hosts = fellows if fellows and self.chance.random() < 0.9 else others
+        return self.chance.choice(hosts) if hosts else None
 
-    def pick_host(self, near: int | None) -> str:
-        there = [name for name, place in self.places.items() if place.switch == near]
-        return self._chance.choice(there) if there and self._stays_near() else self._hosts.pick()
+    def pick_neighbour(self, switch: int, but_for: Sequence[int | None] = ()) -> int | None:
+        neighbours = self._neighbours[switch]
+        others = [each for each in neighbours if each not in but_for] or neighbours
+        return self.chance.choice(others) if others else None
 
-    def pick_addressee(self, sender: str) -> str:
-        others = [name for name in self.places if name != sender]
-        fellows = [name for name in others if self._tenants[name] == self._tenants[sender]]
-        return self._chance.choice(fellows if fellows and self._chance.random() < 0.8 else others)
+    def route(self, sender: str | None, addressee: str | None) -> list[int]:
+        """Never empty. Each switch in it is linked to the next."""
+        if sender is None or addressee is None or self.chance.random() < _BLIND_SHARE:
+            return [self.chance.choice(self._switches)]
+        route, end = list(self._find_route(sender, addressee)), self.places[addressee].switch
+        is_linked = all(b in self._neighbours[a] for a, b in pairwise(route))
+        # A controller that floods, or sets routes up on demand, has none in its tables.
+        is_whole = bool(route) and route[-1] == end and is_linked
+        return route if is_whole else self._shortest_route(self.places[sender].switch, end)
 
-    def _stays_near(self) -> bool:
-        return self._chance.random() < _NEARBY_SHARE
-
-    def _pick_neighbour(self, switch: int) -> int:
-        carrying = self._carrying_at.get(switch)
-        is_carrying = self._chance.random() < 0.7
-        return self._chance.choice(
-            carrying if carrying and is_carrying else self._neighbours[switch]
-        )
-
-    def _sample_paths(self) -> list[list[int]]:
-        names = list(self.places)
-        paths = []
-        for sender in self._chance.sample(names, min(len(names), _SAMPLED_SENDERS)):
-            distances = self._distances_from(self.places[sender].switch)
-            fellows = [name for name in names if self._tenants[name] == self._tenants[sender]]
-            for name in self._chance.sample(fellows, min(len(fellows), _SAMPLED_SENDERS)):
-                if name != sender and self.places[name].switch in distances:
-                    paths.append(self._descend(self.places[name].switch, distances))
-        return paths
-
-    def _distances_from(self, start: int) -> dict[int, int]:
-        distances = {start: 0}
-        queue = [start]
+    def _shortest_route(self, start: int, end: int) -> list[int]:
+        distances, queue = {end: 0}, [end]
         for switch in queue:
             for neighbour in self._neighbours[switch]:
                 if neighbour not in distances:
                     distances[neighbour] = distances[switch] + 1
                     queue.append(neighbour)
-        return distances
-
-    def _descend(self, start: int, distances: dict[int, int]) -> list[int]:
-        path = [start]
-        while distance := distances[path[-1]]:
-            closer = [hop for hop in self._neighbours[path[-1]] if distances[hop] < distance]
-            path.append(self._chance.choice(closer))
-        return path
+        route = [start]
+        while distance := distances.get(route[-1]):
+            closer = [hop for hop in self._neighbours[route[-1]] if distances[hop] < distance]
+            route.append(self.chance.choice(closer))
+        return route
 
 
-def _ends(a: int, b: int) -> LinkEnds:
-    return min(a, b), max(a, b)
+class Scene:
+    def __init__(self, terrain: Terrain) -> None:
+        self._terrain = terrain
+        self._host = terrain.pick_host()
+        self._fellow = terrain.pick_fellow(self._host)
+        route = terrain.route(self._fellow, self._host)
+        hop = terrain.chance.randrange(len(route))
+        first = self._spot_on(route, hop, self._host)
+        further = first.switch if first.neighbour is None else first.neighbour
+        beyond = next(iter(route[hop + 2 :]), terrain.pick_neighbour(further, [first.switch]))
+        detour = terrain.pick_neighbour(first.switch, [*route, first.neighbour])
+        self._spots = {
+            0: first,
+            1: Spot(further, beyond, self._fellow or self._host),
+            2: first if detour is None else Spot(detour, first.switch, terrain.pick_host()),
+            3: self._spot_on(route, len(route) - 1, self._host),
+        }
+
+    @property
+    def switches(self) -> list[int]:
+        return [spot.switch for spot in self._spots.values()]
+
+    def spot(self, number: int) -> Spot:
+        number %= SPOTS
+        if number == 4 and number not in self._spots:
+            route = self._terrain.route(self._fellow, self._host)
+            hop = self._terrain.chance.randrange(len(route))
+            self._spots[number] = self._spot_on(route, hop, self._host)
+        elif number not in self._spots:
+            self._spots[number] = Scene(self._terrain).spot(0)
+        return self._spots[number]
+
+    def follow_move(self, number: int, host: str, switch: int) -> None:
+        """The spot goes with its host, so that the next fault there meets the new route."""
+        self._spots[number % SPOTS] = self._spot_on([switch], 0, host)
+
+    def _spot_on(self, route: list[int], hop: int, host: str | None) -> Spot:
+        along = route[hop + 1 : hop + 2] or route[max(hop - 1, 0) : hop]
+        return Spot(
+            route[hop], along[0] if along else self._terrain.pick_neighbour(route[hop]), host
+        )

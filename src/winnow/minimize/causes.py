@@ -96,6 +96,7 @@ class Matcher:
     def __init__(self, outline: Outline) -> None:
         self._named = _named_by_witnesses(outline)
         self._effective = [each for each in outline.inputs if each.had_effect]
+        self._by_number = {each.number: each for each in self._effective}
         self._ranked = sorted(self._effective, key=lambda each: (-each.suspicion, -each.number))
         self._by_kind: dict[str, list[OutlinedInput]] = defaultdict(list)
         for each in self._ranked:
@@ -103,6 +104,14 @@ class Matcher:
 
     def matches(self, cause: Cause) -> list[Subsequence]:
         """The inputs that would be this cause, if the trace had it; the likeliest first."""
+        return [_at_its_pace(cause, match) for _, match in self._search(cause)]
+
+    def likelihood(self, cause: Cause) -> float:
+        """Of the best match, for each of its inputs, so that long and short causes compare."""
+        beam = self._search(cause)
+        return beam[0][0] ** (1 / len(cause.deeds)) if beam and cause.deeds else 0.0
+
+    def _search(self, cause: Cause) -> list[tuple[float, tuple[OutlinedInput, ...]]]:
         beam: list[tuple[float, tuple[OutlinedInput, ...]]] = [(1.0, ())]
         for deed in reversed(cause.deeds):
             longer = (
@@ -111,7 +120,45 @@ class Matcher:
                 for each in self._candidates(deed, later)
             )
             beam = heapq.nlargest(_BEAM, longer, key=lambda match: match[0])
-        return [_at_its_pace(cause, match) for _, match in beam]
+        return beam
+
+    def in_its_scenery(self, match: Subsequence) -> Subsequence:
+        """With the hosts of the violation where they were, if they had moved long before.
+
+        Elsewhere, their traffic may not meet the match at all. No other input is added, since a bug
+        that needs one more fault than the known cause is another bug.
+        """
+        first_burst = self._by_number[match.inputs[0]].burst
+        last_moves = {
+            thing: each.number
+            for each in self._effective
+            if each.kind == "host-move" and each.burst < first_burst
+            for thing in self._named.intersection(each.touched)
+            if thing.startswith("host ")
+        }
+        return replace(match, inputs=tuple(sorted({*match.inputs, *last_moves.values()})))
+
+    def without(self, match: Subsequence, number: int) -> Subsequence:
+        """All else that is suspect, and the match, less one input and any that could replace it.
+
+        If this still fails, then the match is not why the trace does.
+        """
+        left_out, last_burst = self._by_number[number], self._effective[-1].burst
+        kept = {*self.in_its_scenery(match).inputs, *self.suspects_without(()).inputs}
+        kept.update(each.number for each in self._effective if each.burst == last_burst)
+        kept -= {
+            each.number
+            for each in self._by_kind[left_out.kind]
+            if each.touched[:1] == left_out.touched[:1]
+            if each.number == number or each.number not in match.inputs
+        }
+        gaps = tuple(gap for gap in match.gaps if gap.before == END or gap.before in kept)
+        return Subsequence(tuple(sorted(kept)), gaps=gaps)
+
+    def essentials(self, match: Subsequence) -> list[int]:
+        """The first and the last of its inputs that do more than arrange the timing."""
+        numbers = [each for each in match.inputs if not _only_times(self._by_number[each].kind)]
+        return sorted({*numbers[:1], *numbers[-1:]})
 
     def ends_like(self, cause: Cause) -> bool:
         """Whether the trace did last to the witness what the cause does, and in the same rush.

@@ -1,9 +1,13 @@
 """Tells, in a few short replays, whether a trace fails for a cause that is already known.
 
-It is a duplicate if the inputs that would be that cause fail by themselves, and no longer fail
-when one of them is left out. It is novel if it fails without a kind of input that each known cause
-needs. Many a race that was won by luck shows neither. Such a trace is alike if it ends as a known
-cause does, and otherwise unexplained. These are guesses, good for choosing which to minimize first.
+Say that a known result is "a switch reboots, and then a link next to it fails". The probe finds the
+two inputs of this trace that are most like those, and replays them alone. If that gives the trace's
+own violation, it replays the trace's suspects without the reboot, and again without the link
+failure. If neither fails, the trace is a duplicate: it fails with that cause, and not without it.
+
+It is novel if it fails without a part of each known cause. Many a race that was won by luck shows
+neither. Such a trace is alike if it ends as a known cause does, and otherwise unexplained. Only a
+duplicate may go without a search of its own. The other findings say which to minimize first.
 
 A probe's attempts are entries of the trace's own search, which takes a hit as its first lead. As
 with the search, what comes next depends only on the entries so far.
@@ -23,12 +27,14 @@ from winnow.minimize.outline import Outline
 from winnow.minimize.pacing import Timeline
 from winnow.replay.attempt import Subsequence
 
+# Only the causes that fit the trace best are replayed, however many its group has.
+_MOST_CAUSES_TRIED = 4
 # Which match is replayed after the first try of the best, and for which time. The best is seldom
 # wrong, and a bug that misses three times in ten should still be known again.
 _LATER_TURNS = ((0, 2), (1, 1), (0, 3), (2, 1))
+_MOST_CAUSES_TRIED_AGAIN = 2
 _MOST_TRIES_WITHOUT = 4
-# A smaller bug that hides in a match is mostly in its last inputs, so the first are left out.
-_MOST_LEFT_OUT = 3
+_MOST_INCONCLUSIVE = 3
 
 
 class Conclusion(Struct, frozen=True):
@@ -45,6 +51,7 @@ class Probe:
         self._timeline = Timeline(outline)
         self._without: dict[frozenset[str], Subsequence] = {}
         self._matches: dict[Cause, list[Subsequence]] = {}
+        self._likelihoods: dict[Cause, float] = {}
         self._answers: Counter[Subsequence] = Counter()  # inconclusive ones too, so that it ends
 
     def record(self, entry: Entry) -> None:
@@ -55,26 +62,42 @@ class Probe:
 
     def next_step(self, causes: Sequence[Cause]) -> Subsequence | Conclusion:
         """One replay at a time: a second worker would have to load the trace first."""
-        matches = [self._matches_of(cause) for cause in causes]
-        for position, found in enumerate(matches):
+        positions = self._likeliest(causes)
+        matches = {at: self._matches_of(causes[at]) for at in positions}
+        staged = {at: self._matcher.in_its_scenery(found[0]) for at, found in matches.items()}
+        for at, found in matches.items():
+            if self._has_hit(staged[at]):
+                return self._confirm(found[0], at)
             if hit := next(filter(self._has_hit, found), None):
-                return self._confirm(hit, position)
-        for found in matches:
-            if found and self._is_due(found[0], 1):
-                return found[0]
-        for candidate in self._without_any_of(causes):
+                return self._confirm(hit, at)
+        # With its scenery a match is nearly as cheap, and fails wherever it would have by itself.
+        for candidate in staged.values():
+            if self._is_due(candidate, 1):
+                return candidate
+        for candidate in self._without_any_of(
+            [causes[at] for at in positions] or causes[:_MOST_CAUSES_TRIED]
+        ):
             if self._has_hit(candidate):
                 return Conclusion("fails-without")
             if self._is_due(candidate, 1):
                 return candidate
         for rank, times in _LATER_TURNS:
-            for found in matches:
+            for at in positions[:_MOST_CAUSES_TRIED_AGAIN]:
+                found = [staged[at], *matches[at][1:]]
                 if rank < len(found) and self._is_due(found[rank], times):
                     return found[rank]
         for position, cause in enumerate(causes):
             if self._matcher.ends_like(cause):
                 return Conclusion("alike", position)
         return Conclusion("unexplained")
+
+    def _likeliest(self, causes: Sequence[Cause]) -> list[int]:
+        for cause in causes:
+            if cause not in self._likelihoods:
+                self._likelihoods[cause] = self._matcher.likelihood(cause)
+        positions = [at for at, cause in enumerate(causes) if self._matches_of(cause)]
+        positions.sort(key=lambda at: -self._likelihoods[causes[at]])
+        return positions[:_MOST_CAUSES_TRIED]
 
     def _without_any_of(self, causes: Sequence[Cause]) -> Iterator[Subsequence]:
         """Those that give up the fewest kinds come first."""
@@ -86,16 +109,17 @@ class Probe:
                 self._without[kinds] = self._timeline.with_its_last_timers(suspects)
             yield self._without[kinds]
 
-    def _confirm(self, hit: Subsequence, position: int) -> Subsequence | Conclusion:
-        for number in hit.inputs[:-1][:_MOST_LEFT_OUT]:
-            smaller = Subsequence(
-                tuple(each for each in hit.inputs if each != number),
-                gaps=tuple(gap for gap in hit.gaps if gap.before != number),
-            )
-            if self._has_hit(smaller):
+    def _confirm(self, match: Subsequence, position: int) -> Subsequence | Conclusion:
+        for number in self._matcher.essentials(match):
+            without = self._matcher.without(match, number)
+            standing = self.ledger.standings.get(without)
+            if standing and standing.hits:
                 return Conclusion("fails-with-less", position)
-            if self._is_due(smaller, 1):
-                return smaller
+            if standing and standing.misses:
+                continue
+            # An inconclusive replay does not show that the trace needs the input.
+            is_due = self._is_due(without, _MOST_INCONCLUSIVE)
+            return without if is_due else Conclusion("alike", position)
         return Conclusion("duplicate", position)
 
     def _matches_of(self, cause: Cause) -> list[Subsequence]:

@@ -10,7 +10,7 @@ from fastapi.exceptions import RequestValidationError
 from fastapi.openapi.utils import get_openapi
 from starlette.exceptions import HTTPException
 
-from winnow.farm.api import bugs, builds, bundles, ingest, metrics, reading
+from winnow.farm.api import bugs, builds, bundles, ingest, metrics, nights, reading
 from winnow.farm.api.common import (
     DESCRIBED,
     STATUS_OF,
@@ -37,6 +37,7 @@ ROUTERS = (
     bugs.router,
     builds.router,
     bundles.router,
+    nights.router,
     metrics.router,
     pages.router,
     session.router,

@@ -113,6 +113,9 @@ async def submit(
     build: Annotated[
         str, Query(max_length=MAX_LABEL_LENGTH, description="A label for its build.")
     ] = "",
+    may_be_duplicate: Annotated[
+        bool, Query(description="Whether its job may end as a `duplicate`, with no result.")
+    ] = False,
 ) -> Response:
     """Save a trace, and give it a job. The answer comes only once three stores have it on disk."""
     intake: Intake = request.app.state.intake
@@ -120,7 +123,7 @@ async def submit(
     async with intake.body(request, intake.max_trace_bytes) as data:
         desk = farm.coordinator.desk
         key = key or uuid.uuid4().hex
-        return answer(await desk.submit(data, key, minimize, token.name, build))
+        return answer(await desk.submit(data, key, minimize, token.name, build, may_be_duplicate))
 
 
 @router.post("/campaigns", responses=gives(CampaignReceipt), openapi_extra=takes(CampaignRequest))

@@ -6,7 +6,9 @@ from msgspec import Meta, Struct
 
 from winnow.farm.jobs import Job
 from winnow.farm.store.interface import StoreHealth
-from winnow.farm.triage.records import StoredBuild
+from winnow.farm.triage.records import Bug, StoredBuild
+from winnow.night.coverage import Coverage
+from winnow.night.shift import MOST_SIDE_BY_SIDE
 from winnow.replay.attempt import Attempt
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
@@ -51,6 +53,27 @@ class CampaignRequest(Struct, frozen=True, forbid_unknown_fields=True):
 
 class BundleState(Struct, frozen=True):
     is_saved: bool
+
+
+class NightRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    target: Target
+    # By their names. The first is sure of a fair part of the night; the others get what they earn.
+    topologies: Annotated[
+        dict[Annotated[str, Meta(max_length=200)], Topology], Meta(min_length=1, max_length=32)
+    ]
+    seconds: Annotated[float, Meta(ge=0, le=30 * 86_400)]
+    seed: Annotated[int, Meta(ge=-(2**62), le=2**62)]
+    events: Annotated[int, Meta(ge=0, le=10**9)] = 200_000  # of one run, at most
+    count: Annotated[int, Meta(ge=1, le=10**9)] | None = None  # of runs, at most
+    runs_per_core: Annotated[int, Meta(ge=1, le=MOST_SIDE_BY_SIDE)] = MOST_SIDE_BY_SIDE  # at most
+
+
+class NightReport(Struct, frozen=True):
+    job: Job
+    coverage: Coverage
+    bugs: list[tuple[Bug, int]]  # each with its count of this night's failures
+    unsettled: int  # failures that are still being probed or minimized, or wait for that
+    setbacks: list[tuple[str, int]]  # why campaigns came to nothing, and how many; the commonest
 
 
 class CampaignReceipt(Struct, frozen=True):

@@ -70,7 +70,7 @@ def home_of(job_id: str, sessions: Collection[str]) -> str:
     return max(sessions, key=lambda session: hashlib.sha256(f"{session}{job_id}".encode()).digest())
 
 
-def admit(held: Iterable[Job], backlog: Backlog, workers: int) -> dict[str, Lane]:
+def admit(held: Collection[Job], backlog: Backlog, workers: int) -> dict[str, Lane]:
     """The waiting jobs that should begin, the most pressing first, and in which lanes.
 
     While there is room for all, none is probed or moved to the front.
@@ -100,6 +100,10 @@ def admit(held: Iterable[Job], backlog: Backlog, workers: int) -> dict[str, Lane
         places = max(part // WORKERS_FOR_EACH_PROBE, 1) - going[group, "probing"]
         untried = (job for job in backlog.worth_a_probe(group) if job not in admitted)
         admitted |= dict.fromkeys(list(islice(untried, max(places, 0))), "probing")
+    most_searches = max(workers // WORKERS_FOR_EACH_IN_FRONT, LEAST_IN_FRONT)
+    admitted |= backlog.screening.admit(
+        held, max(workers // WORKERS_FOR_EACH_PROBE, 1), most_searches
+    )
     return admitted | dict.fromkeys(campaigns, "ordinary")
 
 

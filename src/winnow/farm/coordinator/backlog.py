@@ -4,15 +4,18 @@ Each group has six lines, oldest first. A job starts among the `unprobed`. A pro
 `novel`, the `unexplained`, the `alike` or the `duplicate`, and a search that has had a long turn
 joins the `set-aside`. All but a duplicate is probed again when its group has learned another cause,
 or a second flood would bury a rare bug.
+
+This is the order among jobs that will all be minimized. Those that a probe may settle for good wait
+in screening.py.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
 from itertools import chain
-from typing import NamedTuple, get_args
+from typing import get_args
 
+from winnow.farm.coordinator.screening import Known, Screening
 from winnow.farm.jobs import CAMPAIGNS, Job, Line
-from winnow.minimize.causes import Cause
 
 # A cause is known while it is among the commonest of a group's latest results.
 LATEST_RESULTS = 64
@@ -22,18 +25,13 @@ LEAST_RESULTS = 2
 MOST_PROBED_FOR = 8
 
 
-class Known(NamedTuple):
-    identity: str
-    cause: Cause
-    job: str  # the latest that had it
-
-
 class Backlog:
     def __init__(self) -> None:
         # For each job, the causes that it has been probed for.
         self._lines: dict[str, dict[Line, dict[str, tuple[str, ...]]]] = {}
         self._results: dict[str, dict[str, Known]] = defaultdict(dict)  # by group and job
         self._known: dict[str, list[Known]] = {}
+        self.screening = Screening()
 
     @property
     def groups(self) -> Collection[str]:
@@ -41,10 +39,11 @@ class Backlog:
         return self._lines.keys()
 
     def take_job(self, job: Job) -> None:
+        self.screening.take_job(job)
         lines = self._lines.setdefault(job.group, {line: {} for line in get_args(Line)})
         for line in lines.values():
             line.pop(job.job, None)
-        if job.is_open and job.owner is None:
+        if job.is_open and job.owner is None and not (job.may_be_duplicate or job.night):
             lines[_line_of(job)][job.job] = job.ranking.probed_for if job.ranking else ()
         if not any(lines.values()):
             del self._lines[job.group]

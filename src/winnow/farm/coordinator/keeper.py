@@ -91,7 +91,11 @@ class Keeper:
                 return
             self._is_claimed = True
             is_first = is_first_of_group(job, self._catalog.held.values())
-            run = CampaignRun(job) if job.campaign else await self._resume(job, limits)
+            run = (
+                CampaignRun(job, self._catalog.get)
+                if job.campaign
+                else await self._resume(job, limits)
+            )
             self._run = run
             now_s = asyncio.get_running_loop().time()
             self._dispatcher.adopt(run, now_s, is_first, is_taken_over=self._job.owner is not None)
@@ -141,7 +145,8 @@ class Keeper:
         if job.kind == "replay":
             return ReplayRun(job)
         if job.lane == "probing":
-            return ProbeRun(job, self._backlog.known(job.group))
+            queue = self._backlog.screening if job.may_be_duplicate else self._backlog
+            return ProbeRun(job, queue.known(job.group))
         return MinimizeRun(job, limits, self._dispatcher.scheduler.census)
 
     async def _take_lease(self, log: str) -> list[history.Entry]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Collection, Coroutine
 from contextlib import suppress
 from typing import Any
@@ -19,6 +20,7 @@ from winnow.farm.coordinator.worker_time import WorkerTime
 from winnow.farm.desk import Desk
 from winnow.farm.jobs import Lane, Receipt
 from winnow.farm.messages import Call, Found, Taken, ToCoordinator, ToWorker
+from winnow.farm.nights import Nights
 from winnow.farm.store.interface import EMPTY, NoSuchBlobError, Storage, StoreError
 from winnow.farm.triage.service import Triage
 from winnow.minimize.search import Limits
@@ -36,6 +38,7 @@ ROLL_EVERY_S = 0.5
 READ_EVERY_S = 2.0
 # A coordinator that cannot read the ledger for this long falls silent, so that others take over.
 STALE_S = 10.0
+TEND_EVERY_S = 1.0
 MAX_CLAIMS_AT_ONCE = 50
 MAX_FINDINGS_AT_ONCE = 4
 
@@ -57,6 +60,7 @@ class Coordinator:
         self.triage = Triage(storage.ledger, self.catalog)
         self.dispatcher = Dispatcher(session, campaign_share, _now_s)
         self.peers = Peers(session)
+        self.nights = Nights(storage, self.catalog, self.backlog.screening, self.triage.sorter)
         self.worker_time = WorkerTime(round(messages.CALL_EVERY_S / TICK_S))
         self._limits = limits
         self._keepers: dict[str, tuple[Keeper, asyncio.Task[None]]] = {}
@@ -98,6 +102,7 @@ class Coordinator:
             self._tasks.create_task(self._keep_reading())
             self._tasks.create_task(self._keep_answering())
             self._tasks.create_task(self._keep_ticking())
+            self._tasks.create_task(self._keep_nights_going())
             while True:
                 await self._has_outgoing.wait()
                 self._has_outgoing.clear()
@@ -162,6 +167,21 @@ class Coordinator:
             self._act()
             await asyncio.sleep(self._tick_s)
 
+    async def _keep_nights_going(self) -> None:
+        while True:
+            await asyncio.sleep(TEND_EVERY_S)
+            for night in list(self.nights.open):
+                present, workers = self.present(), self.dispatcher.scheduler.workers
+                if self.is_current and present and home_of(night, present) == self.session:
+                    await self._spawn(self._tend(night, workers // max(len(self.nights.open), 1)))
+
+    async def _tend(self, night: str, workers: int) -> None:
+        try:
+            await self.triage.refresh()
+            await self.nights.tend(night, workers, time.time())
+        except StoreError as error:
+            logger.warning("night %s must wait: %s", night, error)
+
     def _look_for_losses(self, now_s: float) -> None:
         stores = self.storage.health().stores
         at_work = {*self.present(), *(store.name for store in stores if store.state == "serving")}
@@ -195,7 +215,7 @@ class Coordinator:
         self._set_long_searches_aside(admitted)
 
     def _set_long_searches_aside(self, admitted: Collection[str]) -> None:
-        crowded = set(self.backlog.crowded(admitted))
+        crowded = {*self.backlog.crowded(admitted), *self.backlog.screening.crowded(admitted)}
         for job in self.catalog.held.values():
             if job.group in crowded and job.job in self._keepers:
                 self._keepers[job.job][0].set_aside_if_long(job)

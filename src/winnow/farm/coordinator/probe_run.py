@@ -1,9 +1,9 @@
-"""A short tenure of a job for which there is no room: a probe, and then back in line."""
+"""A short tenure of a job: a probe, and then back in line, unless it may end as a duplicate."""
 
-from winnow.farm.coordinator.backlog import Known
 from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Needs, Progress
+from winnow.farm.coordinator.screening import Known, ranking_of
 from winnow.farm.history import Entry, Outlined, Probed
-from winnow.farm.jobs import Job, Line, Ranking
+from winnow.farm.jobs import Job
 from winnow.farm.messages import (
     Outcome,
     Place,
@@ -17,18 +17,6 @@ from winnow.farm.messages import (
 from winnow.minimize.entries import Ended, Lost, Started
 from winnow.minimize.probe import Conclusion, Probe
 from winnow.replay.attempt import Subsequence
-
-_RANKINGS: dict[str, tuple[Line, str]] = {
-    "duplicate": (
-        "duplicate",
-        "found that it fails with just the inputs that make job {like} fail",
-    ),
-    "fails-with-less": ("novel", "found that it fails without a part of the cause of job {like}"),
-    "fails-without": ("novel", "found that it fails without any known cause"),
-    "alike": ("alike", "could not make it fail by a known cause, but it ends as job {like} does"),
-    "unexplained": ("unexplained", "could not make it fail by a known cause"),
-    "unread": ("unexplained", "could not read its trace"),
-}
 
 
 class ProbeRun(LoggedRun):
@@ -44,7 +32,7 @@ class ProbeRun(LoggedRun):
 
     @property
     def is_over(self) -> bool:
-        return self.failure is not None
+        return self.failure is not None or self._progress().state == "duplicate"
 
     @property
     def orphans(self) -> list[int]:
@@ -84,7 +72,7 @@ class ProbeRun(LoggedRun):
 
     def _back_off(self, needs: Needs, reason: str, began_s: float, now_s: float) -> None:
         """It is for the job's search to wait for the trace, and to say so."""
-        self.ranking = self._ranking_of(Conclusion("unread"))
+        self.ranking = ranking_of(self.job, Conclusion("unread"), self._known)
 
     def _next_step(self) -> Subsequence | None:
         """None once it has come to a conclusion."""
@@ -92,19 +80,8 @@ class ProbeRun(LoggedRun):
         step = self._probe.next_step([each.cause for each in self._known])
         if isinstance(step, Subsequence):
             return step
-        self.ranking = self._ranking_of(step)
+        self.ranking = ranking_of(self.job, step, self._known)
         return None
-
-    def _ranking_of(self, conclusion: Conclusion) -> Ranking:
-        like = None if conclusion.cause is None else self._known[conclusion.cause].job
-        line, why = _RANKINGS[conclusion.finding]
-        before = self.job.ranking.probed_for if self.job.ranking else ()
-        return Ranking(
-            line=line,
-            why=f"a probe {why.format(like=like)}",
-            like=like if line == "duplicate" else None,
-            probed_for=tuple(sorted({*before, *(each.identity for each in self._known)})),
-        )
 
     def _apply(self, entry: Entry) -> None:
         if isinstance(entry, Outlined):
@@ -115,4 +92,12 @@ class ProbeRun(LoggedRun):
             self._probe.record(entry)
 
     def _progress(self) -> Progress:
-        return Progress(self.job.state, replays=self._probe.ledger.replays if self._probe else None)
+        replays = self._probe.ledger.replays if self._probe else None
+        like = self.ranking.like if self.ranking and not self.tasks else None
+        if like is None or not self.job.may_be_duplicate:
+            return Progress(self.job.state, replays=replays)
+        reason = (
+            f"it fails with the cause of job {like}, and not without it "
+            f"(`winnow submit {self._trace[:12]}` minimizes it all the same)"
+        )
+        return Progress("duplicate", reason, replays=replays, duplicate_of=like)

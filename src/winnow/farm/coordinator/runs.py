@@ -5,8 +5,9 @@ an entry may leave the coordinator until that entry is saved: no permit, and no 
 """
 
 import logging
+import time
 from abc import ABC, abstractmethod
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Literal
@@ -28,6 +29,7 @@ from winnow.farm.messages import (
     Task,
     Work,
 )
+from winnow.farm.nights import shift_seconds
 from winnow.farm.replay_counts import count_replay
 from winnow.minimize.causes import Cause
 from winnow.minimize.entries import Ended, Lost
@@ -89,6 +91,8 @@ class Progress(Struct, frozen=True):
     trace: str | None = None
     invariant: str | None = None
     found_job: str | None = None
+    lesson: str | None = None
+    duplicate_of: str | None = None
     ranking: Ranking | None = None
 
 
@@ -171,7 +175,8 @@ class Run(ABC):
         needed, speculative = self._wants()
         if self._strikes + self._losses >= MISHAPS_FOR_PROBATION:
             return (0 if self.tasks else min(needed, 1)), 0
-        return needed, speculative
+        # Nobody waits for what a night finds, and a guess would take a worker from the fuzzing.
+        return needed, 0 if self.job.part_of else speculative
 
     def barred(self) -> tuple[frozenset[str], frozenset[str]]:
         """The workers and machines that may have none of the tasks it needs; or none at all."""
@@ -326,10 +331,11 @@ class LoggedRun(Run):
 
 
 class CampaignRun(Run):
-    """One fuzzing run. If it is lost, it starts again from its seed."""
+    """One fuzzing run, or one shift of a night. If it is lost, it starts again from its seed."""
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, look_up: Callable[[str], Job | None]) -> None:
         super().__init__(job)
+        self._look_up = look_up
         self._outcome: Fuzzed | None = None
 
     @property
@@ -342,6 +348,11 @@ class CampaignRun(Run):
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float]:
         campaign = self.job.campaign
         assert campaign is not None
+        # Only now, since it may have waited long for a worker, while the night learned more.
+        night = self._look_up(self.job.part_of) if self.job.part_of else None
+        if night and night.night:
+            seconds = shift_seconds(night, time.time())
+            return Fuzz(campaign, night.night.book, seconds), CHORE_LIMIT_S + seconds
         # A controller with slow timers may make only a few events a second.
         return Fuzz(campaign), CHORE_LIMIT_S + campaign.events
 
@@ -358,13 +369,16 @@ class CampaignRun(Run):
         if outcome is None:
             return Progress(self._open_state())
         if outcome.receipt is None and outcome.unjudged:
-            return Progress("failed", f"no verdict: {outcome.unjudged}")
+            return Progress("failed", f"no verdict: {outcome.unjudged}", lesson=outcome.lesson)
         if outcome.receipt is None:
-            return Progress("done", f"no violation in {outcome.events} events")
+            return Progress(
+                "done", f"no violation in {outcome.events} events", lesson=outcome.lesson
+            )
         return Progress(
             "done",
             f"{outcome.invariant} was violated after {outcome.events} events",
             trace=outcome.receipt.trace,
             invariant=outcome.invariant,
             found_job=outcome.receipt.job,
+            lesson=outcome.lesson,
         )

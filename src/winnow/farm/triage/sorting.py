@@ -1,7 +1,8 @@
 """Which bug each failure belongs to. No I/O.
 
 1. A failure starts in the pile of its violation: the job's `group`.
-2. Once its job is done, it moves to the pile of its violation and its result's shape.
+2. Once its job is done, it moves to the pile of its violation and its result's shape. A
+   duplicate moves to the pile of the job that explains it.
 3. A failure that a user has split off stays in the pile that the user made.
 4. A new pile may be filed under an earlier one, as a variant of it.
 5. A bug is a pile, with all the piles that users have merged into it, and the variants of them all.
@@ -11,6 +12,7 @@ The answer depends on the jobs' records and on the triage log, each in the ledge
 on how the two are interleaved. So every coordinator gives the same one, also after a crash.
 """
 
+import dataclasses
 import hashlib
 import math
 from bisect import bisect_left
@@ -99,6 +101,8 @@ class Sorter:
             job.recorded_unix_s or job.submitted_unix_s,
         )
         member = _Member(failure, job.symptom, *words)
+        if job.duplicate_of in self._members:  # its result came earlier in the ledger
+            member = dataclasses.replace(member, pile=self._members[job.duplicate_of].pile)
         if shape:
             self._variants.take_result(member.pile, job.group, job.gist)
             self._filed[self._variants.under(member.pile)].add(member.pile)

@@ -2,6 +2,7 @@
 
 import time
 import uuid
+from itertools import islice
 from typing import Annotated, Literal
 
 import msgspec
@@ -58,6 +59,11 @@ async def night(
         visitor=visitor,
         bugs=bugs,
         runs=tally_runs(coordinator.catalog.runs_since(since_unix_s)),
+        nights=[
+            job
+            for job in islice(coordinator.catalog.nights(), LISTED)
+            if job.is_open or (job.ended_unix_s or 0) >= since_unix_s
+        ],
         wanted=wanted,
         listed=passing[skip : skip + MOST_BUGS],
         next_skip=skip + MOST_BUGS if passing[skip + MOST_BUGS :] else 0,
@@ -152,6 +158,9 @@ async def job_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Resp
     coordinator = farm.coordinator
     await farm.prove(coordinator.triage.refresh())
     found = coordinator.catalog.get(job) or await farm.prove(coordinator.desk.status(job))
+    if found.night is not None:
+        report = await coordinator.nights.report(found)
+        return page("coverage.html", visitor=visitor, report=report, now_unix_s=time.time())
     bug = coordinator.triage.sorter.bug_of(found.job)
     has_search = found.kind == "minimize" and found.state != "queued"
     return page(

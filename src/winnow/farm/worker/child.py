@@ -19,6 +19,8 @@ from winnow.farm.worker.chores import LENGTH, Answer, Chore
 from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import Verified, assemble, audit_log, audit_result
 from winnow.minimize.outline import outline_of
+from winnow.night.book import Book, unpack
+from winnow.night.shift import Shift
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
 from winnow.report.gist import gist_of
@@ -103,7 +105,20 @@ class Child:
                 faulthandler.cancel_dump_traceback_later()
                 trace = self._file.read_bytes() if summary.violation else None
                 return Answer(file=trace, events=summary.events, unjudged=summary.unjudged)
+            case chores.WorkShift():
+                return self._work_shift(chore)
         return Answer()
+
+    def _work_shift(self, chore: chores.WorkShift) -> Answer:
+        plan, campaign = chore.plan, chore.campaign
+        book = unpack(chore.book, Book) if chore.book else Book.opened([campaign.topology])
+        briefing = book.briefing(campaign.topology, chore.seconds)
+        shift = Shift(plan.target, plan.topology, campaign.events, briefing, book.knowledge)
+        lesson, failing = shift.work(campaign.seed, self._file.parent)
+        first, *more = [path.read_bytes() for path in failing] or [b""]
+        for path in failing:
+            path.unlink()
+        return Answer(file=first or None, more_traces=tuple(more), lesson=lesson)
 
     def _attempt(self, chore: chores.RunAttempt) -> Answer:
         assert self._replayer is not None

@@ -9,10 +9,11 @@ import struct
 import msgspec
 from msgspec import Struct
 
-from winnow.farm.jobs import CampaignPlan
+from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Audit
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
+from winnow.night.shift import Lesson
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.report.gist import Gist
 from winnow.trace.blocks import MAX_FILE_BYTES
@@ -68,11 +69,18 @@ class RunFuzzer(_Tagged, frozen=True):
     events: int
 
 
+class WorkShift(_Tagged, frozen=True):
+    plan: CampaignPlan
+    campaign: Campaign
+    book: bytes | None  # packed
+    seconds: float
+
+
 class Abort(_Tagged, frozen=True):
     """Cuts short the chore at hand, if there is one. It has no answer of its own."""
 
 
-Chore = Greet | Load | Survey | RunAttempt | BuildResult | CheckFile | RunFuzzer | Abort
+Chore = Greet | Load | Survey | RunAttempt | BuildResult | CheckFile | RunFuzzer | WorkShift | Abort
 
 
 class Answer(Struct, frozen=True, omit_defaults=True):
@@ -83,6 +91,8 @@ class Answer(Struct, frozen=True, omit_defaults=True):
     gist: Gist | None = None
     explanation: bytes = b""
     events: int = 0
+    lesson: Lesson | None = None
+    more_traces: tuple[bytes, ...] = ()  # of a shift's runs that failed at the same time
     unjudged: str = ""
     complaint: str | None = None  # of the trace, the target or the controller
     was_cut_short: bool = False

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import (
@@ -42,6 +43,8 @@ from winnow.farm.worker.node import Permit
 from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.farm.worker.spare import Spare
 from winnow.fixes.comparable import comparable_build
+from winnow.night.book import pack
+from winnow.night.shift import MOST_SIDE_BY_SIDE
 from winnow.report.shape import MAX_SHAPE_LENGTH
 from winnow.trace.build import decode_build
 from winnow.trace.errors import BadInputError
@@ -193,14 +196,40 @@ class SandboxedPerformer:
         await self._enter(task)
         plan = msgspec.msgpack.decode(await self._cache.get(campaign.plan), type=CampaignPlan)
         await self._installer.provide(plan.target)
+        if work.book is not None:
+            return await self._work_shift(task, work, plan)
         answer = await self._ask(task, chores.RunFuzzer(plan, campaign.seed, campaign.events))
-        if answer.file is None:
-            return Fuzzed(answer.events, unjudged=answer.unjudged[:MAX_REASON_LENGTH])
-        violation = (await asyncio.to_thread(parse_cover, answer.file)).summary.violation
+        return await self._hand_in(task, answer.file, answer.events, answer.unjudged)
+
+    async def _work_shift(self, task: Task, work: Fuzz, plan: CampaignPlan) -> Outcome:
+        book = None
+        with suppress(StoreError):  # then this one shift starts from nothing
+            book = await self._blobs.get(work.book or "")
+        answer = await self._ask(task, chores.WorkShift(plan, work.campaign, book, work.seconds))
+        lesson = answer.lesson
+        if lesson is None:
+            raise ChildFailedError("it did not say what it had done")
+        unjudged = "" if lesson.runs else lesson.why_unjudged or "no run ended"
+        # The traces first, since they cannot be made again.
+        outcomes = await asyncio.gather(
+            *(
+                self._hand_in(task, trace, lesson.events, unjudged)
+                for trace in (answer.file, *answer.more_traces[: MOST_SIDE_BY_SIDE - 1])
+            )
+        )
+        lesson.name = task.job
+        with suppress(StoreError):
+            return replace(outcomes[0], lesson=await self._save(pack(lesson)))
+        return outcomes[0]
+
+    async def _hand_in(self, task: Task, trace: bytes | None, events: int, unjudged: str) -> Fuzzed:
+        if trace is None:
+            return Fuzzed(events, unjudged=unjudged[:MAX_REASON_LENGTH])
+        violation = (await asyncio.to_thread(parse_cover, trace)).summary.violation
         if violation is None:
             raise ChildFailedError("its failing trace has no violation")
-        receipt = await self._outbox.send(task.job, answer.file)
-        return Fuzzed(answer.events, violation.invariant[:MAX_REASON_LENGTH], receipt)
+        receipt = await self._outbox.send(task.job, trace)
+        return Fuzzed(events, violation.invariant[:MAX_REASON_LENGTH], receipt)
 
     async def _save(self, data: bytes) -> str:
         """Waits out a failure of storage, since a replay costs more than the wait."""

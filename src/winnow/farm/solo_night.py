@@ -1,0 +1,276 @@
+"""A night on one machine, with no farm: what `winnow fuzz --keep-going` does.
+
+It decides as a coordinator does, with the same book, screening and sorting. But its jobs are rows
+in a file, and each of its tasks (a shift, a probe, a whole search) is one process on one core.
+
+    DIR/book                what the fuzzer has learned. The next night starts from it
+    DIR/jobs.jsonl          each failure's job, again after every change
+    DIR/failures/JOB.trace
+    DIR/results/JOB.trace   certified, for each failure that was no duplicate
+"""
+
+import multiprocessing
+import random
+import signal
+import time
+from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from winnow.farm.coordinator.screening import Known, Screening, ranking_of
+from winnow.farm.jobs import Job, group_of, job_id_for
+from winnow.farm.nights import settlement_of
+from winnow.farm.triage.records import Bug
+from winnow.farm.triage.sorting import Sorter
+from winnow.minimize.causes import cause_of
+from winnow.minimize.certificate import verified
+from winnow.minimize.entries import Ended, Started
+from winnow.minimize.outline import outline_of
+from winnow.minimize.probe import Conclusion, Probe
+from winnow.night.book import Book, pack, unpack
+from winnow.night.pace import fuzzers_allowed, fuzzing_seconds, shift_length_s
+from winnow.night.shift import Briefing, Lesson, Shift
+from winnow.replay.driver import Replayer
+from winnow.report.gist import gist_of
+from winnow.report.page.explanation import explain_result
+from winnow.testbed.options import Options
+from winnow.trace.build import build_of
+from winnow.trace.errors import BadInputError
+from winnow.trace.file import parse_cover, read_trace
+from winnow.trace.target import Target
+from winnow.trace.topology import Topology
+
+# Minimizes a trace into a result, on one core. Once the third argument gives True, it must stop.
+# It gives the count of its replays, or None if it was stopped.
+Minimizer = Callable[[Path, Path, Callable[[], bool]], int | None]
+
+_LOOK_EVERY_S = 0.25
+_COMPLAINTS_TO_GIVE_UP = 3
+
+
+@dataclass(frozen=True)
+class SoloPlan:
+    target: Target
+    topologies: dict[str, Topology]
+    seed: int
+    events: int  # of one run, at most
+    folder: Path
+    minimize: Minimizer
+    # For each run, given the path that its trace will have until it is handed in.
+    options_for: Callable[[Path], Options] = lambda _trace: Options()
+
+
+# The workers are forked, so they have these without their being sent.
+_plan: SoloPlan
+_stop: Any
+
+
+class SoloNight:
+    def __init__(self, plan: SoloPlan, on_news: Callable[[Job], None] = lambda _job: None) -> None:
+        """`on_news` is told of each failure when it is found, and again when it is settled."""
+        self.jobs: dict[str, Job] = {}
+        self.sorter = Sorter()
+        self.began_unix_s = time.time()
+        self.complaints: list[str] = []
+        self._plan = plan
+        self._on_news = on_news
+        self._screening = Screening()
+        self._chance = random.Random(plan.seed)
+        self._tasks: dict[Future[Any], Callable[[Any], None]] = {}
+        self._shifts: set[Future[Any]] = set()
+        try:
+            for name in ("failures", "results"):
+                (plan.folder / name).mkdir(parents=True, exist_ok=True)
+            self.book = Book.opened(list(plan.topologies), self._read_earlier_nights())
+        except OSError as error:
+            raise BadInputError(f"{plan.folder}: cannot keep a night there: {error}") from error
+
+    def trace_of(self, job: str) -> Path:
+        return self._plan.folder / "failures" / f"{job}.trace"
+
+    def result_of(self, job: str) -> Path:
+        return self._plan.folder / "results" / f"{job}.trace"
+
+    def bugs(self) -> list[Bug]:
+        """Those that came tonight."""
+        return [bug for bug in self.sorter.bugs(self.began_unix_s) if bug.recent_failures]
+
+    def run(self, seconds: float, cores: int, should_stop: Callable[[], bool]) -> None:
+        """What is unsettled when it ends is taken up by the next night in the same folder."""
+        global _plan, _stop
+        processes = multiprocessing.get_context("fork")
+        _plan, _stop = self._plan, processes.Event()
+        began_s = time.monotonic()
+        with ProcessPoolExecutor(cores, processes, _ignore_interrupts) as pool:
+            while True:
+                elapsed_s = time.monotonic() - began_s
+                is_hopeless = len(self.complaints) >= _COMPLAINTS_TO_GIVE_UP and not self.book.runs
+                if elapsed_s >= seconds or is_hopeless or should_stop():
+                    _stop.set()
+                else:
+                    shift_s = min(shift_length_s(elapsed_s), fuzzing_seconds(seconds) - elapsed_s)
+                    self._start_tasks(pool, cores, shift_s)
+                if not self._tasks:
+                    break
+                for task in wait(self._tasks, _LOOK_EVERY_S, FIRST_COMPLETED).done:
+                    self._shifts.discard(task)
+                    self._tasks.pop(task)(task.result())
+        if self.complaints and not self.book.runs:
+            raise BadInputError(self.complaints[-1])
+
+    def _start_tasks(self, pool: ProcessPoolExecutor, cores: int, shift_s: float) -> None:
+        held = [job for job in self.jobs.values() if job.owner]
+        admitted = self._screening.admit(held, cores, most_searches=max(cores // 3, 2))
+        # One core goes on fuzzing whatever there is to settle, as a tenth of a farm does.
+        kept = int(cores > 2 and shift_s > 0 and not self._shifts)
+        searches_first = sorted(admitted.items(), key=lambda each: each[1] == "probing")
+        for job_id, lane in searches_first[: max(cores - len(self._tasks) - kept, 0)]:
+            job = replace(self.jobs[job_id], owner="this machine", lane=lane)
+            self._take(job)
+            known = self._screening.known(job.group)
+            paths = self.trace_of(job_id), self.result_of(job_id)
+            work = (_probe, paths[0], known) if lane == "probing" else (_search, *paths)
+            self._tasks[pool.submit(_timed, job, *work)] = self._settle
+        allowed = fuzzers_allowed(cores, sum(job.is_open for job in self.jobs.values()))
+        while shift_s > 0 and len(self._tasks) < cores and len(self._shifts) < allowed:
+            self.book.steer_round(
+                each.cause for each in self._screening.known_of_target(self._plan.target.name)
+            )
+            topology, seed = self.book.pick_topology(self._chance), self._chance.getrandbits(48)
+            briefing = self.book.briefing(topology, shift_s)
+            task = pool.submit(_work_shift, topology, seed, briefing, self._save_book())
+            self._tasks[task] = partial(self._take_shift, topology)
+            self._shifts.add(task)
+
+    def _take_shift(self, topology: str, outcome: tuple[Lesson, list[Path]] | str) -> None:
+        if isinstance(outcome, str):
+            self.complaints.append(outcome)
+            outcome = Lesson(), []
+        lesson, failing = outcome
+        self.book.take_lesson(topology, lesson)
+        self._save_book()
+        for path in failing:
+            cover = parse_cover(path.read_bytes())
+            violation, target = cover.summary.violation, cover.header.target
+            assert violation is not None
+            job = Job(
+                job=job_id_for(cover.header.run_id),
+                kind="minimize",
+                target=target.name,
+                build=build_of(target),
+                group=group_of(target.name, violation),
+                invariant=violation.invariant,
+                symptom=violation.witnesses[0].text,
+                original_inputs=cover.summary.inputs,
+                may_be_duplicate=True,
+                submitted_by=path.name,
+                submitted_unix_s=time.time(),
+            )
+            path.replace(self.trace_of(job.job))
+            self._record(job)
+            self._on_news(job)
+
+    def _settle(self, job: Job) -> None:
+        self._record(job if job.is_open else replace(job, ended_unix_s=time.time()))
+        if not job.is_open:
+            cause = self.jobs[job.duplicate_of or job.job].cause
+            self.book.take_failure(settlement_of(job, self.sorter), cause, job.worker_s)
+            self._on_news(job)
+
+    def _take(self, job: Job) -> None:
+        self.jobs[job.job] = job
+        self._screening.take_job(job)
+        self.sorter.take_job(job)
+
+    def _record(self, job: Job) -> None:
+        with (self._plan.folder / "jobs.jsonl").open("ab") as rows:
+            rows.write(b"\n" + msgspec.json.encode(job))  # a line of its own, even after a torn one
+        self._take(job)
+
+    def _save_book(self) -> bytes:
+        packed, draft = pack(self.book), self._plan.folder / ".book"
+        draft.write_bytes(packed)
+        draft.replace(self._plan.folder / "book")
+        return packed
+
+    def _read_earlier_nights(self) -> Book | None:
+        rows, book = self._plan.folder / "jobs.jsonl", self._plan.folder / "book"
+        for row in rows.read_bytes().splitlines() if rows.exists() else ():
+            try:
+                self._take(msgspec.json.decode(row, type=Job))
+            except msgspec.DecodeError:
+                continue  # its writer was killed
+        try:
+            return unpack(book.read_bytes(), Book) if book.exists() else None
+        except BadInputError:
+            return None  # it is only what was learned, and will be learned again
+
+
+# The tasks, each in a worker's process
+
+
+def _ignore_interrupts() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the night says when to stop
+
+
+def _work_shift(
+    topology: str, seed: int, briefing: Briefing, book: bytes
+) -> tuple[Lesson, list[Path]] | str:
+    """Or why the controller could not be run."""
+    knowledge, network = unpack(book, Book).knowledge, _plan.topologies[topology]
+    shift = Shift(_plan.target, network, _plan.events, briefing, knowledge, _plan.options_for)
+    try:
+        return shift.work(seed, _plan.folder, _stop.is_set)
+    except BadInputError as error:
+        return str(error)
+
+
+def _timed(job: Job, work: Callable[..., Job], *arguments: object) -> Job:
+    began_s = time.monotonic()
+    try:
+        job = work(job, *arguments)
+    except BadInputError as error:
+        job = replace(job, state="failed", reason=str(error))
+    return replace(job, owner=None, worker_s=round(job.worker_s + time.monotonic() - began_s, 1))
+
+
+def _probe(job: Job, path: Path, known: list[Known]) -> Job:
+    trace = read_trace(path)
+    probe, replayer = Probe(outline_of(trace)), Replayer(trace)
+    tried = job.ranking.probed_for if job.ranking else ()
+    news = [each for each in known if each.identity not in tried]
+    while not isinstance(step := probe.next_step([each.cause for each in news]), Conclusion):
+        if _stop.is_set():
+            return job
+        number = probe.ledger.next_number
+        probe.record(Started(number, step))
+        probe.record(Ended(number, replayer.attempt(step)))
+    ranking = ranking_of(job, step, news)
+    job = replace(job, ranking=ranking, replays=job.replays + probe.ledger.replays)
+    return replace(job, state="duplicate", duplicate_of=ranking.like) if ranking.like else job
+
+
+def _search(job: Job, path: Path, result: Path) -> Job:
+    replays = _plan.minimize(path, result, _stop.is_set)
+    if replays is None:
+        return job
+    job = replace(job, replays=job.replays + replays)
+    if not result.exists():
+        return replace(job, state="not-certified")
+    checked = verified(read_trace(result))
+    certificate = checked.certificate
+    return replace(
+        job,
+        state="done",
+        inputs=certificate.inputs,
+        orderings=certificate.orderings,
+        shape=explain_result(checked).shape,
+        gist=gist_of(checked.result),
+        cause=cause_of(outline_of(read_trace(path)), certificate.subsequence),
+    )

@@ -1,0 +1,123 @@
+"""Fills in the line of each kind of fault. To have the fuzzer use a new kind, add it to DRAWERS.
+
+All else that the fuzzer needs to know of a kind (its weight, its recovery, whether it costs a
+replica or must end before the settle) it reads from trace/kinds.py.
+"""
+
+import random
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from winnow.fuzz.terrain import Scene, Spot, Terrain
+from winnow.trace.errors import BadInputError
+from winnow.trace.kinds import FAULT_KINDS, KINDS
+from winnow.trace.lines import Action, Line, ReplicaName
+from winnow.trace.target import Target
+from winnow.trace.topology import EdgePort, Topology
+
+# These are aimed at the messages that another input causes, so they never stand alone.
+TRAP_KINDS: tuple[Action, ...] = ("hold", "drop")
+
+
+@dataclass(frozen=True)
+class Setting:
+    """What a fault may be drawn from."""
+
+    do: Action
+    spot: Spot
+    replica: ReplicaName
+    variant: random.Random  # makes the same choices whenever this step of a sketch is played
+    target: Target
+    terrain: Terrain
+    scene: Scene
+    free_ports: Callable[[], list[EdgePort]]  # where a host's announcement is sure to be heard
+
+
+def _link(setting: Setting) -> Line | None:
+    switch, neighbour, _ = setting.spot
+    if neighbour is None:
+        return None
+    return Line(setting.do, a=min(switch, neighbour), b=max(switch, neighbour))
+
+
+def _switch(setting: Setting) -> Line:
+    return Line(setting.do, switch=setting.spot.switch)
+
+
+def _replica(setting: Setting) -> Line:
+    return Line(setting.do, replica=setting.replica)
+
+
+def _partition(setting: Setting) -> Line | None:
+    return _replica(setting) if setting.target.replicas > 1 else None
+
+
+def _channel(setting: Setting) -> Line:
+    return Line(setting.do, switch=setting.spot.switch, replica=setting.replica)
+
+
+def _move(setting: Setting) -> Line | None:
+    host, free, terrain = setting.spot.host, setting.free_ports(), setting.terrain
+    if host is None or not free:
+        return None
+    back = [port for port in free if port == terrain.former_places.get(host)]
+    in_scene = [port for port in free if port.switch in setting.scene.switches]
+    place = terrain.chance.choice(setting.variant.choice((back, in_scene, free, free)) or free)
+    return Line(setting.do, host=host, switch=place.switch, port=place.port)
+
+
+def _send(setting: Setting) -> Line | None:
+    host = setting.spot.host
+    addressee = setting.terrain.pick_fellow(host)
+    return Line(setting.do, host=host, to=addressee) if host and addressee else None
+
+
+def _command(setting: Setting) -> Line | None:
+    commands = setting.target.fuzz_commands
+    if not commands:
+        return None
+    return Line(setting.do, replica=setting.replica, command=setting.variant.choice(commands))
+
+
+# Each gives None if the fault cannot be had just there, or not with this target.
+DRAWERS: dict[Action, Callable[[Setting], Line | None]] = {
+    "link-down": _link,
+    "switch-down": _switch,
+    "controller-crash": _replica,
+    "controller-pause": _replica,
+    "partition": _partition,
+    "channel-down": _channel,
+    "host-move": _move,
+    "host-send": _send,
+    "run": _command,
+}
+
+_TRIES = 20
+
+
+def usable_weights(target: Target, topology: Topology) -> dict[Action, float]:
+    """The target's weights over the defaults, less the kinds that cannot be had here at all."""
+    chance = random.Random(0)
+    terrain = Terrain(chance, topology, lambda *_: ())
+    free = [port for port in terrain.edge_ports if port not in set(terrain.places.values())]
+    scenes = [Scene(terrain) for _ in range(_TRIES)]
+
+    def can_be_had(kind: Action) -> bool:
+        settings = (
+            Setting(kind, scene.spot(0), 0, chance, target, terrain, scene, lambda: free)
+            for scene in scenes
+        )
+        return kind in TRAP_KINDS or (kind in DRAWERS and any(map(DRAWERS[kind], settings)))
+
+    weights = {
+        kind: weight
+        for kind in FAULT_KINDS
+        if (weight := target.fuzz_weights.get(kind, KINDS[kind].weight or 0)) > 0
+        and can_be_had(kind)
+    }
+    if set(weights) <= set(TRAP_KINDS):
+        raise BadInputError(
+            "the weights leave no fault that this network can have "
+            "(give a weight to a kind other than hold and drop, such as switch-down=1)"
+        )
+    return weights

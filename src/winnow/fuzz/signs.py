@@ -1,0 +1,81 @@
+"""Names for the things that a controller can be seen to do. We call each one a *sign*.
+
+    to-switch FLOW_MOD delete      an OpenFlow message, by its direction and type
+    peers append host              a message between replicas, by its first words
+    state leader                   a line of its log that the target file names
+    prints lost the lease          any line of its log, by its first words. Nothing can wait for it
+
+A sign says nothing of places, numbers or replicas, and depends on nothing but the message. So it
+means the same in every run and on every topology, and workers can share what they learn about it.
+"""
+
+import functools
+import re
+
+from winnow.trace.events import Message, StateChange
+from winnow.trace.lines import Direction, Selector
+from winnow.trace.openflow_types import TYPE_NUMBERS, type_name
+from winnow.trace.shapes import body_of, is_text, words_of
+
+Sign = str
+
+_ECHOES = (TYPE_NUMBERS["ECHO_REQUEST"], TYPE_NUMBERS["ECHO_REPLY"])
+_FLOW_MOD = TYPE_NUMBERS["FLOW_MOD"]
+_COMMAND = slice(25, 26)  # where a flow-mod says what it does
+_DELETIONS = (b"\x03", b"\x04")
+
+_WORD = rb"[A-Za-z][A-Za-z_-]{2,23}"
+# In JSON the keys are the same in most messages, and the values tell a vote from a heartbeat.
+_JSON_VALUE = re.compile(rb'[:\[]\s*"(%s)\d?"(?!\s*:)' % _WORD)
+_ANY_WORD = re.compile(rb"(?<!\w)%s(?!\w)" % _WORD)
+# Further into a binary message, four letters in a row are more often chance than a name.
+_BINARY_HEAD_BYTES = 48
+_LINE_HEAD = 200
+_WORDS_OF_A_LINE = 8  # the first few may be only the level and the name of the logger
+
+
+def sign_of(record: Message | StateChange) -> Sign | None:
+    """None for a keepalive, which tells nothing."""
+    if isinstance(record, StateChange):
+        return f"state {record.name}"
+    data = record.data
+    if record.source < 0 and record.dest < 0:
+        return b" ".join([b"peers", *_first_words(body_of(data))]).decode()
+    if len(data) < 2 or data[1] in _ECHOES:
+        return None
+    is_deletion = data[1] == _FLOW_MOD and data[_COMMAND] in _DELETIONS
+    return _openflow_sign(record.dest >= 0, data[1], is_deletion)
+
+
+def sign_of_output(text: str) -> Sign:
+    words = _ANY_WORD.findall(text[:_LINE_HEAD].encode(errors="replace"))
+    return b" ".join([b"prints", *words[:_WORDS_OF_A_LINE]]).decode()
+
+
+def selector_for(sign: Sign) -> Selector:
+    """It may also name a few messages of other signs: a selector cannot tell flow-mods apart."""
+    where, _, rest = sign.partition(" ")
+    if where == "state":
+        return Selector(state=rest)
+    if where == "peers":
+        return Selector(contains=rest.rpartition(" ")[2])
+    direction: Direction = "to-switch" if where == "to-switch" else "to-controller"
+    return Selector(direction=direction, type=rest.partition(" ")[0])
+
+
+def is_message(sign: Sign) -> bool:
+    return sign.startswith(("to-switch", "to-controller", "peers"))
+
+
+def _first_words(body: bytes) -> list[bytes]:
+    if not is_text(body):
+        return words_of(body[:_BINARY_HEAD_BYTES])[0][:1]
+    # The second value tells what a log entry or a request is about.
+    values = list(dict.fromkeys(_JSON_VALUE.findall(body)))
+    return values[:2] or _ANY_WORD.findall(body)[:1]
+
+
+@functools.cache
+def _openflow_sign(is_to_switch: bool, type_number: int, is_deletion: bool) -> Sign:
+    direction = "to-switch" if is_to_switch else "to-controller"
+    return f"{direction} {type_name(type_number)}{' delete' * is_deletion}"

@@ -1,0 +1,277 @@
+"""Plays sketches on one network: turns their steps into the lines of bursts.
+
+A sketch may ask for anything. Here it is held to three rules, by leaving a step out, by mending
+something, or by a settle that the sketch did not have:
+
+- Every settle is judged. So by then a majority of the replicas runs, and every channel is up.
+- A violation is the controller's fault. See announcements.py, and _DROPPABLE_TYPES.
+- Known bugs are left alone. See steering.py.
+"""
+
+import random
+from collections import Counter
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from winnow.fuzz.announcements import Announcements
+from winnow.fuzz.drawing import DRAWERS, Setting
+from winnow.fuzz.knowledge import Knowledge
+from winnow.fuzz.signs import selector_for
+from winnow.fuzz.situations import switches_of
+from winnow.fuzz.sketch import Role, Sketch, Step, Trap
+from winnow.fuzz.steering import Steering
+from winnow.fuzz.terrain import Scene, Terrain
+from winnow.trace.kinds import FAILURE_OF, KINDS, subject_of, undo_of
+from winnow.trace.lines import SETTLE, Action, Line, ReplicaName, Selector
+from winnow.trace.target import Target
+from winnow.trace.topology import EdgePort, Topology
+
+# A controller can notice the loss of these, or make up for it by polling. It could not with a
+# packet-in, a handshake or one part of a multipart reply.
+_DROPPABLE_TYPES = frozenset(
+    {"FLOW_MOD", "GROUP_MOD", "PORT_STATUS", "MULTIPART_REQUEST"}
+    | {"BARRIER_REQUEST", "BARRIER_REPLY", "ROLE_REQUEST", "ROLE_REPLY"}
+)
+_HOLDS_PER_BURST = 8
+_LEAST_PATIENCE_S = 0.005
+_LEFT_BROKEN_SHARE = 0.2  # of the outages, so many outlast each sketch
+_SAME_SCENE_SHARE = 0.25
+
+
+@dataclass
+class Burst:
+    lines: list[Line] = field(default_factory=list)
+    # For each line, how many of the sketch's steps have been played by then.
+    played: list[int] = field(default_factory=list)
+
+
+@dataclass(eq=False)
+class _Outage:
+    failure: Line
+    recovery: Line
+    spot: int | None  # None once its sketch is over
+
+
+class Stage:
+    def __init__(
+        self,
+        target: Target,
+        topology: Topology,
+        weights: dict[Action, float],
+        terrain: Terrain,
+        steering: Steering,
+        knowledge: Knowledge,
+    ) -> None:
+        self.announcements = Announcements(terrain, target.check.grace_s)
+        self._target = target
+        self._weights = weights
+        self._terrain = terrain
+        self._chance = terrain.chance
+        self._steering = steering
+        self._knowledge = knowledge
+        self._most_down: dict[Action, int] = {
+            "link-down": min(12, 4 + len(topology.links) // 16),
+            "switch-down": min(4, 2 + len(topology.switches) // 12),
+        }
+        self._scene = Scene(terrain)
+        self._sketch: Sketch = ()
+        self._played = self._aliases = 0
+        self._outages: list[_Outage] = []
+        self._burst = Burst()
+        self._holds: list[tuple[Selector, int]] = []  # each with the step that releases it
+        self._laid: Counter[Action] = Counter()
+
+    @property
+    def is_sketch_over(self) -> bool:
+        return self._played >= len(self._sketch)
+
+    def begin_burst(self, now_s: float) -> None:
+        self.announcements.begin_burst(now_s)
+        self._steering.end_burst()
+        self._burst, self._holds = Burst(), []
+        self._laid.clear()
+
+    def begin_sketch(self, sketch: Sketch) -> None:
+        self._sketch, self._played = sketch, 0
+        if self._chance.random() > _SAME_SCENE_SHARE:
+            self._scene = Scene(self._terrain)
+
+    def tidy_up(self) -> Burst:
+        """Mends most of what the sketch has left broken, so that the next meets a whole network."""
+        self._sketch, self._played = (), 0
+        for outage in self._chance.sample(self._outages, len(self._outages)):
+            outage.spot = None
+            if self._chance.random() > _LEFT_BROKEN_SHARE:
+                self._add_step([outage.recovery], SETTLE)
+        return self._end_burst(SETTLE)
+
+    def play(self) -> Burst:
+        """The sketch's next burst. It has no lines if every step of it had to be left out."""
+        timing = SETTLE  # of the next line
+        while not self.is_sketch_over:
+            step = self._sketch[self._played]
+            line = self._line_for(step)
+            allowed = self.announcements.timing_for(line, timing) if line else timing
+            if allowed is None:
+                break
+            self._played += 1
+            if line and self._add_step([*self._traps_for(step, line), line], allowed, step):
+                self._release_due()
+                timing = self._timing_after(step, line)
+            if step.settles and self._burst.lines:
+                break
+        return self._end_burst(timing)
+
+    def _end_burst(self, timing: Line) -> Burst:
+        for outage in list(self._outages):
+            if KINDS[outage.failure.do].lasts == "burst":
+                self._add_step([outage.recovery], timing)
+                timing = SETTLE
+        while len(cut_off := self._cut_off()) > (self._target.replicas - 1) // 2:
+            self._add_step([self._chance.choice(cut_off).recovery], timing)
+            timing = SETTLE
+        # A settle ends the holds at once, perhaps before the last input has been answered.
+        if self._holds and timing == SETTLE:
+            timing = replace(SETTLE, wait_s=2 * _LEAST_PATIENCE_S)
+        elif not self._holds and timing.wait_s < self._target.check.grace_s / 20:
+            timing = SETTLE
+        if self._burst.lines:
+            self._add(timing)
+        return self._burst
+
+    # Inputs
+
+    def _line_for(self, step: Step) -> Line | None:
+        if step.do in FAILURE_OF:
+            outages = [each for each in self._outages if each.recovery.do == step.do]
+            here = [each for each in outages if each.spot == step.spot]
+            return (here or outages)[-1].recovery if outages else None
+        if step.do not in self._weights or step.do not in DRAWERS:
+            return None  # the sketch is from a night with other weights
+        spot, replica = self._scene.spot(step.spot), self._replica_for(step.role)
+        surroundings = (self._target, self._terrain, self._scene, self._free_ports)
+        line = DRAWERS[step.do](
+            Setting(step.do, spot, replica, random.Random(step.variant), *surroundings)
+        )
+        if line is None or self._is_too_much(line):
+            return None
+        if line.replica is not None and self._target.replicas > 1 and KINDS[line.do].undone_by:
+            # By the time of its recovery, "master" may mean another replica.
+            self._aliases += 1
+            return replace(line, alias=f"r{self._aliases}")
+        return line
+
+    def _free_ports(self) -> list[EdgePort]:
+        return self.announcements.free_ports({each.failure.switch for each in self._outages})
+
+    def _replica_for(self, role: Role) -> ReplicaName:
+        if role == "any" or self._target.replicas == 1:
+            return self._chance.randrange(self._target.replicas)
+        return role
+
+    def _is_too_much(self, failure: Line) -> bool:
+        alike = [each.failure for each in self._outages if each.failure.do == failure.do]
+        if KINDS[failure.do].cuts_off:  # one more than the majority can spare, but for one burst
+            return len(self._cut_off()) > (self._target.replicas - 1) // 2
+        is_repeated = subject_of(failure) in map(subject_of, alike)
+        return is_repeated or len(alike) >= self._most_down.get(failure.do, _HOLDS_PER_BURST)
+
+    def _cut_off(self) -> list[_Outage]:
+        return [each for each in self._outages if KINDS[each.failure.do].cuts_off]
+
+    def _add_step(self, lines: list[Line], timing: Line, step: Step | None = None) -> bool:
+        """`lines` are an input's traps, and then the input. False if they had to be left out."""
+        *traps, line = lines
+        if not self._steering.admit(lines):
+            # A recovery is never what completes a trigger, but a trap that comes with it may be.
+            return bool(traps) and line.do in FAILURE_OF and self._add_step([line], timing, step)
+        lines[0] = replace(
+            lines[0], wait_s=timing.wait_s, after=timing.after, within_s=timing.within_s
+        )
+        for each in lines:
+            self._add(each)
+        lasts = max((trap.lasts for trap in step.traps), default=0) if step else 0
+        self._holds += [
+            (trap.selector, self._played + lasts if lasts else 0)
+            for trap in traps
+            if trap.do == "hold" and trap.selector
+        ]
+        self._outages = [each for each in self._outages if each.recovery is not line]
+        if step and (recovery := undo_of(line)):
+            self._outages.append(_Outage(line, recovery, step.spot))
+        if step and line.do == "host-move" and line.host and line.switch and line.port:
+            self._terrain.move(line.host, EdgePort(line.switch, line.port))
+            self._scene.follow_move(step.spot, line.host, line.switch)
+        return True
+
+    def _add(self, line: Line) -> None:
+        self._burst.lines.append(line)
+        self._burst.played.append(self._played)
+        self.announcements.take(line)
+
+    # Traps and timing
+
+    def _traps_for(self, step: Step, line: Line) -> list[Line]:
+        most = {"drop": self._target.fuzz_drops_per_burst, "hold": _HOLDS_PER_BURST}
+        lines = []
+        for trap in step.traps:
+            selector = selector_for(trap.sign)
+            is_allowed = trap.do == "hold" or self._is_droppable(selector)
+            if is_allowed and trap.do in self._weights and self._laid[trap.do] < most[trap.do]:
+                self._laid[trap.do] += 1
+                lines += [
+                    Line(trap.do, selector=each) for each in self._aimed(trap, selector, line)
+                ]
+        return lines
+
+    def _is_droppable(self, selector: Selector) -> bool:
+        if selector.type is not None:
+            return selector.type in _DROPPABLE_TYPES
+        # Without framing, a drop would tear a message apart.
+        return self._target.peers.framing != "opaque"
+
+    def _aimed(self, trap: Trap, selector: Selector, line: Line) -> list[Selector]:
+        has_roles = trap.role != "any" and self._target.replicas > 1
+        if selector.type is None:
+            if trap.where == "all":
+                return [selector] * 2
+            # Most of what a master sends goes to the backups, and most of what it gets is answers.
+            is_narrowed = has_roles and trap.role == "backup"
+            return [replace(selector, receiver="backup") if is_narrowed else selector]
+        # Every replica hears of a port, and only the master's copy may matter.
+        if has_roles and selector.type == "PORT_STATUS":
+            selector = replace(selector, replica=trap.role)
+        own = sorted(switches_of(line))
+        if trap.where == "anywhere":
+            return [selector]
+        if trap.where == "nearby" or not own:
+            return [replace(selector, switch=self._chance.choice(self._scene.switches))]
+        switches = own if trap.where == "all" else [self._chance.choice(own)]
+        return [replace(selector, switch=switch) for switch in switches]
+
+    def _release_due(self) -> None:
+        for hold in [each for each in self._holds if 0 < each[1] <= self._played]:
+            self._holds.remove(hold)
+            # By now "master" may mean another replica, and then nothing would be released.
+            anyones = replace(hold[0], replica=None, sender=None, receiver=None)
+            wait_s = round(0.0005 * 60 ** self._chance.random(), 4)  # up to 30 ms
+            self._add(Line("release", selector=anyones, wait_s=wait_s))
+
+    def _timing_after(self, step: Step, line: Line) -> Line:
+        """When the next line goes in, as a settle that carries only `wait` or `after`."""
+        longest_s = self.announcements.longest_pause_s
+        if not step.awaits:
+            return replace(SETTLE, wait_s=min(step.pause_s, longest_s))
+        selector = selector_for(step.awaits)
+        reaction = self._knowledge.reactions.get(step.kind, {}).get(step.awaits)
+        traps = [each.selector for each in self._burst.lines if each.selector]
+        caught = [each for each in traps if each.type and each.type == selector.type]
+        if caught:
+            selector = replace(selector, switch=caught[-1].switch)
+        elif reaction and 2 * reaction.times_local > reaction.times and switches_of(line):
+            selector = replace(selector, switch=self._chance.choice(sorted(switches_of(line))))
+        # An aim that misses must cost little.
+        patience_s = 3 * (reaction.delay_s if reaction else 0.01) + _LEAST_PATIENCE_S
+        patience_s = min(patience_s, self._target.check.grace_s / 2, longest_s)
+        return replace(SETTLE, after=selector, within_s=round(patience_s, 4))

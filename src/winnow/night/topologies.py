@@ -1,0 +1,24 @@
+"""The smaller networks on which a night fuzzes besides the one that was asked for.
+
+Most bugs need only a few switches, and there a second holds more faults and a failure is quicker to
+minimize. They are of the same family, since a controller may be made for that family alone.
+"""
+
+import re
+from collections.abc import Sequence
+
+from winnow.trace.generators import GENERATORS
+
+# Two spines and a few leaves; the smallest tree of three tiers; and the textbook one.
+_SMALL_SIZES = (6, 12, 20)
+
+
+def with_smaller(specs: Sequence[str]) -> list[str]:
+    """A topology that comes from a file has no smaller relatives."""
+    smaller = []
+    for spec in specs:
+        parsed = re.match(r"([a-z-]+):([0-9]{1,9})(,|$)", spec)
+        if parsed and parsed[1] in GENERATORS:
+            sizes = (size for size in _SMALL_SIZES if 1.5 * size <= int(parsed[2]))
+            smaller += [f"{parsed[1]}:{size}" for size in sizes]
+    return list(dict.fromkeys([*specs, *smaller]))
