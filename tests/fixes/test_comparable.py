@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from winnow.fixes.comparable import comparable_build
 from winnow.testbed.workspace import Workspace
+from winnow.trace.declarations import DeclaredInput, DeclaredInvariant
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import Check, Fingerprints, Switches, Target, TargetFile
 from winnow.trace.target_file import load_target
@@ -50,3 +51,24 @@ def test_another_controller_is_refused_even_under_the_same_name() -> None:
     for other in (HERON, replace(KESTREL, files=HERON.files), Target("other", ("/bin/other",), 3)):
         with pytest.raises(BadInputError, match="is not a build of"):
             comparable_build(KESTREL, other)
+
+
+def test_declared_inputs_and_invariants_are_those_of_the_recording() -> None:
+    reload = DeclaredInput("reload", ("kill", "-HUP", "{pid}"))
+    tidy = DeclaredInvariant("tidy", command=("{here}/controller.py", "--audit"))
+    one_leader = DeclaredInvariant("one-leader", state="leader")
+    recorded = replace(KESTREL, inputs=(reload,), check=Check(declared=(tidy, one_leader)))
+    gutted = replace(
+        KESTREL,
+        inputs=(replace(reload, command=("true",)),),
+        check=Check(declared=(replace(tidy, command=("true",)),)),
+    )
+    build = comparable_build(recorded, gutted)
+    assert build.inputs == (reload,)
+    old_script = ("{here}/.recorded/controller.py", "--audit")
+    assert build.check.declared == (replace(tidy, command=old_script), one_leader)
+    assert ".recorded/controller.py" in [file.path for file in build.files]
+    with pytest.raises(BadInputError, match='the input "reload"'):
+        comparable_build(recorded, KESTREL)
+    with pytest.raises(BadInputError, match='its state "leader"'):
+        comparable_build(recorded, replace(gutted, states=()))

@@ -64,6 +64,11 @@ IN_WORDS = {
     '{"do": "run", "replica": 0, "command": ["touch", "{state_dir}/x"]}': (
         "replica 0 runs touch '{state_dir}/x'"
     ),
+    '{"do": "apply", "name": "deny", "host": "h1", "with": {"service": "23"}}': (
+        '"deny" (host h1, service 23) is applied'
+    ),
+    '{"do": "undo", "name": "leave", "replica": 1}': '"leave" at replica 1 is undone',
+    '{"do": "invoke", "name": "compact"}': '"compact" is run',
     '{"do": "settle", "wait": 1, "after": {"switch": 1, "direction": "to-controller"}}': (
         "the network settles, after 1 s and a message from switch 1"
     ),

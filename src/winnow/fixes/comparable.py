@@ -9,8 +9,10 @@ import re
 
 from msgspec.structs import replace
 
+from winnow.trace.declarations import DeclaredInvariant
 from winnow.trace.errors import BadInputError
 from winnow.trace.layout import Layout
+from winnow.trace.placeholders import fill_in
 from winnow.trace.target import INVARIANTS, RECORDED_FILES, Target
 
 # The share of the smaller build's lines that the other must have too. A kindred name lowers it,
@@ -32,6 +34,7 @@ def comparable_build(recorded: Target, build: Target) -> Target:
     check = replace(
         old,
         invariants=tuple(dict.fromkeys(old.invariants + new.invariants)),
+        declared=_declared_invariants(recorded, build),
         grace_s=old.grace_s * slower,
         # A build may take longer over its work. With less, inputs could come before it is ready.
         startup_s=max(old.startup_s * slower, new.startup_s),
@@ -42,7 +45,7 @@ def comparable_build(recorded: Target, build: Target) -> Target:
     named = {state.name for state in build.states}
     states = build.states + tuple(each for each in recorded.states if each.name not in named)
     files = build.files
-    if set(recorded.check.invariants) - set(INVARIANTS):
+    if set(recorded.check.invariants) - set(INVARIANTS) or recorded.check.declared:
         # Beside the build's files and not over them: an invariant may share its file with the fix.
         files += tuple(
             replace(file, path=f"{RECORDED_FILES}/{file.path}") for file in recorded.files
@@ -53,9 +56,20 @@ def comparable_build(recorded: Target, build: Target) -> Target:
         speed=speed,
         states=states,
         files=files,
+        inputs=recorded.inputs,
         switches=recorded.switches,
         fingerprints=recorded.fingerprints,
     )
+
+
+def _declared_invariants(recorded: Target, build: Target) -> tuple[DeclaredInvariant, ...]:
+    """Those of the recording, which run its own scripts, and then any that the build adds."""
+    theirs = {"here": f"{{here}}/{RECORDED_FILES}"}
+    kept = {
+        each.name: replace(each, command=tuple(fill_in(word, theirs) for word in each.command))
+        for each in recorded.check.declared
+    }
+    return (*kept.values(), *(each for each in build.check.declared if each.name not in kept))
 
 
 def _obstacle(recorded: Target, build: Target) -> str:
@@ -77,6 +91,11 @@ def _obstacle(recorded: Target, build: Target) -> str:
             f'its replicas\' framing is "{build.peers.framing}" and was "{recorded.peers.framing}",'
             " so their messages could not be put in the recorded order"
         )
+    for name in {each.name for each in recorded.inputs} - {each.name for each in build.inputs}:
+        return f'it does not declare the input "{name}"'
+    for state in {each.state for each in recorded.check.declared}:
+        if _groups_of(state, recorded) != _groups_of(state, build):
+            return f'an invariant rests on its state "{state}", which is gone or has other groups'
     old, new = Layout(recorded), Layout(build)
     for name, process in old.processes.items():
         if name not in new.processes or new.processes[name].on != process.on:
@@ -87,6 +106,11 @@ def _obstacle(recorded: Target, build: Target) -> str:
     if (old.groups, recorded.openflow.own_switches) != (new.groups, build.openflow.own_switches):
         return "its [machines] or its switches are not those of the trace"
     return ""
+
+
+def _groups_of(state: str, target: Target) -> set[frozenset[str]]:
+    patterns = (each.pattern for each in target.states if each.name == state)
+    return {frozenset(re.compile(pattern).groupindex) for pattern in patterns}
 
 
 def _is_one_controller(recorded: Target, build: Target) -> bool:

@@ -152,7 +152,7 @@ def _states(checkup: Checkup) -> Iterator[Remark]:
 
 
 def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
-    names = target.check.invariants
+    names = (*target.check.invariants, *(each.name for each in target.check.declared))
     if checkup.violation:
         remedy = _REMEDIES.get(checkup.violation.invariant, "")
         text = f"with no faults, {_described(checkup.violation)}\n{remedy}"

@@ -84,6 +84,8 @@ def _words(record: Input) -> set[str]:
     line = record.line
     if line.selector is not None:
         detail = message_of(line.selector)
+    elif line.name is not None:
+        detail = line.name
     elif line.command:
         detail = hashlib.sha256(ascii(line.command).encode()).hexdigest()[:8]
     elif line.replica is not None and line.do not in FAILURE_OF:

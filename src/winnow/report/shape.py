@@ -9,30 +9,10 @@ from collections.abc import Iterator
 from itertools import groupby
 
 from winnow.trace.events import Caught, Input, Trace
-from winnow.trace.lines import Action, ReplicaName, Selector
+from winnow.trace.kinds import KINDS
+from winnow.trace.lines import ReplicaName, Selector
 
 MAX_SHAPE_LENGTH = 1000
-
-# A release is not among them: a settle would end its hold just as well.
-_PHRASES: dict[Action, str] = {
-    "link-down": "{link} down",
-    "link-up": "{link} up",
-    "switch-down": "{switch} down",
-    "switch-up": "{switch} up",
-    "controller-crash": "{replica} killed",
-    "controller-start": "{replica} started",
-    "controller-pause": "{replica} paused",
-    "controller-resume": "{replica} resumed",
-    "partition": "{replica} cut off",
-    "heal": "{replica} rejoins",
-    "channel-down": "channel of {switch} to {replica} down",
-    "channel-up": "channel of {switch} to {replica} up",
-    "drop": "{message} dropped",
-    "hold": "{message} held",
-    "host-move": "{host} moves",
-    "host-send": "{host} sends",
-    "run": "{replica} runs {command}",
-}
 
 
 def shape_of(trace: Trace) -> str:
@@ -57,7 +37,8 @@ def shape_of_effects(trace: Trace, effects: list[Input]) -> str:
 
 def effects_of(trace: Trace) -> list[Input]:
     """The inputs that make up its shape, in the order in which they took effect."""
-    return [each for each in _effects(trace) if each.line.do in _PHRASES]
+    # A release has no brief: a settle would end its hold just as well.
+    return [each for each in _effects(trace) if KINDS[each.line.do].brief]
 
 
 def _effects(trace: Trace) -> Iterator[Input]:
@@ -97,7 +78,7 @@ class _Namer:
         self._replicas: dict[ReplicaName, str] = {}
 
     def phrase(self, record: Input) -> str:
-        line, template = record.line, _PHRASES[record.line.do]
+        line, template = record.line, KINDS[record.line.do].brief
         things = {"link": frozenset((line.a, line.b)), "switch": line.switch, "host": line.host}
         names = {
             kind: self._name(kind, thing)
@@ -107,7 +88,9 @@ class _Namer:
         if line.replica is not None:
             names["replica"] = self._replica(line.replica, record.master)
         message = message_of(line.selector or Selector())
-        return template.format(**names, message=message, command=" ".join(line.command))
+        return template.format(
+            **names, message=message, name=line.name, command=" ".join(line.command)
+        )
 
     def _name(self, kind: str, thing: object) -> str:
         names = self._names[kind]

@@ -12,6 +12,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from winnow.testbed import inputs
+from winnow.testbed.declared.inputs import DeclaredInputs
 from winnow.testbed.errors import FloodError, StartError
 from winnow.testbed.installs import install
 from winnow.testbed.options import Options
@@ -46,6 +47,7 @@ class Run:
     ) -> None:
         self.header = header
         self.testbed = testbed
+        self._declared_inputs = DeclaredInputs(testbed)
         self._writer = writer
         self._known_quiet_s = quiet_s
         self._burst: list[Line] = []
@@ -113,6 +115,7 @@ class Run:
             self._makers[fault] = number
         self._master_was_cut_off |= changed and KINDS[line.do].cuts_off and line.replica == master
         inputs.finish(testbed, line)
+        self._declared_inputs.finish(line)
 
     def settle(self, line: Line, *, is_last: bool = False) -> None:
         """The last settle is patient, since nothing comes after it to find what it missed."""

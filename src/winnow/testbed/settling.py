@@ -12,8 +12,10 @@ loop. If the controller needed a minute, the settle would end unjudged after 8 s
 
 import os
 from dataclasses import dataclass
+from math import inf
 
 from winnow.fabric.wiring import Place
+from winnow.testbed.declared.commands import check_commands
 from winnow.testbed.errors import StartError
 from winnow.testbed.idleness import cpu_waits_s
 from winnow.testbed.testbed import Testbed
@@ -125,7 +127,7 @@ def settle(
             continue
         if looked_at != (testbed.network.changes, testbed.recording.next_position):
             looked_at = (testbed.network.changes, testbed.recording.next_position)
-            found = testbed.checker.check() if is_judged(testbed) else None
+            found = testbed.find_violation() if is_judged(testbed) else None
             testbed.poller.keep_up()
             if found != violation:
                 violation, seen_s = found, testbed.now_s
@@ -136,6 +138,8 @@ def settle(
             if is_finished or is_overdue or elapsed_s >= grace_s:
                 unjudged = _why_unconnected(testbed) or work.why_unfinished(elapsed_s)
                 unjudged = unjudged or (_why_cold(testbed) if awaits_warmup else "")
+                if not unjudged and is_judged(testbed):
+                    return _judge_by_commands(testbed, clock, grace_s)
                 if not unjudged or elapsed_s >= patience_s:
                     return Settled(None, unjudged=unjudged or _why_dead(testbed))
         else:
@@ -148,9 +152,19 @@ def settle(
     return Settled(testbed.crash)
 
 
+def _judge_by_commands(testbed: Testbed, clock: "_GraceClock", grace_s: float) -> Settled:
+    def elapsed_s() -> float:
+        return inf if clock.is_exhausted() else clock.elapsed_s()
+
+    violation = check_commands(testbed, elapsed_s, grace_s)
+    if violation and clock.is_exhausted() and not testbed.crash:
+        return Settled(None, was_starved=True, unjudged="the invariants' commands took too long")
+    return Settled(violation, unjudged=_why_dead(testbed))
+
+
 def is_violated(testbed: Testbed) -> bool:
     """Just now, which may be only for a moment."""
-    return is_judged(testbed) and testbed.checker.check() is not None
+    return is_judged(testbed) and testbed.find_violation() is not None
 
 
 def is_judged(testbed: Testbed) -> bool:

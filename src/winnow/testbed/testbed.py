@@ -4,6 +4,7 @@ import resource
 from collections.abc import Callable
 from contextlib import ExitStack, closing
 from functools import partial
+from math import inf
 
 from winnow.fabric.invariants import Checker
 from winnow.fabric.network import Network
@@ -11,6 +12,7 @@ from winnow.testbed.channels.addresses import Addresses, ProcessId
 from winnow.testbed.channels.proxy import Proxy
 from winnow.testbed.control import ControlPort
 from winnow.testbed.crash import crash_violation
+from winnow.testbed.declared.states import Groups, StateInvariant
 from winnow.testbed.errors import StartError
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.options import Options
@@ -27,6 +29,7 @@ from winnow.testbed.recording import Recording
 from winnow.testbed.spinning import SpinWatch
 from winnow.testbed.switch_processes import make_network
 from winnow.testbed.workspace import Workspace
+from winnow.trace.declarations import DeclaredInvariant
 from winnow.trace.errors import BadInputError
 from winnow.trace.layout import Layout
 from winnow.trace.processes import keys_of
@@ -89,10 +92,11 @@ class Testbed:
         target, resources, layout = self.target, self._resources, self.layout
         workspace = resources.enter_context(closing(Workspace(target, self.topology)))
         self.checker = Checker(self.network, target.check.invariants, workspace.custom_invariants())
+        self._state_invariants = [
+            StateInvariant(each) for each in target.check.declared if each.state
+        ]
         addresses = Addresses(layout, target.lists, resources.enter_context(closing(Ports())))
-        around = Surroundings(
-            target, options, self.poller, self.exchange.change_state, self._note_output
-        )
+        around = Surroundings(target, options, self.poller, self._note_state, self._note_output)
         self.machines = [
             resources.enter_context(closing(Machine(number, layout, workspace, addresses, around)))
             for number in range(len(layout.groups))
@@ -126,6 +130,12 @@ class Testbed:
         from winnow.testbed.channels.tls import switch_wires
 
         return switch_wires(keys, replica.main.placeholders, self.poller, self.recording.warn)
+
+    def _note_state(self, machine: int, name: str, groups: Groups, process: str) -> None:
+        self.exchange.change_state(machine, name, groups, process)
+        for invariant in self._state_invariants:
+            if invariant.declared.state == name:
+                invariant.note(ProcessId(machine, process), groups)
 
     def _note_output(self, process: ProcessId, line: str) -> None:
         if line.startswith(diverting.COMPLAINT):
@@ -213,6 +223,8 @@ class Testbed:
 
     def _connect(self, member: Member) -> None:
         self.proxy.process_started(member.id)
+        for invariant in self._state_invariants:
+            invariant.forget(member.id)
         if member.id.name == self.layout.controller:
             for switch in self.topology.switches:
                 self.connect(switch, member.id.machine)
@@ -282,18 +294,25 @@ class Testbed:
         is_free = self.is_reachable(machine) and not conditions.is_cut_at_all(machine)
         return conditions.is_slow or not (is_free and self.is_majority(self.is_reachable))
 
-    def run_command(self, number: int, command: tuple[str, ...]) -> Process:
-        """Returns once the command has ended, or has had as long as a start-up may take."""
+    def run_command(
+        self, number: int, command: tuple[str, ...], is_overdue: Callable[[], bool] | None = None
+    ) -> Process:
+        """Returns once the command has ended, or is overdue. By default it gets `startup`."""
         main, pid = self.machines[number].main, None
         # A signal that came before the program had its handlers would kill it, by our fault.
         wants_pid = any("{pid}" in word for word in command)
         if wants_pid and (number >= len(self.replicas) or self.await_listening(number)):
             pid = next(iter(main.pids()), None)
-        return self._await_command(main.run(command, pid))
+        return self._await_command(main.run(command, pid), is_overdue)
 
-    def _await_command(self, process: Process) -> Process:
+    def _await_command(
+        self, process: Process, is_overdue: Callable[[], bool] | None = None
+    ) -> Process:
+        def is_over() -> bool:
+            return process.exit_status is not None or (is_overdue is not None and is_overdue())
+
         try:
-            self.turn_until(lambda: process.exit_status is not None, self.target.check.startup_s)
+            self.turn_until(is_over, inf if is_overdue else self.target.check.startup_s)
         finally:
             process.kill()
             process.wait()
@@ -315,7 +334,29 @@ class Testbed:
 
     @property
     def warnings(self) -> tuple[str, ...]:
-        return (*self.recording.warnings, *self.proxy.complaints(), *self.network.warnings)
+        idle = [
+            f'invariant "{each.declared.name}" judged nothing: its state was never seen'
+            for each in self._state_invariants
+            if not each.has_had_a_value
+        ]
+        return (*self.recording.warnings, *self.proxy.complaints(), *self.network.warnings, *idle)
+
+    def find_violation(self) -> Violation | None:
+        """Of the invariants that can be judged at a glance: all but those that are commands."""
+        judged = (each for each in self._state_invariants if self.may_judge(each.declared))
+        of_states = filter(None, (each.check(self.is_in_service) for each in judged))
+        return self.checker.check() or next(of_states, None)
+
+    def may_judge(self, invariant: DeclaredInvariant) -> bool:
+        if invariant.needs == "majority":
+            return self.has_majority()
+        return self.is_whole() and all(map(self.is_in_service, range(len(self.machines))))
+
+    def is_in_service(self, machine: int) -> bool:
+        """Running and ready, and named by no partition."""
+        conditions = self.exchange.conditions
+        is_running = self.is_reachable(machine) and self.machines[machine].is_ready
+        return is_running and not conditions.is_cut_at_all(machine)
 
     def stop(self) -> None:
         self.poller.urgent.clear()  # what the replicas say from now on is no part of the run

@@ -51,6 +51,8 @@ class InputKind(Struct, frozen=True, kw_only=True):
 
 _PROCESS = ("process",)
 _BETWEEN_REPLICAS = ("process", "peer", "way", "channel")
+# Which of these a line has is for the target's declaration to say.
+_DECLARED = ("replica", "switch", "host", "to", "arguments")
 
 KINDS: dict[Action, InputKind] = {
     "link-down": InputKind(
@@ -225,6 +227,30 @@ KINDS: dict[Action, InputKind] = {
         weight=2,
         upsets=True,
     ),
+    "apply": InputKind(
+        words="{declared} is applied",
+        brief="{name}",
+        required=("name",),
+        optional=_DECLARED,
+        undone_by="undo",
+        weight=12,
+        upsets=True,
+    ),
+    "undo": InputKind(
+        words="{declared} is undone",
+        brief="{name} undone",
+        required=("name",),
+        optional=_DECLARED,
+        upsets=True,
+    ),
+    "invoke": InputKind(
+        words="{declared} is run",
+        brief="{name}",
+        required=("name",),
+        optional=_DECLARED,
+        weight=8,
+        upsets=True,
+    ),
     "settle": InputKind(words="the network settles"),
 }
 
@@ -260,6 +286,8 @@ def subject_of(line: Line) -> Hashable:
 
 def touched_by(line: Line) -> tuple[str, ...]:
     """What an input acts on, named as a witness names its place: "link 7-9", "port 7:3"."""
+    if line.name is not None:
+        return (REPLICAS,)  # who knows what its command does
     if line.a is not None and line.b is not None:
         return (f"link {min(line.a, line.b)}-{max(line.a, line.b)}",)
     if line.port is not None:
@@ -277,7 +305,7 @@ def simpler_forms(line: Line) -> list[Line]:
     Fewer fields are simpler, so a field that is left in a result is one that the bug needs.
     """
     kind = KINDS[line.do]
-    if line.do in FAILURE_OF:
+    if line.do in FAILURE_OF or line.name is not None:
         return []
     narrowing = [name for name in kind.optional if getattr(line, name) is not None]
     given = {*kind.required, *narrowing}

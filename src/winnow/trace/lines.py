@@ -29,6 +29,9 @@ Action = Literal[
     "host-move",
     "host-send",
     "run",
+    "apply",
+    "undo",
+    "invoke",
     "settle",
 ]
 ACTIONS: tuple[Action, ...] = get_args(Action)
@@ -77,6 +80,9 @@ class Line(Struct, frozen=True, omit_defaults=True):
     way: Way | None = None
     channel: str | None = None  # the name of one of the target's ports
     delay_s: float | None = None  # of a slow channel; "delay" in a file
+    # Of an input that the target declares. The arguments are sorted, and are "with" in a file.
+    name: str | None = None
+    arguments: tuple[tuple[str, str], ...] | None = None
 
 
 SETTLE = Line("settle")

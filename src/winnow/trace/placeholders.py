@@ -37,6 +37,11 @@ def expand(text: str, values: Mapping[str, object]) -> str:
     )
 
 
+def fill_in(text: str, values: Mapping[str, str]) -> str:
+    """Replaces only these, and leaves all else for `expand`."""
+    return _BRACED.sub(lambda found: values.get(found["name"], found[0]), text)
+
+
 def placeholders_in(text: str) -> list[str]:
     return [found["name"] for found in _BRACED.finditer(text) if found["name"]]
 

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct, field, structs
 
+from winnow.trace.declaration_checks import declaration_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, convert, listing, read_text, suggestion
 from winnow.trace.kinds import KINDS
@@ -23,7 +24,7 @@ from winnow.trace.topology import Topology
 _ROLES = ("master", "backup")
 _SELECTOR_KEYS = ("switch", "direction", "type", "replica", "from", "to", "contains", "channel")
 _COMMON_KEYS = ("do", "as", "id", "wait", "after", "within")
-_KEY_OF_FIELD = {"delay_s": "delay"}
+_KEY_OF_FIELD = {"delay_s": "delay", "arguments": "with"}
 
 
 class _WrittenSelector(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -44,6 +45,7 @@ class _WrittenLine(Struct, omit_defaults=True):
     """A Line less its selector, with the keys that the file gives it."""
 
     do: Action
+    name: str | None = None
     a: int | None = None
     b: int | None = None
     host: str | None = None
@@ -57,6 +59,7 @@ class _WrittenLine(Struct, omit_defaults=True):
     channel: str | None = None
     delay_s: float | None = field(default=None, name="delay")
     command: tuple[str, ...] = ()
+    arguments: dict[str, str | int] | None = field(default=None, name="with")
     alias: str | None = field(default=None, name="as")
     id: str | int | None = None
     wait_s: float = field(default=0.0, name="wait")
@@ -93,6 +96,7 @@ def format_line(line: Line) -> str:
     """One line of a scenario file, without its newline."""
     fields = structs.asdict(line)
     del fields["selector"]
+    fields["arguments"] = line.arguments and dict(line.arguments)
     fields["after"] = line.after and _WrittenSelector(*structs.astuple(line.after))
     written = msgspec.to_builtins(_WrittenLine(**fields))
     if not line.wait_s:
@@ -110,7 +114,8 @@ def _parse_line(text: str) -> Line:
         raise _flaw(f'there is no input "{action}"', suggestion(action, KINDS))
     kind = KINDS[action]
     required = tuple(_KEY_OF_FIELD.get(name, name) for name in kind.required)
-    own_keys = _SELECTOR_KEYS if kind.has_selector else required + kind.optional
+    optional = tuple(_KEY_OF_FIELD.get(name, name) for name in kind.optional)
+    own_keys = _SELECTOR_KEYS if kind.has_selector else required + optional
     for key in document:
         if key not in own_keys and key not in _COMMON_KEYS:
             raise _flaw(f'{action} takes no "{key}"', suggestion(key, own_keys + _COMMON_KEYS))
@@ -126,6 +131,8 @@ def _parse_line(text: str) -> Line:
     fields = structs.asdict(written)
     fields["after"] = written.after and Selector(*structs.astuple(written.after))
     fields["id"] = None if written.id is None else str(written.id)
+    arguments = sorted((name, str(value)) for name, value in (written.arguments or {}).items())
+    fields["arguments"] = tuple(arguments) or None
     return Line(**fields, selector=selector)
 
 
@@ -158,6 +165,7 @@ class _Checker:
         self._controllers = replicas
         self._layout = Layout(target) if target else None
         self._placeholders = own_placeholders(target) if target else []
+        self._target = target
         self._states = states
         self._names = list(_ROLES)
         self._hosts = dict.fromkeys(host.name for host in topology.hosts)
@@ -176,6 +184,7 @@ class _Checker:
         self._check_process(line)
         if (
             line.switch is not None
+            and line.name is None
             and isinstance(line.replica, int)
             and line.replica >= self._controllers
         ):
@@ -202,7 +211,9 @@ class _Checker:
             )
         if line.do == "run" and not line.command:
             raise _flaw("the command is empty", "list the program and its arguments")
-        for word in line.command:
+        if line.name is not None and self._target:
+            declaration_of(line, self._target)
+        for word in (*line.command, *dict(line.arguments or ()).values()):
             check_placeholders(word, (), self._placeholders)
         times = {"wait": line.wait_s, "within": line.within_s, "delay": line.delay_s}
         for key, seconds in times.items():

@@ -88,7 +88,7 @@ class RecordChecker:
             case Connection():
                 return record.switch in self._switches and record.replica in self._replicas
             case Input(line=line) | Settle(line=line):
-                self._words += len(line.command)
+                self._words += len(line.command) + 2 * len(line.arguments or ())
                 is_whole = all(getattr(line, key) is not None for key in KINDS[line.do].required)
                 times = (line.wait_s, line.within_s or 0, line.delay_s or 0)
                 return is_whole and all(0 <= seconds < math.inf for seconds in times)

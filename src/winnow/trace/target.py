@@ -2,6 +2,7 @@
 
 from msgspec import Struct, field
 
+from winnow.trace.declarations import DeclaredInput, DeclaredInvariant
 from winnow.trace.processes import ChannelSpec, OpenFlowSpec, ProcessSpec
 from winnow.trace.reach import PLAIN_TRAFFIC, ReachRule
 
@@ -37,6 +38,7 @@ class Check(Struct, frozen=True, forbid_unknown_fields=True):
     warmup_s: float = field(default=0.0, name="warmup")
     traffic: tuple[str, ...] = (PLAIN_TRAFFIC,)  # the kinds of frame that the invariants follow
     reach: tuple[ReachRule, ...] = ()
+    declared: tuple[DeclaredInvariant, ...] = ()  # the file's [[invariant]] tables
 
 
 class Switches(Struct, frozen=True, forbid_unknown_fields=True):
@@ -82,6 +84,7 @@ class Target(Struct, frozen=True):
     files: tuple[TargetFile, ...] = ()
     fuzz_drops_per_burst: int = DROPS_PER_BURST
     fuzz_commands: tuple[tuple[str, ...], ...] = ()  # for the fuzzer's `run` inputs
+    inputs: tuple[DeclaredInput, ...] = ()
     install: tuple[str, ...] = ()  # fills {installed}, once for each machine
     logs: tuple[str, ...] = ()  # files whose lines count as the controller's output
     speed: float = 1.0  # of the controller's and the switches' clocks. Winnow's own stays real

@@ -10,6 +10,8 @@ from pathlib import Path, PurePosixPath
 from msgspec import Struct, field, structs
 
 from winnow.trace.bundles import MAX_BUNDLE_BYTES, pack_bundle
+from winnow.trace.declaration_checks import check_declarations, declared_texts
+from winnow.trace.declarations import DeclaredInput, DeclaredInvariant
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
 from winnow.trace.hashing import is_blob_id
@@ -69,6 +71,8 @@ class _Document(Struct, forbid_unknown_fields=True):
     openflow: OpenFlowSpec = OpenFlowSpec()
     peers: Peers = Peers()
     state: tuple[StatePattern, ...] = ()
+    input: tuple[DeclaredInput, ...] = ()
+    invariant: tuple[DeclaredInvariant, ...] = ()
     check: Check = Check()
     switches: Switches = Switches()
     fingerprints: Fingerprints = Fingerprints()
@@ -135,6 +139,7 @@ def check_target(target: Target) -> None:
         _check_pattern(process.ready.log, ("process", index, "ready"))
     _check_limits(target)
     _check_invariants(target.check)
+    check_declarations(target)
     check_weights(target.fuzz_weights)
     _check_files(target.files)
 
@@ -174,7 +179,10 @@ def _target_of(document: _Document, path: Path) -> Target:
         machines=document.machines,
         lists=document.lists,
         openflow=document.openflow,
-        check=document.check,
+        inputs=document.input,
+        check=structs.replace(
+            document.check, declared=document.check.declared + document.invariant
+        ),
         switches=document.switches,
         fingerprints=document.fingerprints,
         fuzz_weights=document.fuzz.weights,
@@ -231,6 +239,7 @@ def _texts_with_placeholders(target: Target) -> Iterator[tuple[Keys, str]]:
         yield from ((("fuzz", "commands", index), word) for word in command)
     yield from ((("env", name), value) for name, value in target.env.items())
     yield from process_texts(target)
+    yield from declared_texts(target)
 
 
 def _check_pattern(pattern: str, keys: Keys) -> None:

@@ -26,6 +26,7 @@ def describe_line(line: Line) -> str:
         host=line.host,
         to=line.to,
         command=shlex.join(line.command),
+        declared=_declared(line, replica),
         selector=describe_selector(line.selector or Selector()),
     )
     conditions = [f"{line.wait_s:g} s"] if line.wait_s else []
@@ -33,6 +34,13 @@ def describe_line(line: Line) -> str:
         awaited = describe_selector(line.after)
         conditions.append(f"{'an' if awaited[0] in 'AEIO' else 'a'} {awaited}")
     return f"{text}, after {' and '.join(conditions)}" if conditions else text
+
+
+def _declared(line: Line, replica: str) -> str:
+    """As in '"deny" (host h1, to h3, service 23) at replica 0'."""
+    drawn = (("switch", line.switch), ("host", line.host), ("to", line.to), *(line.arguments or ()))
+    values = ", ".join(f"{name} {value}" for name, value in drawn if value is not None)
+    return _phrase(f'"{line.name}" ({values})' if values else f'"{line.name}"', ("at", replica))
 
 
 def _other_side(line: Line) -> str:

@@ -1,0 +1,71 @@
+"""Runs the commands of a target's own inputs, and keeps what is expected in step with them."""
+
+from collections.abc import Hashable
+
+from msgspec.structs import replace
+
+from winnow.testbed.testbed import Testbed
+from winnow.trace.declaration_checks import declaration_of, machines_for
+from winnow.trace.declarations import ON_EVERY_REPLICA, DeclaredInput
+from winnow.trace.errors import BadInputError
+from winnow.trace.flaws import FlawError
+from winnow.trace.kinds import subject_of
+from winnow.trace.lines import Line
+from winnow.trace.reach import ReachRule
+from winnow.trace.words import describe_line
+
+
+class DeclaredInputs:
+    def __init__(self, testbed: Testbed) -> None:
+        self._testbed = testbed
+        self._rules: dict[Hashable, tuple[ReachRule, ...]] = {}  # of inputs in force, oldest first
+
+    def finish(self, line: Line) -> None:
+        """Takes every input, once it has been recorded."""
+        if line.name is not None:
+            self._carry_out(line)
+        elif line.do == "controller-wipe" and self._rules:
+            # The changes to that replica's configuration may have gone with its folder.
+            self._rules = {subject: _in_doubt(rules) for subject, rules in self._rules.items()}
+            self._expect()
+
+    def _carry_out(self, line: Line) -> None:
+        """The command always runs: only the controller knows whether there is anything to do."""
+        testbed = self._testbed
+        try:
+            declared = declaration_of(line, testbed.target)
+        except FlawError as flaw:
+            raise BadInputError(f"{describe_line(line)}: {flaw}") from flaw
+        has_failed = False
+        for machine in self._machines(declared, line):
+            process = testbed.run_command(machine, declared.command_for(line))
+            if process.exit_status != 0:
+                has_failed = True
+                last_words = process.tail[-1] if process.tail else "no output"
+                testbed.recording.warn(f'{line.do} "{line.name}" {process.ending}: {last_words}')
+        if rules := declared.rules_for(line):
+            self._rules.pop(subject_of(line), None)
+            if has_failed:  # perhaps half-way, or after the change was made
+                self._rules[subject_of(line)] = _in_doubt(rules)
+            elif line.do != "undo":
+                self._rules[subject_of(line)] = rules
+            self._expect()
+
+    def _machines(self, declared: DeclaredInput, line: Line) -> list[int]:
+        if isinstance(line.replica, int):
+            return [line.replica]
+        replicas = machines_for(declared.on, self._testbed.target)
+        if declared.on == ON_EVERY_REPLICA:
+            return replicas  # one that is down will read its configuration when it starts
+        return [max(replicas, key=self._testbed.is_reachable)]
+
+    def _expect(self) -> None:
+        network = self._testbed.network
+        latest_first = [rule for rules in reversed(self._rules.values()) for rule in rules]
+        # A kind of traffic is still followed after its rule has gone, to see that it flows again.
+        rules = (*latest_first, *self._testbed.target.check.reach)
+        network.expect(rules, network.reachability.traffic)
+
+
+def _in_doubt(rules: tuple[ReachRule, ...]) -> tuple[ReachRule, ...]:
+    return tuple(replace(rule, expect="either") for rule in rules)

@@ -1,0 +1,66 @@
+"""Judges invariants over the values of `[[state]]` patterns.
+
+Say that the pattern is 'link (?P<link>\\S+) is (?P<condition>\\w+)', and the invariant has
+`per = ["link"]`. Then each replica has a latest value for each link:
+
+                 link=1-3          link=2-3
+    replica 0    condition=up      condition=down
+    replica 1    condition=up      condition=up       they disagree on link 2-3
+    replica 2    condition=up                         it has said nothing, which is no opinion
+
+What a process said is forgotten when it starts again.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+
+from winnow.testbed.channels.addresses import ProcessId
+from winnow.trace.declarations import DeclaredInvariant
+from winnow.trace.violation import Violation, Witness
+
+Groups = tuple[tuple[str, str], ...]
+
+
+class StateInvariant:
+    def __init__(self, declared: DeclaredInvariant) -> None:
+        self.declared = declared
+        self.has_had_a_value = False
+        # By the groups under `per`, and then by who said it.
+        self._latest: dict[Groups, dict[ProcessId, Groups]] = {}
+
+    def note(self, speaker: ProcessId, groups: Groups) -> None:
+        self.has_had_a_value = True
+        about = tuple(sorted(group for group in groups if group[0] in self.declared.per))
+        values = self._latest.setdefault(about, {})
+        if self.declared.where.items() <= set(groups):
+            values[speaker] = tuple(sorted(set(groups) - set(about)))
+        else:
+            values.pop(speaker, None)
+
+    def forget(self, speaker: ProcessId) -> None:
+        for values in self._latest.values():
+            values.pop(speaker, None)
+
+    def check(self, counts: Callable[[int], bool]) -> Violation | None:
+        """`counts` says whether a machine is in a position to know."""
+        witness = next(self._witnesses(counts), None)
+        return Violation(self.declared.name, (witness,)) if witness else None
+
+    def _witnesses(self, counts: Callable[[int], bool]) -> Iterator[Witness]:
+        state, must_agree = self.declared.state, self.declared.must == "agree"
+        for about, by_speaker in self._latest.items():
+            values = list(by_speaker.values())
+            if len(set(values)) == (1 if must_agree else len(values)):
+                continue  # the usual case, in which nobody's health need be looked up
+            said = sorted((who, what) for who, what in by_speaker.items() if counts(who.machine))
+            distinct = len({what for _, what in said})
+            if distinct > 1 if must_agree else distinct < len(said):
+                verb = "disagree" if must_agree else "clash"
+                subject = f'"{state}" for {_in_words(about)}' if about else f'"{state}"'
+                views = "; ".join(
+                    f"replica {who.machine} has {_in_words(what)}" for who, what in said
+                )
+                yield Witness(verb, f"state {state}", f"The replicas {verb} on {subject}: {views}.")
+
+
+def _in_words(groups: Sequence[tuple[str, str]]) -> str:
+    return " ".join(f"{name}={value}" for name, value in groups) or "it"

@@ -1,0 +1,129 @@
+"""Inputs and invariants that a target declares for itself."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.toys import LINK_DOWN, SETTLE, run, toy
+from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.declared.states import StateInvariant
+from winnow.trace.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.errors import BadInputError
+from winnow.trace.reach import ReachRule
+from winnow.trace.target import StatePattern, Target
+from winnow.trace.violation import Violation
+
+MARK = {"do": "apply", "name": "mark", "with": {"colour": "red"}}
+MARKING = DeclaredInput(
+    "mark",
+    command=("touch", "{state_dir}/{colour}"),
+    undo=("rm", "{state_dir}/{colour}"),
+    arguments={"colour": ("red", "green")},
+)
+
+
+def declaring(*tables: DeclaredInput | DeclaredInvariant, replicas: int = 1) -> Target:
+    target = toy(replicas, grace_s=0.6)
+    inputs = tuple(each for each in tables if isinstance(each, DeclaredInput))
+    declared = tuple(each for each in tables if isinstance(each, DeclaredInvariant))
+    return replace(target, inputs=inputs, check=replace(target.check, declared=declared))
+
+
+def in_shell(script: str) -> DeclaredInvariant:
+    return DeclaredInvariant("tidy", command=("sh", "-c", script))
+
+
+NO_RED = in_shell("! ls {state_dir}/red 2>/dev/null")
+
+
+def verdict(folder: Path, target: Target, *lines: object) -> Violation | None:
+    summary = run(folder, target, *lines).summary
+    assert not summary.unjudged
+    return summary.violation
+
+
+def test_an_input_breaks_a_command_and_its_undo_mends_it(tmp_path: Path) -> None:
+    target = declaring(MARKING, NO_RED)
+    assert verdict(tmp_path, target, MARK, MARK | {"do": "undo"}) is None
+    violation = verdict(tmp_path, target, MARK)
+    assert violation and (violation.invariant, violation.after_input) == ("tidy", 0)
+    assert violation.witnesses[0].text.startswith("Its command exited with status 1: /")
+
+
+def test_a_command_runs_where_it_is_declared_to(tmp_path: Path) -> None:
+    everywhere = replace(NO_RED, on="every-replica")
+    target = declaring(replace(MARKING, on="replica"), everywhere, replicas=3)
+    violation = verdict(tmp_path, target, MARK | {"replica": 2})
+    assert violation and "at replica 2" in violation.witnesses[0].text
+    is_down = {"do": "controller-crash", "replica": 2}
+    assert verdict(tmp_path, target, is_down, MARK | {"replica": 2}) is None
+
+
+def test_one_that_needs_all_is_not_judged_while_a_replica_is_paused(tmp_path: Path) -> None:
+    target = declaring(MARKING, replace(NO_RED, needs="all"), replicas=3)
+    pause, resume = ({"do": f"controller-{verb}", "replica": 1} for verb in ("pause", "resume"))
+    violation = verdict(tmp_path, target, pause, MARK, SETTLE, resume)
+    assert violation and violation.after_input == 2
+
+
+def test_a_command_that_fails_is_tried_again_within_its_grace(tmp_path: Path) -> None:
+    mends_itself = in_shell("! rm {state_dir}/red")
+    assert verdict(tmp_path, declaring(MARKING, mends_itself), MARK) is None
+
+
+def test_a_command_that_hangs_is_a_violation(tmp_path: Path) -> None:
+    hangs = in_shell("! test -e {state_dir}/red || sleep 1000")
+    violation = verdict(tmp_path, declaring(MARKING, hangs), MARK)
+    assert violation and violation.witnesses[0].place == "no answer"
+
+
+def test_a_command_that_does_not_exist_is_the_users_mistake(tmp_path: Path) -> None:
+    with pytest.raises(BadInputError, match="cannot be run"):
+        run(tmp_path, declaring(DeclaredInvariant("tidy", command=("no-such-program",))))
+
+
+@pytest.mark.parametrize(("command", "is_expected"), [("true", True), ("false", False)])
+def test_a_rule_holds_from_its_input_on_unless_the_command_failed(
+    tmp_path: Path, command: str, is_expected: bool
+) -> None:
+    opening = (ReachRule(sender="{host}", expect="reach"),)
+    target = declaring(DeclaredInput("open", (command,), ("true",), reach=opening))
+    closed = (ReachRule(expect="block"),)  # as the toy leaves it
+    target = replace(target, check=replace(target.check, invariants=("blackhole",), reach=closed))
+    line = {"do": "apply", "name": "open", "host": "h2"}
+    summary = run(tmp_path, target, line, line | {"do": "undo"}, SETTLE, line).summary
+    assert (summary.violation and summary.violation.after_input) == (2 if is_expected else None)
+    assert bool(summary.warnings) != is_expected
+
+
+def test_replicas_that_disagree_on_a_state_are_a_violation(tmp_path: Path) -> None:
+    target = declaring(DeclaredInvariant("in-step", state="word"), replicas=3)
+    target = replace(target, states=(StatePattern("word", r"(?P<word>rerouted|heard)"),))
+    violation = verdict(tmp_path, target, LINK_DOWN)
+    assert violation and violation.witnesses[0].text == (
+        'The replicas disagree on "word": replica 0 has word=rerouted; '
+        "replica 1 has word=heard; replica 2 has word=heard."
+    )
+    assert "judged nothing" in run(tmp_path, target).summary.warnings[0]
+
+
+def test_only_the_latest_word_of_a_live_process_counts() -> None:
+    declared = DeclaredInvariant(
+        "one-owner", state="role", must="differ", per=("shard",), where={"role": "owner"}
+    )
+    invariant = StateInvariant(declared)
+
+    def clashes_after(replica: int, shard: str, role: str) -> bool:
+        invariant.note(ProcessId(replica, "main"), (("shard", shard), ("role", role)))
+        return invariant.check(lambda _: True) is not None
+
+    assert not clashes_after(0, "a", "owner")
+    assert not clashes_after(1, "b", "owner")
+    assert not clashes_after(2, "a", "standby")
+    assert clashes_after(1, "a", "owner")
+    assert invariant.check(lambda replica: replica != 0) is None
+    assert not clashes_after(0, "a", "standby")
+    assert clashes_after(2, "b", "owner")
+    invariant.forget(ProcessId(2, "main"))
+    assert invariant.check(lambda _: True) is None
