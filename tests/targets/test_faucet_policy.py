@@ -19,6 +19,7 @@ POLICY = replace(load_target(FAUCET / "policy.toml"), replicas=1)
 # h1 (red) and h2 (blue) are tagged; h3 (red) and h4 (blue) are not.
 CAMPUS = load_topology("tree:3,tagged,routed")
 DENY = Line("apply", name="deny", host="h1", to="h3", arguments=(("service", "23"),))
+EARLY_ENTRY = "FLOW_MOD got METER_INVALID: an instruction names a missing meter"
 
 pytestmark = pytest.mark.skipif(not find_libfaketime(), reason="faketime is not installed")
 
@@ -42,7 +43,9 @@ def test_tagged_routed_and_denied_frames_fare_as_configured(tmp_path: Path) -> N
         assert "h3" in network.follow("h1", "h3", "tcp:23").reached
 
     summary = record(POLICY, CAMPUS, lines, tmp_path / "run.trace")
-    assert (summary.violation, summary.unjudged, summary.warnings) == (None, "", ())
+    assert (summary.violation, summary.unjudged) == (None, "")
+    # While it starts, Faucet may send an entry before its meter. Open vSwitch refuses that too.
+    assert set(summary.warnings) <= {EARLY_ENTRY}
 
 
 def test_a_deny_that_is_never_loaded_is_a_violation(tmp_path: Path) -> None:
