@@ -14,6 +14,8 @@ from winnow.fuzz.drawing import DRAWERS
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.fuzz.knowledge import Knowledge
 from winnow.fuzz.steering import Trigger, TriggerInput
+from winnow.trace.declaration_checks import declaration_of
+from winnow.trace.declarations import DeclaredInput
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Fate, Input, Message, Record, Settle, StateChange
 from winnow.trace.generators import generate
@@ -24,7 +26,21 @@ from winnow.trace.scenario import format_line, load_scenario
 from winnow.trace.target import Peers, Target
 from winnow.trace.topology import Topology
 
-TARGET = Target("example", ("run",), replicas=3, peers=Peers("lines"), fuzz_commands=(("reload",),))
+INPUTS = (
+    DeclaredInput(
+        "deny", ("deny", "{host}", "{to}", "{service}"), ("allow",), {"service": (22, 23)}
+    ),
+    DeclaredInput("leave", ("leave",), ("join",), on="replica"),
+    DeclaredInput("compact", ("compact",)),
+)
+TARGET = Target(
+    "example",
+    ("run",),
+    replicas=3,
+    peers=Peers("lines"),
+    fuzz_commands=(("reload",),),
+    inputs=INPUTS,
+)
 FAILURE_OF = {recovery: failure for failure, recovery in RECOVERY_OF.items()}
 REPLICA_FAULTS = ("controller-crash", "controller-pause", "partition")
 TIME_TO_HEAR_S = TARGET.check.grace_s / 5
@@ -87,7 +103,16 @@ def with_outages(bursts: list[Burst]) -> Iterator[tuple[Line, set[tuple[object, 
     outages: set[tuple[object, ...]] = set()
     for line in lines_of(bursts):
         yield line, outages
-        subject = (line.switch, line.a, line.b, line.alias or line.replica)
+        subject = (
+            line.switch,
+            line.a,
+            line.b,
+            line.alias or line.replica,
+            line.name,
+            line.host,
+            line.to,
+            line.arguments,
+        )
         if line.selector is None and line.do in RECOVERY_OF:
             outages.add((line.do, *subject))
         elif line.selector is None and line.do in FAILURE_OF:
@@ -118,6 +143,12 @@ def test_a_majority_and_every_channel_are_up_at_each_settle(replicas: int) -> No
             kinds = Counter(outage[0] for outage in outages)
             assert not kinds["channel-down"]
             assert 2 * sum(kinds[kind] for kind in REPLICA_FAULTS) < replicas
+
+
+def test_a_targets_own_inputs_are_drawn_as_declared_also_with_no_switches() -> None:
+    for topology, names in ((generate("ring:8"), 3), (Topology(()), 2)):
+        lines = [line for line in lines_of(run(1, topology, count=400)) if line.name]
+        assert len({declaration_of(line, TARGET).name for line in lines}) == names
 
 
 def test_every_kind_of_fault_comes_and_most_overlap_with_another() -> None:

@@ -7,8 +7,11 @@ replica or must end before the settle) it reads from trace/kinds.py.
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
 
 from winnow.fuzz.terrain import Scene, Spot, Terrain
+from winnow.trace.declaration_checks import machines_for
+from winnow.trace.declarations import ON_A_REPLICA
 from winnow.trace.errors import BadInputError
 from winnow.trace.kinds import FAULT_KINDS, KINDS
 from winnow.trace.lines import Action, Line, ReplicaName
@@ -35,13 +38,14 @@ class Setting:
 
 def _link(setting: Setting) -> Line | None:
     switch, neighbour, _ = setting.spot
-    if neighbour is None:
+    if switch is None or neighbour is None:
         return None
     return Line(setting.do, a=min(switch, neighbour), b=max(switch, neighbour))
 
 
-def _switch(setting: Setting) -> Line:
-    return Line(setting.do, switch=setting.spot.switch)
+def _switch(setting: Setting) -> Line | None:
+    switch = setting.spot.switch
+    return None if switch is None else Line(setting.do, switch=switch)
 
 
 def _replica(setting: Setting) -> Line:
@@ -52,8 +56,9 @@ def _partition(setting: Setting) -> Line | None:
     return _replica(setting) if setting.target.replicas > 1 else None
 
 
-def _channel(setting: Setting) -> Line:
-    return Line(setting.do, switch=setting.spot.switch, replica=setting.replica)
+def _channel(setting: Setting) -> Line | None:
+    switch = setting.spot.switch
+    return None if switch is None else Line(setting.do, switch=switch, replica=setting.replica)
 
 
 def _move(setting: Setting) -> Line | None:
@@ -79,6 +84,27 @@ def _command(setting: Setting) -> Line | None:
     return Line(setting.do, replica=setting.replica, command=setting.variant.choice(commands))
 
 
+def _declared(setting: Setting) -> Line | None:
+    """One of the target's own inputs."""
+    target, variant, spot = setting.target, setting.variant, setting.spot
+    inputs = [each for each in target.inputs if each.action == setting.do and each.weight]
+    if not inputs:
+        return None
+    (declared,) = variant.choices(inputs, [each.weight for each in inputs])
+    machines = machines_for(declared.on, target)
+    at_hand: dict[str, Any] = {
+        "switch": spot.switch,
+        "host": spot.host,
+        "to": setting.terrain.pick_fellow(spot.host),
+        "replica": setting.replica if declared.on == ON_A_REPLICA else variant.choice(machines),
+    }
+    fields = {name: at_hand[name] for name in declared.fields}
+    if None in fields.values():
+        return None
+    drawn = [(name, str(variant.choice(values))) for name, values in declared.arguments.items()]
+    return Line(setting.do, name=declared.name, arguments=tuple(sorted(drawn)) or None, **fields)
+
+
 # Each gives None if the fault cannot be had just there, or not with this target.
 DRAWERS: dict[Action, Callable[[Setting], Line | None]] = {
     "link-down": _link,
@@ -90,6 +116,8 @@ DRAWERS: dict[Action, Callable[[Setting], Line | None]] = {
     "host-move": _move,
     "host-send": _send,
     "run": _command,
+    "apply": _declared,
+    "invoke": _declared,
 }
 
 _TRIES = 20

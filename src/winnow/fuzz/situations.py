@@ -42,6 +42,8 @@ def kind_of(line: Line, is_at_master: bool) -> str:
     """What an input did, whichever thing it did it to: "link-down", "partition master"."""
     if line.selector is not None:
         return f"{line.do} {line.selector.type or 'message'}"
+    if line.name is not None:
+        return f"{line.do} {line.name}"
     if line.replica is not None and line.do not in FAILURE_OF:
         return f"{line.do} {'master' if is_at_master else 'backup'}"
     return line.do
@@ -201,7 +203,9 @@ class SituationReader:
             sign: Reaction(1, int(sign in cause.local), math.log(max(time_us - began_us, 1)))
             for sign, time_us in cause.first_us.items()
         }
-        for kind in (cause.kind, ALL_INPUTS):
+        # A sketch's step knows that it is one of the target's own inputs, but not which.
+        line = cause.record.line
+        for kind in (line.do if line.name else cause.kind, ALL_INPUTS):
             self._reading.reactions.absorb(Knowledge({}, {kind: 1}, {kind: reactions}))
 
 

@@ -243,7 +243,7 @@ class Stage:
         if has_roles and selector.type == "PORT_STATUS":
             selector = replace(selector, replica=trap.role)
         own = sorted(switches_of(line))
-        if trap.where == "anywhere":
+        if trap.where == "anywhere" or not self._scene.switches:
             return [selector]
         if trap.where == "nearby" or not own:
             return [replace(selector, switch=self._chance.choice(self._scene.switches))]

@@ -31,7 +31,7 @@ _BLIND_SHARE = 0.1  # what carries no traffic today is tomorrow's detour
 
 
 class Spot(NamedTuple):
-    switch: int
+    switch: int | None  # None if the target brings its own switches
     neighbour: int | None  # at the other end of its link
     host: str | None
 
@@ -44,7 +44,7 @@ class Terrain:
         spare_ports = [EdgePort(spare.switch, spare.port) for spare in topology.spare_ports]
         self.edge_ports = list(dict.fromkeys([*self.places.values(), *spare_ports]))
         self._find_route = find_route
-        self._switches = topology.switches
+        self.switches = topology.switches
         self._tenants = {host.name: host.tenant for host in topology.hosts}
         self._neighbours: dict[int, list[int]] = {switch: [] for switch in topology.switches}
         for link in topology.links:
@@ -74,7 +74,7 @@ class Terrain:
     def route(self, sender: str | None, addressee: str | None) -> list[int]:
         """Never empty. Each switch in it is linked to the next."""
         if sender is None or addressee is None or self.chance.random() < _BLIND_SHARE:
-            return [self.chance.choice(self._switches)]
+            return [self.chance.choice(self.switches)]
         route, end = list(self._find_route(sender, addressee)), self.places[addressee].switch
         is_linked = all(b in self._neighbours[a] for a, b in pairwise(route))
         # A controller that floods, or sets routes up on demand, has none in its tables.
@@ -100,13 +100,18 @@ class Scene:
         self._terrain = terrain
         self._host = terrain.pick_host()
         self._fellow = terrain.pick_fellow(self._host)
+        nowhere = dict.fromkeys(range(SPOTS), Spot(None, None, None))
+        self._spots = self._first_spots() if terrain.switches else nowhere
+
+    def _first_spots(self) -> dict[int, Spot]:
+        terrain = self._terrain
         route = terrain.route(self._fellow, self._host)
         hop = terrain.chance.randrange(len(route))
         first = self._spot_on(route, hop, self._host)
-        further = first.switch if first.neighbour is None else first.neighbour
+        further = route[hop] if first.neighbour is None else first.neighbour
         beyond = next(iter(route[hop + 2 :]), terrain.pick_neighbour(further, [first.switch]))
-        detour = terrain.pick_neighbour(first.switch, [*route, first.neighbour])
-        self._spots = {
+        detour = terrain.pick_neighbour(route[hop], [*route, first.neighbour])
+        return {
             0: first,
             1: Spot(further, beyond, self._fellow or self._host),
             2: first if detour is None else Spot(detour, first.switch, terrain.pick_host()),
@@ -115,7 +120,7 @@ class Scene:
 
     @property
     def switches(self) -> list[int]:
-        return [spot.switch for spot in self._spots.values()]
+        return [spot.switch for spot in self._spots.values() if spot.switch is not None]
 
     def spot(self, number: int) -> Spot:
         number %= SPOTS

@@ -171,8 +171,10 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
         text = f"after some mild faults, {describe_violation(checkup.violation_after_faults)}"
         yield Remark("note", "faults", f"{text}\n{advice}")
     elif checkup.expects_switches:
+        faults = ["a link failure", "a reboot"]
+        faults += [] if target.fuzz_weights.get("host-move") == 0 else ["a host's move"]
         yield Remark(
-            "ok", "faults", "they also hold after a link failure, a reboot and a host's move"
+            "ok", "faults", f"they also hold after {', '.join(faults[:-1])} and {faults[-1]}"
         )
 
 

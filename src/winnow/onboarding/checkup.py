@@ -103,6 +103,8 @@ def check_up(target: Target, topology: Topology) -> Checkup:
 class _Scenario:
     def __init__(self, target: Target, topology: Topology) -> None:
         self._topology = topology
+        # Where a port decides the VLAN, a host that moves is rightly cut off.
+        self._may_move = target.fuzz_weights.get("host-move") != 0
         self._watch_s = min(max(target.check.grace_s, _LEAST_WATCH_S), _MOST_WATCH_S)
         self.faults_began_at: int | None = None  # a position in the trace
         self.unseen_connections: list[str] = []
@@ -122,7 +124,8 @@ class _Scenario:
                 SETTLE,
             )
         yield from self._traffic()
-        yield from self._broadcast()
+        if self._may_move:
+            yield from self._broadcast()
 
     def _broadcast(self) -> Iterator[Line]:
         """A host that moves is the only one to broadcast. Next door is the mildest of moves."""
