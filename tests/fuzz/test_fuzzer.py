@@ -33,14 +33,8 @@ INPUTS = (
     DeclaredInput("leave", ("leave",), ("join",), on="replica"),
     DeclaredInput("compact", ("compact",)),
 )
-TARGET = Target(
-    "example",
-    ("run",),
-    replicas=3,
-    peers=Peers("lines"),
-    fuzz_commands=(("reload",),),
-    inputs=INPUTS,
-)
+TARGET = Target("example", ("run",), replicas=3, peers=Peers("lines"), fuzz_commands=(("reload",),))
+DECLARING = replace(TARGET, inputs=INPUTS)
 FAILURE_OF = {recovery: failure for failure, recovery in RECOVERY_OF.items()}
 REPLICA_FAULTS = ("controller-crash", "controller-pause", "partition")
 TIME_TO_HEAR_S = TARGET.check.grace_s / 5
@@ -91,7 +85,7 @@ def run(
 
 @cache
 def usual_run(spec: str, replicas: int = 3) -> list[Burst]:
-    return run(1, generate(spec), replace(TARGET, replicas=replicas))
+    return run(1, generate(spec), replace(DECLARING, replicas=replicas))
 
 
 def lines_of(bursts: list[Burst]) -> list[Line]:
@@ -147,8 +141,8 @@ def test_a_majority_and_every_channel_are_up_at_each_settle(replicas: int) -> No
 
 def test_a_targets_own_inputs_are_drawn_as_declared_also_with_no_switches() -> None:
     for topology, names in ((generate("ring:8"), 3), (Topology(()), 2)):
-        lines = [line for line in lines_of(run(1, topology, count=400)) if line.name]
-        assert len({declaration_of(line, TARGET).name for line in lines}) == names
+        lines = [line for line in lines_of(run(1, topology, DECLARING, count=400)) if line.name]
+        assert len({declaration_of(line, DECLARING).name for line in lines}) == names
 
 
 def test_every_kind_of_fault_comes_and_most_overlap_with_another() -> None:

@@ -36,6 +36,8 @@ _DROPPABLE_TYPES = frozenset(
 _HOLDS_PER_BURST = 8
 _LEAST_PATIENCE_S = 0.005
 _LEFT_BROKEN_SHARE = 0.2  # of the outages, so many outlast each sketch
+_LEFT_APPLIED_SHARE = 0.8  # and of the changes to the configuration, which has to build up
+_MOST_APPLIED = 32
 _SAME_SCENE_SHARE = 0.25
 
 
@@ -73,6 +75,7 @@ class Stage:
         self._most_down: dict[Action, int] = {
             "link-down": min(12, 4 + len(topology.links) // 16),
             "switch-down": min(4, 2 + len(topology.switches) // 12),
+            "apply": _MOST_APPLIED,
         }
         self._scene = Scene(terrain)
         self._sketch: Sketch = ()
@@ -102,7 +105,8 @@ class Stage:
         self._sketch, self._played = (), 0
         for outage in self._chance.sample(self._outages, len(self._outages)):
             outage.spot = None
-            if self._chance.random() > _LEFT_BROKEN_SHARE:
+            share = _LEFT_APPLIED_SHARE if outage.failure.name else _LEFT_BROKEN_SHARE
+            if self._chance.random() > share:
                 self._add_step([outage.recovery], SETTLE)
         return self._end_burst(SETTLE)
 
