@@ -18,6 +18,8 @@ RESUMPTION_S = 30
 
 # A request that comes as the stores go may already have been sent on to them, and is then unknown.
 _NOTICE_S = 5
+# An answer that took longer does not say when the job was as it shows.
+_PROMPT_S = 1
 
 
 class Standstill(NamedTuple):
@@ -86,7 +88,8 @@ def _moments_set_aside(seen: list[Sighting[Status]]) -> list[float]:
     for calls in calls_by_version.values():
         sent_s = [call.sent_s for call in calls]
         first_s = min(call.answered_s for call in calls)
-        moments += [*sent_s, *range(math.ceil(first_s), math.floor(max(sent_s)))]
+        moments += [call.sent_s for call in calls if call.answered_s - call.sent_s <= _PROMPT_S]
+        moments += range(math.ceil(first_s), math.floor(max(sent_s)))
     return moments
 
 

@@ -286,3 +286,18 @@ def test_a_job_that_nobody_saw_for_a_while_was_set_aside_only_if_its_version_is_
         events += [Launched(call(at_s), f"{at_s}", "other", 1)]
         events.append(replace(START, job="other", unix_s=at_s))
     assert ("resumption-within-30-s" in checks.broken(History(events), checks.DEADLINES)) is is_late
+
+
+@pytest.mark.parametrize(("took_s", "is_late"), [(0.5, False), (20, True)])
+def test_a_request_that_hung_does_not_prove_when_a_job_was_set_aside(
+    took_s: float, is_late: bool
+) -> None:
+    set_aside = replace(RUNNING, version=3, ranking=Ranking("set-aside"))
+    events: list[Event] = [Spell("two-lost", 50, 86), Polled(call(49), "job", RUNNING)]
+    events.append(Polled(call(65, took_s=took_s), "job", set_aside))
+    events.append(Polled(call(87), "job", replace(RUNNING, version=4)))
+    for at_s in range(45, 95, 5):
+        events += [Polled(call(at_s), "other", replace(DONE, job="other"))]
+        events += [Launched(call(at_s), f"{at_s}", "other", 1)]
+        events.append(replace(START, job="other", unix_s=at_s))
+    assert ("resumption-within-30-s" in checks.broken(History(events), checks.DEADLINES)) is is_late
