@@ -42,8 +42,10 @@ PASS_EVERY_S = 2.0
 # Comparing listings may take this share of the time. Fetching is not held back.
 COMPARING_SHARE = 0.05
 FETCHES_AT_ONCE = 4
-# Each copy is read and checked this often, if the disk keeps up.
-SCRUB_EVERY_S = 7 * 86400
+# A damaged copy counts as a bad disk until it is found, so all are read over and over: in this
+# share of the time, and no more often than this.
+SCRUB_SHARE = 0.05
+SCRUB_EVERY_S = 20.0
 
 logger = logging.getLogger(__name__)
 
@@ -98,7 +100,16 @@ class Repairer:
                 logger.warning("repair must wait: %s", error)
                 has_worked = False
             busy_s = 0.0 if has_worked else time.thread_time() - began_cpu_s
-            await asyncio.sleep(PASS_EVERY_S + busy_s / COMPARING_SHARE)
+            await self._rest(busy_s / COMPARING_SHARE)
+
+    async def _rest(self, rest_s: float) -> None:
+        """Cut short when a store returns, since it may have the only copies of some blobs."""
+        until_s = time.monotonic() + rest_s
+        await asyncio.sleep(PASS_EVERY_S)
+        while time.monotonic() < until_s:
+            if self.unheard and (await self._ask_all()).keys() & self.unheard:
+                return
+            await asyncio.sleep(PASS_EVERY_S)
 
     async def repair_once(self) -> bool:
         """Whether it fetched anything."""
@@ -138,9 +149,11 @@ class Repairer:
         # In a random order, so that a store that restarts often still gets round to every prefix.
         while True:
             for prefix in random.sample(PREFIXES, len(PREFIXES)):
-                await asyncio.sleep(SCRUB_EVERY_S / len(PREFIXES))
+                began_s = time.monotonic()
                 with contextlib.suppress(OSError):
                     await self.scrub_once(prefix)
+                busy_s = time.monotonic() - began_s
+                await asyncio.sleep(max(SCRUB_EVERY_S / len(PREFIXES), busy_s / SCRUB_SHARE))
 
     async def scrub_once(self, prefix: str) -> None:
         for name in (await self._folder.listing(prefix)).copies:
