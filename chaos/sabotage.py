@@ -149,8 +149,8 @@ SABOTAGES = {
         (
             Edit(
                 "farm/launcher/voter.py",
-                "if len(confirmed) < QUORUM:",
-                "if len(confirmed) < QUORUM or not self.copy.head.version:",
+                "if not confirmed:",
+                "if not confirmed or not self.copy.head.version:",
             ),
         ),
     ),

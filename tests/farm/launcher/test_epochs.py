@@ -1,16 +1,18 @@
 """Cold starts on the wrong disks, and the operator's word. The cases are those of the journal."""
 
 import asyncio
+import contextlib
 import os
 import signal
+from collections.abc import AsyncIterator
 
 import pytest
 
 from bench.storage.rig import STORES, Rig, patiently
 from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_things
-from winnow.farm.launcher.epochs import decree, most_advanced, obstacle
+from winnow.farm.launcher.epochs import Fence, Fenced, decree, most_advanced, obstacle
 from winnow.farm.operate.backup import restore
-from winnow.farm.store.calls import Epoch, Head
+from winnow.farm.store.calls import Caller, Epoch, Head, framed
 from winnow.farm.store.interface import EMPTY, UnavailableError, UnknownOutcomeError
 
 pytestmark = pytest.mark.anyio
@@ -191,6 +193,35 @@ async def test_a_coordinator_refuses_stores_that_have_all_gone_back_in_time(rig:
             await save_things(rig, f"other-{number}", client="newcomer")
         await decree(rig.farm.config().store.access)
         assert (await patiently(lambda: storage.ledger.read("job"))).entries == []
+
+
+async def test_a_disk_from_a_start_that_failed_never_outranks_the_epoch_that_ran(rig: Rig) -> None:
+    """The try reaches store2 alone, which is then wiped, and later restored."""
+    access = rig.farm.config().store.access
+    await rig.kill(*STORES)
+    rig.start(*STORES[1:])
+    await rig.wait_for(lambda report: report.head is not None, *STORES[1:])
+    failed = Epoch(0, 2, "zzzzzzzz")
+    async with contextlib.aclosing(Caller(access)) as caller:
+
+        async def frames() -> AsyncIterator[bytes]:
+            yield framed(failed)
+            async for frame in caller.snapshot(access.stores[1], EMPTY):
+                yield frame
+
+        for store in access.stores[1:]:
+            await caller.ask(store, "fence", Fence(failed.token, False), Fenced, 60)
+            await caller.ask(store, "reserve", failed, bool, 60)
+        await caller.ask(access.stores[1], "adopt", frames(), bool, 60)
+    await rig.kill(*STORES)
+    rig.back_up("store2")
+    rig.wipe("store2")
+    await rig.up()
+    blob_id = await save_things(rig)
+    await rig.kill(*STORES)
+    rig.restore("store2")
+    await rig.up()
+    await assert_saved(rig, blob_id)
 
 
 async def test_with_all_five_there_a_cluster_that_hangs_is_replaced(rig: Rig) -> None:

@@ -104,6 +104,14 @@ class Copy:
             with contextlib.suppress(FileNotFoundError):
                 Path(f"{self.path}{suffix}").replace(f"{self._damaged_path}{suffix}")
 
+    def reserved_number(self) -> int:
+        """The highest number that anyone has been about to give an epoch."""
+        (reserved,) = self._run("PRAGMA user_version").fetchone()
+        return max(int(reserved), (self.head or Head()).epoch.number)
+
+    def reserve(self, number: int) -> None:
+        self._run(f"PRAGMA user_version = {number:d}")
+
     def is_in_place(self) -> bool:
         """False if it is closed, or if its disk was wiped or swapped under it."""
         with contextlib.suppress(FileNotFoundError):

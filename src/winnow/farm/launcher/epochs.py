@@ -11,8 +11,10 @@ Four of them could elect a leader, and lose 250 writes. So nobody votes yet:
 
 1. Fence. Each store stops its NATS server if it has one, checks its copy, and says where it is.
    That is final: the old epoch can confirm nothing more.
-2. Adopt. Each takes the most advanced copy, store1's, and saves it as that of epoch 5.
-3. Start. Once all have, they start a new NATS cluster, which no server of epoch 4 can join.
+2. Reserve. Each notes that the number 5 is taken. If this try fails, the next one gets 6, so a disk
+   that is left over from this one can never be mistaken for one of the epoch that did run.
+3. Adopt. Each takes the most advanced copy, store1's, and saves it as that of epoch 5.
+4. Start. Once all have, they start a new NATS cluster, which no server of epoch 4 can join.
 
 The first store does this by itself. An operator's word or a restore does the same with as few as
 three stores, and raises the epoch's decree, so that no disk that was absent can ever outrank it.
@@ -48,6 +50,7 @@ class Fence(Struct, frozen=True):
 
 class Fenced(Struct, frozen=True):
     head: Head | None
+    reserved_number: int
 
 
 class Start(Struct, frozen=True):
@@ -115,19 +118,20 @@ async def start_epoch(
         )
     names, token = tuple(store.name for store in stores), secrets.token_hex(4)
 
-    async def fence(store: StoreAddress) -> Head | None:
-        return (await caller.ask(store, "fence", Fence(token, is_decreed), Fenced, STEP_S)).head
+    async def ask_each(step: str, body: object, kind: type[Result]) -> list[Result]:
+        asks = (caller.ask(store, step, body, kind, STEP_S) for store in stores)
+        return await _from_each(caller, stores, asks)
 
-    fenced = await _from_each(caller, stores, map(fence, stores))
-    heads = dict(zip(names, fenced, strict=True))
+    fenced = await ask_each("fence", Fence(token, is_decreed), Fenced)
+    heads = {name: each.head for name, each in zip(names, fenced, strict=True)}
     voters = [store.name for store in caller.access.voters]
     if not is_decreed and (reason := obstacle(voters, heads)):
         raise UnavailableError(reason)
 
-    epochs = [head.epoch for head in fenced if head is not None] or [Epoch()]
+    latest = max((head.epoch.decree for head in heads.values() if head), default=0)
     # The clock, since an absent disk may have had a decree that those present know nothing of.
-    decree = max(max(epochs).decree + 1, int(time.time())) if is_decreed else max(epochs).decree
-    epoch = Epoch(decree, max(each.number for each in epochs) + 1, token)
+    in_force = max(latest + 1, int(time.time())) if is_decreed else latest
+    epoch = Epoch(in_force, max(each.reserved_number for each in fenced) + 1, token)
     best = None if backup else most_advanced(heads)
     source: Snapshots
     if backup is not None:
@@ -143,9 +147,9 @@ async def start_epoch(
 
         await send(source, heads[store.name], hand_over)
 
+    await ask_each("reserve", epoch, bool)
     await _from_each(caller, stores, map(adopt, stores))
-    starts = (caller.ask(store, "start", Start(epoch, names), bool, STEP_S) for store in stores)
-    await _from_each(caller, stores, starts)
+    await ask_each("start", Start(epoch, names), bool)
     return Started(epoch, best, heads)
 
 

@@ -114,6 +114,11 @@ def _routes_of(voter: Voter) -> web.RouteTableDef:
     async def fence(request: web.Request) -> web.Response:
         return _answer(await voter.fence(await _body(request, Fence)))
 
+    @routes.post("/reserve")
+    async def reserve(request: web.Request) -> web.Response:
+        await voter.reserve(await _body(request, Epoch))
+        return _answer(True)
+
     @routes.post("/adopt")
     async def adopt(request: web.Request) -> web.Response:
         frames = frames_in(request.content)

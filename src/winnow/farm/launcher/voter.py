@@ -97,7 +97,11 @@ class Voter:
         async with self._between_lives():
             self._fence = fence
             await self.copy.open()
-            return Fenced(self.copy.head)
+            return Fenced(self.copy.head, self.copy.reserved_number())
+
+    async def reserve(self, epoch: Epoch) -> None:
+        async with self._between_lives(epoch):
+            self.copy.reserve(epoch.number)
 
     async def adopt(self, epoch: Epoch, frames: AsyncIterator[bytes]) -> None:
         async with self._between_lives(epoch):
@@ -153,7 +157,7 @@ class Voter:
                 await self.copy.open()
             reports = await self._caller.reports(self._voters)
             confirmed = [each for each in self._voters if _is_confirmed(reports, each)]
-            if len(confirmed) < QUORUM:
+            if not confirmed:
                 self._wait_for(self._why_it_waits(reports))
             else:
                 self._fence = None

@@ -26,7 +26,7 @@ class Epoch(Struct, frozen=True, order=True):
     # Rises only at an operator's word or a restore, which may drop writes. It outranks the rest.
     decree: int = 0
     number: int = 0
-    token: str = ""  # tells apart two tries at one number
+    token: str = ""  # names the try that started it, and its NATS cluster
 
 
 class Head(Struct, frozen=True):
