@@ -47,6 +47,10 @@ A partition used to delete reads from an `opaque` stream, and etcd panicked in 8
 policy: on a reliable channel, a message that is lost for any reason resets the connection. So no scenario, fuzzer or replay can make a hole.
 A partition stalls such a stream.
 
+`python -m bench.etcd_under_faults` has three writers put keys over gRPC through 30 random partitions, drops, resets and slow channels. In 10 runs
+on three cores (25,000 to 34,000 events each; Raft's port opaque in five, and `http1` in five) no member exited, and none of 10,526 acknowledged
+writes was missing from any member. With opaque streams made lossy again, etcd panicked in 5 of 5, so the check can fail.
+
 Stalls and slow channels keep a message *before* the policy sees it. The other choice was to record it as held. Then a settle would wait for
 it for ever, and the gate would need a second kind of hold that it may not release. The price is that such a message is recorded when it
 arrives, and not when it was sent.

@@ -106,6 +106,7 @@ def with_outages(bursts: list[Burst]) -> Iterator[tuple[Line, set[tuple[object, 
             line.host,
             line.to,
             line.arguments,
+            *(line.port, line.process, line.peer, line.way, line.channel),
         )
         if line.selector is None and line.do in RECOVERY_OF:
             outages.add((line.do, *subject))
@@ -135,7 +136,7 @@ def test_a_majority_and_every_channel_are_up_at_each_settle(replicas: int) -> No
     for line, outages in with_outages(usual_run("ring:8", replicas)):
         if line.do == "settle":
             kinds = Counter(outage[0] for outage in outages)
-            assert not kinds["channel-down"]
+            assert not (kinds["channel-down"] or kinds["channel-slow"])
             assert 2 * sum(kinds[kind] for kind in REPLICA_FAULTS) < replicas
 
 
@@ -146,7 +147,9 @@ def test_a_targets_own_inputs_are_drawn_as_declared_also_with_no_switches() -> N
 
 
 def test_every_kind_of_fault_comes_and_most_overlap_with_another() -> None:
-    bursts = usual_run("fat-tree:100")
+    bursts = run(
+        1, generate("fat-tree:100"), replace(DECLARING, fuzz_weights={"controller-wipe": 1})
+    )
     assert {line.do for line in lines_of(bursts)} >= {
         *("hold", "drop", "release", *DRAWERS),
         *(RECOVERY_OF.get(kind, kind) for kind in DRAWERS),
@@ -206,7 +209,11 @@ class Lock:
             self.opened, self._depth = self.opened + 1, 0
 
 
-SIMPLE = replace(TARGET, fuzz_weights={"hold": 0, "drop": 0})
+# The lock is as hard as its alphabet is large, so the alphabet stays fixed as kinds are added.
+_LEFT_OUT = ("hold", "drop", "port-down", "channel-reset", "channel-slow")
+SIMPLE = replace(
+    TARGET, fuzz_weights=dict.fromkeys(_LEFT_OUT, 0), fuzz_lasting_partial_partitions=True
+)
 
 
 def test_feedback_climbs_a_series_that_chance_does_not_and_a_lesson_passes_it_on() -> None:

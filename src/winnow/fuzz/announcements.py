@@ -69,6 +69,8 @@ class Announcements:
         """When the line may go in, as a settle's `wait` and `after`. None if not in this burst."""
         if _is_move(line) and (self._is_rough or (self.calm_in_s and self._lines)):
             return None
+        if _is_move(line) and any(each.do == "port-up" for each in self._lines):
+            return None  # that port's host has just announced itself, and may be heard last
         if _is_move(line) and self.calm_in_s:
             return Line("settle", wait_s=round(self.calm_in_s, 3))
         if not any(_could_lose(line, move) for move in self._unheard):
@@ -111,7 +113,7 @@ def _is_move(line: Line) -> bool:
 
 
 def _reconnects(line: Line) -> bool:
-    return line.switch is not None and not _is_move(line) and line.selector is None
+    return line.switch is not None and line.port is None and line.selector is None
 
 
 def _could_lose(line: Line, move: Line) -> bool:

@@ -1,4 +1,7 @@
-"""Fills in the line of each kind of fault. To have the fuzzer use a new kind, add it to DRAWERS.
+"""Fills in the line of each kind of fault.
+
+A kind whose fields are a switch, a link, an edge port or a replica needs nothing here. Any other
+needs a function in DRAWERS.
 
 All else that the fuzzer needs to know of a kind (its weight, its recovery, whether it costs a
 replica or must end before the settle) it reads from trace/kinds.py.
@@ -9,6 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
+from winnow.fuzz.narrowing import narrowed
 from winnow.fuzz.terrain import Scene, Spot, Terrain
 from winnow.trace.declaration_checks import machines_for
 from winnow.trace.declarations import ON_A_REPLICA
@@ -36,29 +40,19 @@ class Setting:
     free_ports: Callable[[], list[EdgePort]]  # where a host's announcement is sure to be heard
 
 
-def _link(setting: Setting) -> Line | None:
-    switch, neighbour, _ = setting.spot
-    if switch is None or neighbour is None:
+def _by_its_row(setting: Setting) -> Line | None:
+    """Takes each field that the kind requires from the spot, and may narrow it by others."""
+    kind, (switch, neighbour, host) = KINDS[setting.do], setting.spot
+    at_hand: dict[str, Any] = {"switch": switch, "replica": setting.replica, "delay_s": 0.0}
+    if switch is not None and neighbour is not None:
+        at_hand |= {"a": min(switch, neighbour), "b": max(switch, neighbour)}
+    if host is not None and "port" in kind.required:
+        place = setting.terrain.places[host]
+        at_hand |= {"switch": place.switch, "port": place.port}
+    if any(at_hand.get(name) is None for name in kind.required):
         return None
-    return Line(setting.do, a=min(switch, neighbour), b=max(switch, neighbour))
-
-
-def _switch(setting: Setting) -> Line | None:
-    switch = setting.spot.switch
-    return None if switch is None else Line(setting.do, switch=switch)
-
-
-def _replica(setting: Setting) -> Line:
-    return Line(setting.do, replica=setting.replica)
-
-
-def _partition(setting: Setting) -> Line | None:
-    return _replica(setting) if setting.target.replicas > 1 else None
-
-
-def _channel(setting: Setting) -> Line | None:
-    switch = setting.spot.switch
-    return None if switch is None else Line(setting.do, switch=switch, replica=setting.replica)
+    line = Line(setting.do, **{name: at_hand[name] for name in kind.required})
+    return narrowed(line, setting.target, switch, setting.variant) if kind.optional else line
 
 
 def _move(setting: Setting) -> Line | None:
@@ -107,12 +101,7 @@ def _declared(setting: Setting) -> Line | None:
 
 # Each gives None if the fault cannot be had just there, or not with this target.
 DRAWERS: dict[Action, Callable[[Setting], Line | None]] = {
-    "link-down": _link,
-    "switch-down": _switch,
-    "controller-crash": _replica,
-    "controller-pause": _replica,
-    "partition": _partition,
-    "channel-down": _channel,
+    **{kind: _by_its_row for kind in FAULT_KINDS if kind not in TRAP_KINDS},
     "host-move": _move,
     "host-send": _send,
     "run": _command,

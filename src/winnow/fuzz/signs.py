@@ -2,6 +2,7 @@
 
     to-switch FLOW_MOD delete      an OpenFlow message, by its direction and type
     peers append host              a message between replicas, by its first words
+    peers on store: POST /v3/put   the same on a port that the target names, or by its label
     state leader                   a line of its log that the target file names
     prints lost the lease          any line of its log, by its first words. Nothing can wait for it
 
@@ -15,6 +16,7 @@ import re
 from winnow.trace.events import Message, StateChange
 from winnow.trace.lines import Direction, Selector
 from winnow.trace.openflow_types import TYPE_NUMBERS, type_name
+from winnow.trace.processes import PEER_PORT
 from winnow.trace.shapes import body_of, is_text, words_of
 
 Sign = str
@@ -28,6 +30,8 @@ _WORD = rb"[A-Za-z][A-Za-z_-]{2,23}"
 # In JSON the keys are the same in most messages, and the values tell a vote from a heartbeat.
 _JSON_VALUE = re.compile(rb'[:\[]\s*"(%s)\d?"(?!\s*:)' % _WORD)
 _ANY_WORD = re.compile(rb"(?<!\w)%s(?!\w)" % _WORD)
+# From the first part that has several digits, and so is no version as in "/v3".
+_ID_IN_A_PATH = re.compile(r"(?<=/)([^/\d]*\d){2}.*")
 # Further into a binary message, four letters in a row are more often chance than a name.
 _BINARY_HEAD_BYTES = 48
 _LINE_HEAD = 200
@@ -40,7 +44,7 @@ def sign_of(record: Message | StateChange) -> Sign | None:
         return f"state {record.name}"
     data = record.data
     if record.source < 0 and record.dest < 0:
-        return b" ".join([b"peers", *_first_words(body_of(data))]).decode()
+        return _peer_sign(record)
     if len(data) < 2 or data[1] in _ECHOES:
         return None
     is_deletion = data[1] == _FLOW_MOD and data[_COMMAND] in _DELETIONS
@@ -57,6 +61,8 @@ def selector_for(sign: Sign) -> Selector:
     where, _, rest = sign.partition(" ")
     if where == "state":
         return Selector(state=rest)
+    if named := re.fullmatch(r"peers on (\S+): (.*)", sign):
+        return Selector(channel=named[1], contains=named[2])
     if where == "peers":
         return Selector(contains=rest.rpartition(" ")[2])
     direction: Direction = "to-switch" if where == "to-switch" else "to-controller"
@@ -65,6 +71,20 @@ def selector_for(sign: Sign) -> Selector:
 
 def is_message(sign: Sign) -> bool:
     return sign.startswith(("to-switch", "to-controller", "peers"))
+
+
+def _peer_sign(message: Message) -> Sign | None:
+    channel = message.route.channel if message.route else PEER_PORT
+    if message.label:
+        # A frame that belongs to no call, such as a PING, is a keepalive.
+        is_of_a_call = " " in message.label
+        return (
+            f"peers on {channel}: {_ID_IN_A_PATH.sub('', message.label)}" if is_of_a_call else None
+        )
+    words = [word.decode() for word in _first_words(body_of(message.data))]
+    if channel == PEER_PORT:
+        return " ".join(["peers", *words])
+    return f"peers on {channel}: {''.join(words[-1:])}"
 
 
 def _first_words(body: bytes) -> list[bytes]:

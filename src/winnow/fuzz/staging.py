@@ -23,7 +23,9 @@ from winnow.fuzz.sketch import Role, Sketch, Step, Trap
 from winnow.fuzz.steering import Steering
 from winnow.fuzz.terrain import Scene, Terrain
 from winnow.trace.kinds import FAILURE_OF, KINDS, subject_of, undo_of
+from winnow.trace.layout import Layout
 from winnow.trace.lines import SETTLE, Action, Line, ReplicaName, Selector
+from winnow.trace.processes import PEER_PORT
 from winnow.trace.target import Target
 from winnow.trace.topology import EdgePort, Topology
 
@@ -129,8 +131,8 @@ class Stage:
 
     def _end_burst(self, timing: Line) -> Burst:
         for outage in list(self._outages):
-            if KINDS[outage.failure.do].lasts == "burst":
-                self._add_step([outage.recovery], timing)
+            if self._must_end_in_its_burst(outage.failure):
+                self._add_step([outage.recovery], self._time_to_bite(outage.failure, timing))
                 timing = SETTLE
         while len(cut_off := self._cut_off()) > (self._target.replicas - 1) // 2:
             self._add_step([self._chance.choice(cut_off).recovery], timing)
@@ -143,6 +145,22 @@ class Stage:
         if self._burst.lines:
             self._add(timing)
         return self._burst
+
+    def _must_end_in_its_burst(self, failure: Line) -> bool:
+        # Plain Raft may never get a working leader while a partition is one-way or leaves a
+        # bridge. So the network is judged under one only if the target asks for that.
+        is_partial = failure.peer is not None or failure.way is not None
+        is_unfair = is_partial and not self._target.fuzz_lasting_partial_partitions
+        return KINDS[failure.do].lasts == "burst" or is_unfair
+
+    def _time_to_bite(self, failure: Line, timing: Line) -> Line:
+        """A fault that only keeps messages back would do nothing if it ended at once."""
+        if timing != SETTLE or not KINDS[failure.do].upsets:
+            return timing
+        timeout_s = self._target.check.grace_s / 3 * 0.1 ** self._chance.random()
+        return replace(
+            SETTLE, wait_s=round(2 * failure.delay_s if failure.delay_s else timeout_s, 4)
+        )
 
     # Inputs
 
@@ -176,6 +194,10 @@ class Stage:
 
     def _is_too_much(self, failure: Line) -> bool:
         alike = [each.failure for each in self._outages if each.failure.do == failure.do]
+        # Until a wiped replica has caught up, the others hold the only copies.
+        wipes = [each for each in (*self._burst.lines, failure) if each.do == "controller-wipe"]
+        if wipes and KINDS[failure.do].cuts_off:
+            return bool(self._cut_off()) or wipes != [failure]
         if KINDS[failure.do].cuts_off:  # one more than the majority can spare, but for one burst
             return len(self._cut_off()) > (self._target.replicas - 1) // 2
         is_repeated = subject_of(failure) in map(subject_of, alike)
@@ -232,8 +254,9 @@ class Stage:
     def _is_droppable(self, selector: Selector) -> bool:
         if selector.type is not None:
             return selector.type in _DROPPABLE_TYPES
-        # Without framing, a drop would tear a message apart.
-        return self._target.peers.framing != "opaque"
+        # Without framing there is no message to aim at. With HTTP, the drop resets its connection.
+        channel = Layout(self._target).channels.get(selector.channel or PEER_PORT)
+        return channel is not None and channel.framing != "opaque"
 
     def _aimed(self, trap: Trap, selector: Selector, line: Line) -> list[Selector]:
         has_roles = trap.role != "any" and self._target.replicas > 1

@@ -28,8 +28,11 @@ def act(testbed: Testbed, line: Line) -> bool:
         case Line(do="controller-pause" | "controller-resume", replica=int(replica)):
             is_pause = line.do == "controller-pause"
             return testbed.supervisor.set_paused(replica, line.process, is_pause)
-        case Line(do="partition" | "channel-slow"):
-            return testbed.exchange.conditions.impose(line)
+        case Line(do="partition" | "channel-slow", replica=int(replica)):
+            has_nothing_to_cut = (
+                line.peer == replica and len(testbed.machines[replica].members) == 1
+            )
+            return not has_nothing_to_cut and testbed.exchange.conditions.impose(line)
         case Line(do="heal" | "channel-restore"):
             return testbed.exchange.conditions.lift(line)
         case Line(do="channel-down" | "channel-up", switch=int(switch), replica=int(replica)):

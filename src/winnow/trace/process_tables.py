@@ -7,6 +7,7 @@ from typing import Any
 from msgspec import Struct
 
 from winnow.trace.flaws import FlawError, Keys, convert, suggestion
+from winnow.trace.kinds import FAULT_KINDS, KINDS
 from winnow.trace.layout import Layout, machine_count
 from winnow.trace.placeholders import PLACEHOLDERS, placeholders_in
 from winnow.trace.processes import CONTROLLER, ChannelSpec, ProcessSpec, Readiness, TlsKeys
@@ -30,6 +31,7 @@ class ProcessTable(Struct, forbid_unknown_fields=True):
     ports: dict[str, Any] = {}  # a framing, or a table
     ready: Readiness = Readiness()
     needs: tuple[str, ...] = ()
+    spared: tuple[str, ...] = ()
     state: tuple[StatePattern, ...] = ()
 
 
@@ -48,6 +50,7 @@ def processes_in(tables: tuple[ProcessTable, ...]) -> tuple[ProcessSpec, ...]:
             },
             ready=table.ready,
             needs=table.needs,
+            spared=table.spared,
         )
         for index, table in enumerate(tables)
     )
@@ -144,6 +147,11 @@ def _check_process(process: ProcessSpec, target: Target, keys: Keys) -> None:
     if process.on and process.on not in target.machines:
         remedy = suggestion(process.on, target.machines)
         raise FlawError((*keys, "on"), f'there is no "{process.on}" under [machines] ({remedy})')
+    kinds = [name for name in FAULT_KINDS if "process" in KINDS[name].optional]
+    for kind in process.spared:
+        if kind not in kinds:
+            remedy = suggestion(kind, kinds)
+            raise FlawError((*keys, "spared"), f'"{kind}" is no fault of a process ({remedy})')
     if len(process.ports) > MAX_PORTS:
         raise FlawError((*keys, "ports"), f"a process may have {MAX_PORTS} ports at most")
 

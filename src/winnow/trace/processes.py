@@ -78,6 +78,7 @@ class ProcessSpec(Struct, frozen=True, omit_defaults=True):
     ports: dict[str, ChannelSpec] = {}
     ready: Readiness = Readiness()
     needs: tuple[str, ...] = ()  # when its whole machine starts, it waits for these to be ready
+    spared: tuple[str, ...] = ()  # kinds of fault that the fuzzer does not aim at it
 
     def mentions(self, placeholder: str) -> bool:
         texts = (*self.command, *self.prepare, *self.env.values())

@@ -51,6 +51,7 @@ MAX_FILES_BYTES = 60 * 2**20
 class _Fuzz(Struct, forbid_unknown_fields=True):
     weights: dict[str, float] = {}
     drops_per_burst: int = DROPS_PER_BURST
+    lasting_partial_partitions: bool = False
     commands: tuple[tuple[str, ...], ...] = ()
 
 
@@ -187,6 +188,7 @@ def _target_of(document: _Document, path: Path) -> Target:
         fingerprints=document.fingerprints,
         fuzz_weights=document.fuzz.weights,
         fuzz_drops_per_burst=document.fuzz.drops_per_burst,
+        fuzz_lasting_partial_partitions=document.fuzz.lasting_partial_partitions,
         fuzz_commands=document.fuzz.commands,
         install=document.install,
         logs=document.logs,

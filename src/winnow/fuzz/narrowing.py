@@ -1,0 +1,68 @@
+"""Draws the fields that narrow a fault of a replica, for any kind whose row in KINDS allows them.
+
+    partition replica 0   ->   as it is; or only towards replica 2; or only what its etcd sends; ...
+
+About half of the faults stay whole, since a machine that fails as a whole is the common case. A
+target with one process and one port has nothing to choose from, and gets only peers and ways.
+"""
+
+import math
+import random
+
+from msgspec.structs import replace
+
+from winnow.trace.kinds import KINDS
+from winnow.trace.layout import Layout, machine_count
+from winnow.trace.lines import Line
+from winnow.trace.target import Target
+
+_FIELD_SHARES = {"process": 0.5, "peer": 0.25, "way": 0.25, "channel": 0.3}
+_SWITCH_SHARE = 0.3
+_OTHER_MACHINE_SHARE = 0.4
+# As parts of `grace`: from a delay that only reorders, to one that makes a timeout fire.
+_DELAYS = (1 / 200, 1 / 4)
+
+
+def narrowed(line: Line, target: Target, switch: int | None, chance: random.Random) -> Line | None:
+    """None if this target has nothing that the fault could act on. `switch` is one near it."""
+    kind, layout = KINDS[line.do], Layout(target)
+    if "delay_s" in kind.required:
+        least, most = (math.log(share * target.check.grace_s) for share in _DELAYS)
+        line = replace(line, delay_s=round(math.exp(chance.uniform(least, most)), 4))
+    has_peers = machine_count(target) > 1
+    has_traffic = has_peers or len(layout.processes) > 1
+    may_name_switch = "switch" in kind.optional and switch is not None
+    if may_name_switch and (not has_traffic or chance.random() < _SWITCH_SHARE):
+        return _with_some(replace(line, switch=switch), {"way": ["out", "in"]}, chance)
+    if "peer" in kind.optional and not has_traffic:
+        return None
+
+    machine = 0  # all replicas have the same processes
+    if target.machines and chance.random() < _OTHER_MACHINE_SHARE:
+        machine = chance.randrange(target.replicas, machine_count(target))
+        line = replace(line, replica=machine)
+    processes = layout.processes_on(machine)
+    fair_game = [each.name for each in processes if line.do not in each.spared]
+    if not fair_game:
+        return None
+    # A lone replica has only its own processes to be cut off from.
+    must_name_one = len(fair_game) < len(processes) or ("peer" in kind.optional and not has_peers)
+    if must_name_one and "process" in kind.optional:
+        line = replace(line, process=chance.choice(fair_game))
+    ports = [port for process in target.processes for port in process.ports]
+    choices: dict[str, list[object]] = {
+        "process": [*fair_game] if len(processes) > 1 else [],
+        "peer": [*range(machine_count(target))] if has_peers else [],
+        "way": ["out", "in"],
+        "channel": [*ports],
+    }
+    return _with_some(line, choices, chance)
+
+
+def _with_some(line: Line, choices: dict[str, list[object]], chance: random.Random) -> Line:
+    drawn = {
+        field: chance.choice(values)
+        for field, values in choices.items()
+        if field in KINDS[line.do].optional and values and chance.random() < _FIELD_SHARES[field]
+    }
+    return replace(line, **drawn)
