@@ -56,3 +56,14 @@ def test_heartbeats_stop_counting_as_work_but_news_does_not() -> None:
     assert quiet.pause_s > 0.2
     quiet.heard_peer(~0, ~1, b"commit 7\n", now_s=0.4)
     assert quiet.pause_s == 0
+
+
+def test_writes_that_a_timer_brings_now_and_then_do_not_feed_the_delay() -> None:
+    quiet = Quiet(longest_s=4.0, known_s=None)
+    for burst in range(60):
+        quiet.restart()
+        quiet.idle_clock_s += 0.95 * quiet.delay_s if burst % 3 == 0 else 0.001
+        quiet.wrote()
+        quiet.learn()
+    assert quiet.delay_s < 0.2
+    assert quiet.patient_s > quiet.delay_s

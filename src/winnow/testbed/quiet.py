@@ -25,6 +25,7 @@ _NO_PAUSE_S = 0.002
 _QUANTILE = 0.95
 _OUTLIER_RATIO = 4
 _MARGIN = 1.3
+_RULE_MARGIN = 2  # over the median, for a delay that is drawn at random
 _SHORTEST_S = 0.004
 _BEATS = 3
 _SHORTEST_BEAT_S = 0.002
@@ -54,6 +55,7 @@ class Quiet:
         self._worked_at_s = 0.0
         self._stirred_at_s = 0.0
         self.idle_clock_s = 0.0
+        self.patient_s = PATIENT_S  # for a settle after which no other comes to see what it missed
         self.is_restless = False  # it has been found to write to the switches all the time
         self.delay_s = min(PATIENT_S, longest_s) if known_s is None else known_s
 
@@ -128,6 +130,12 @@ class Quiet:
             _usual_s(pause_s for pause_s, shape in self._pauses if shape not in self._chatter),
             _usual_s(self._pauses_before_writes_s),
         )
+        self.patient_s = max(usual_s * _MARGIN, PATIENT_S)
+        # A write that a timer brings during a wait looks like the end of a pause, and a longer wait
+        # sees more of those, so the delay would feed on itself. Only a rule may lift it that far.
+        pauses_s = [pause_s for pause_s, _ in self._pauses]
+        as_a_rule_s = _quantile(sorted(self._pauses_before_writes_s or pauses_s), 0.5)
+        usual_s = min(usual_s, max(PATIENT_S, _RULE_MARGIN * as_a_rule_s))
         floor_s = max(PATIENT_S * (1 - self._trust), _SHORTEST_S)
         self.delay_s = min(max(usual_s * _MARGIN + 0.001, floor_s), self._longest_s)
 

@@ -17,7 +17,6 @@ from winnow.testbed.errors import FloodError, StartError
 from winnow.testbed.installs import install
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
-from winnow.testbed.quiet import PATIENT_S
 from winnow.testbed.recording import Recording
 from winnow.testbed.settling import LONGEST_IN_GRACES, Settled, is_judged, settle, start_up
 from winnow.testbed.strain import Strain, Usage
@@ -140,7 +139,9 @@ class Run:
         self._end_settle(line, began_us, settled)
 
     def _patient_s(self) -> float:
-        return min(max(self.quiet_s, PATIENT_S), self.testbed.target.check.grace_s / 2)
+        return min(
+            max(self.quiet_s, self.testbed.quiet.patient_s), self.testbed.target.check.grace_s / 2
+        )
 
     def _end_settle(self, line: Line, began_us: int, settled: Settled) -> None:
         testbed = self.testbed
