@@ -31,6 +31,9 @@ giving up would hand the batch to the liar just when the others are busy. The ru
 On 40 fresh seeds for each of the four lies, all 160 jobs ended with the planted cause. Our wrong guess was that false hits outside a batch would
 cost only time. A search that has seen the empty trace fail does not go back to twenty inputs.
 
+On a real farm of three workers and one that lied, three jobs of three ended with the one input that matters, and each named the liar. Killing
+all three workers in mid-replay nine times running cost another job 18 replays, and it ended right too.
+
 ## What else failed
 
 - **Holding back a new worker's misses as well.** With two workers and replays of a minute, an answer waited for the other's whole replay.

@@ -2,6 +2,7 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from tests.minimize.test_causes import FLAP
 from winnow.fuzz.knowledge import Knowledge, Pay, Reached
@@ -87,3 +88,11 @@ def test_smaller_topologies_are_of_the_same_family() -> None:
         "leaf-spine:6",
         "leaf-spine:12",
     ]
+
+
+def test_a_night_whose_runs_mostly_had_no_verdict_is_no_good_news() -> None:
+    coverage = replace(
+        coverage_of(Book({}), [], []), runs=3, unjudged=97, why_unjudged="it was busy"
+    )
+    assert not coverage.is_telling
+    assert any("97 had no verdict" in line and "busy" in line for line in coverage.in_words())

@@ -100,7 +100,7 @@ def keep_going(
         "seed": seed,
         "folder": str(folder),
     }
-    status = Status.DONE if coverage.runs else Status.NOT_CERTIFIED
+    status = Status.DONE if coverage.is_telling else Status.NOT_CERTIFIED
     finish("\n".join(lines), result, as_json, Status.VIOLATION if bugs else status)
 
 

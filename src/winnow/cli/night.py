@@ -67,6 +67,8 @@ class _Night:
         if job.state != "done":
             return [f"The night is {job.state}: {job.reason}"]
         unseen = [] if main.runs else [f"No run on {main.topology} came to a verdict."]
+        if main.runs and not self.report.coverage.is_telling:
+            unseen.append("Half of the runs or more came to no verdict.")
         return unseen + [
             f"{counted(times, 'campaign')} failed: {why}" for why, times in self.report.setbacks
         ]

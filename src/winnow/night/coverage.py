@@ -55,9 +55,16 @@ class Coverage(Struct, frozen=True, kw_only=True):
         spent_s = self.settling_s.get("duplicate", 0) + self.settling_s.get("repeat", 0)
         return spent_s / max(self.fuzzing_s + sum(self.settling_s.values()), 1)
 
+    @property
+    def is_telling(self) -> bool:
+        """Whether most runs came to a verdict, so that a lack of bugs is good news."""
+        return self.runs > self.unjudged
+
     def in_words(self) -> list[str]:
+        unjudged = f"{self.unjudged:,} had no verdict, such as this one: {self.why_unjudged}."
+        doubts = [unjudged] if self.unjudged else []
         if not self.runs:
-            return ["No run came to a verdict, so nothing is known of the controller."]
+            return ["No run came to a verdict, so nothing is known of the controller.", *doubts]
         places = ", ".join(f"{each.runs:,} on {each.topology}" for each in self.topologies)
         pairs = sum(len(row.reached) for row in self.circumstances)
         possible = pairs + sum(len(row.never) for row in self.circumstances)
@@ -71,6 +78,7 @@ class Coverage(Struct, frozen=True, kw_only=True):
             f"{self.fuzzing_s / 3600:.2f} worker-hours of fuzzing.",
             f"{self.situations:,} situations were reached, with {pairs:,} of {possible:,} pairs of "
             f"a fault and a moment. {verdict} ({self.new_in_last_quarter:,} in the last quarter).",
+            *doubts,
         ]
         more = f"; and {len(self.never) - 5:,} more" if len(self.never) > 5 else ""
         return [*lines, f"Never: {'; '.join(self.never[:5])}{more}."] if self.never else lines
