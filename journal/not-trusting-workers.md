@@ -37,6 +37,7 @@ all three workers in mid-replay nine times running cost another job 18 replays, 
 ## What else failed
 
 - **Holding back a new worker's misses as well.** With two workers and replays of a minute, an answer waited for the other's whole replay.
+- **The same two workers disagreed twenty times running,** which failed the job: the same honest one was always the first to be free. A pair that has disagreed is now kept apart.
 - **A batch waited for ever** when the only idle workers were barred from it and the others ran long campaigns: idle workers meant that nothing was
   pre-empted. A worker that is passed over no longer counts as idle, and nothing is pre-empted to free a worker that no waiting job could use.
 

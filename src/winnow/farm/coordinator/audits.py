@@ -65,8 +65,7 @@ class Audits:
 
     @property
     def newly_at_fault(self) -> list[str]:
-        disputed = {name for name, others in self._opponents.items() if len(others) > 1}
-        return sorted((disputed | self._outliers) - self.discredited)
+        return sorted((self._disputed | self._outliers) - self.discredited)
 
     def is_trusted(self, place: Place) -> bool:
         return self._census.is_trusted(place)
@@ -86,7 +85,11 @@ class Audits:
         self._unchecked.append(Unchecked(answer, audit, maker))
 
     def barred_from_checking(self, unchecked: Unchecked) -> frozenset[str]:
-        return self._census.full([unchecked.maker], 1, 2, self.shunned)
+        barred = self._census.full([unchecked.maker], 1, 2, self.shunned)
+        # Two that have disagreed would only do so again. It takes a third to say who is right.
+        with_opponents = barred.union(self._opponents.get(unchecked.maker.worker, ()))
+        has_third = self._census.has_others_than(with_opponents | self.shunned)
+        return with_opponents if barred and has_third else barred
 
     def barred_from_batch(self, makers: Iterable[Place]) -> frozenset[str]:
         """`makers` are those of the batch's replays so far."""
@@ -108,12 +111,19 @@ class Audits:
         self._unchecked.remove(unchecked)
         if isinstance(unchecked.answer[0], Replay) or not is_sound:
             self._census.note_audit(unchecked.maker, has_passed=is_sound)
-        self.disputes_in_a_row = 0 if is_sound else self.disputes_in_a_row + 1
         if not is_sound and unchecked.auditor not in (None, unchecked.maker):
             assert unchecked.auditor is not None
             self._opponents[unchecked.maker.worker].add(unchecked.auditor.worker)
             self._opponents[unchecked.auditor.worker].add(unchecked.maker.worker)
+        # One faulty worker may have left any number of files to be checked.
+        culprits = self._disputed
+        is_explained = len(culprits) == 1 and unchecked.maker.worker in culprits
+        self.disputes_in_a_row = 0 if is_sound else self.disputes_in_a_row + (not is_explained)
         return unchecked
+
+    @property
+    def _disputed(self) -> set[str]:
+        return {name for name, others in self._opponents.items() if len(others) > 1}
 
     def _of(self, audit: Audit) -> Unchecked:
         return next(each for each in self._unchecked if each.audit is audit)

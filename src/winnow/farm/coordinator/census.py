@@ -62,4 +62,4 @@ class Census:
         return frozenset()
 
     def has_others_than(self, shunned: Collection[str]) -> bool:
-        return any(place.worker not in shunned for place in self._seen_s)
+        return any(not place.is_among(shunned) for place in self._seen_s)
