@@ -39,6 +39,9 @@ a wholly different controller. The control could not help: it shows that the tra
 | add the violated invariant alone | `grace = 600`, larger tables or an emptied function of the user's still pass |
 | take all that judges from the trace, and only how to run from the new target | chosen. A new key under `[check]` is taken from the trace unless someone decides otherwise |
 
+A second look found four more ways to pass with the bug in place, all mended: a faster `speed` (a slow repair comes within `grace`), a shorter `warmup` or dropped `[[state]]` patterns
+(the race is never set up), dying of the input where `crash` is no invariant (no majority, so nothing is judged), and losing the script that a `run` input calls.
+
 Whether two targets are one controller cannot be proved from outside. Equal names are too strict (`faucet-1.9.51`, `faucet-1.9.52`), and too lax, since
 target files are copied. The command and the files' names are the same for any two controllers that follow the guide. Shared source lines tell the targets here apart:
 builds of Faucet share 95% or more, and unlike controllers 15% at most. A compiled controller has only its name.

@@ -10,7 +10,9 @@ from xml.etree import ElementTree
 import pytest
 
 from tests.cli.test_commands import KESTREL, WINNOW, as_json
+from tests.fixes.toy_builds import toy_build
 from tests.testbed.toys import all_of
+from winnow import api
 from winnow.trace.events import Input, Message, Settle
 from winnow.trace.file import read_trace
 
@@ -96,3 +98,16 @@ def test_another_controller_is_refused(trace: Path) -> None:
     other = KESTREL.with_name("heron") / "heron.toml"
     for command in (("fixed", trace, "--target"), ("replay", trace, "--target"), ("bisect", trace)):
         assert "is not a build of" in as_json(*command, other, status=2)["error"]
+
+
+def test_a_build_that_has_lost_an_inputs_script_is_not_fixed(tmp_path: Path) -> None:
+    old, new = toy_build(tmp_path / "old"), toy_build(tmp_path / "new")
+    (old / "reload.sh").write_text('kill -SEGV "$1"')
+    target = old / "target.toml"
+    target.write_text(target.read_text().replace('["toy.py"]', '["toy.py", "reload.sh"]'))
+    reload = {"do": "run", "replica": 0, "command": ["sh", "{here}/reload.sh", "{pid}"]}
+    always_fails = {"do": "run", "replica": 0, "command": ["false"]}
+    trace = tmp_path / "reload.trace"
+    assert api.record(old, "ring:4", [always_fails, reload], trace).summary.violation
+    (attempt,) = as_json("replay", trace, "--target", new, status=4)["attempts"]
+    assert "the command of input 1 failed" in attempt["reason"]

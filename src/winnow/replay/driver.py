@@ -56,6 +56,9 @@ class Replayer:
                 f"the trace was recorded with {recorded.replicas} replicas, and the target has "
                 f"{target.replicas}; give a target with as many"
             )
+        if target and target != recorded:
+            # A build that has lost the script which an input runs would miss every time.
+            options = replace(options, may_fail=frozenset(trace.summary.failed_inputs))
         self._trace = trace
         self._target = target or recorded
         self._options = options

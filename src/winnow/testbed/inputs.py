@@ -55,6 +55,7 @@ def finish(testbed: Testbed, line: Line) -> None:
     if line.do == "run" and isinstance(line.replica, int):
         process = testbed.run_command(line.replica, line.command)
         if process.exit_status != 0:
+            testbed.failed_commands += 1
             last_words = process.tail[-1] if process.tail else "no output"
             testbed.recording.warn(f"`{' '.join(line.command)}` {process.ending}: {last_words}")
 

@@ -12,3 +12,5 @@ class Options(Struct, frozen=True):
     wrapper: tuple[str, ...] = ()
     # Added to the controller's environment, over the target's own.
     env: dict[str, str] = {}
+    # The inputs, by number, whose commands may fail. If another does, the run gets no verdict.
+    may_fail: frozenset[int] | None = None  # None for all

@@ -59,6 +59,7 @@ class Run:
         self.violation_seen_s: float | None = None
         self._was_starved = False
         self._unjudged = ""
+        self._failed_inputs: list[int] = []
         self._usage_before = Usage.so_far()
 
     @property
@@ -113,8 +114,17 @@ class Run:
         if changed and (fault := fault_made_by(line)):
             self._makers[fault] = number
         self._master_was_cut_off |= changed and KINDS[line.do].cuts_off and line.replica == master
+        failed_before = testbed.failed_commands
         inputs.finish(testbed, line)
         self._declared_inputs.finish(line)
+        if testbed.failed_commands > failed_before:
+            self._note_failed_command(number)
+
+    def _note_failed_command(self, number: int) -> None:
+        self._failed_inputs.append(number)
+        may_fail = self.testbed.options.may_fail
+        if may_fail is not None and number not in may_fail and not self._unjudged:
+            self._unjudged = f"the command of input {number} failed, so that input never happened"
 
     def settle(self, line: Line, *, is_last: bool = False) -> None:
         """The last settle is patient, since nothing comes after it to find what it missed."""
@@ -174,6 +184,7 @@ class Run:
             quiet_s=self.quiet_s,
             violation=self.violation,
             unjudged=self._unjudged,
+            failed_inputs=tuple(self._failed_inputs),
             warnings=testbed.warnings,
             log_tails=tuple(machine.log_tail for machine in testbed.machines),
         )

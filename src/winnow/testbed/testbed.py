@@ -86,6 +86,8 @@ class Testbed:
         self._wait_s = _FIRST_LOOK_S
         self._changes = 0
         self.inputs = 0
+        self.failed_commands = 0  # of inputs
+        self.options = options
         self.spin_watch = SpinWatch(target.check.grace_s, recording.warn)
 
     def _build_machines(self, options: Options) -> None:

@@ -127,6 +127,7 @@ class Summary(Struct, frozen=True):
     log_tails: tuple[str, ...] = ()  # the end of each replica's output
     doubt: str = ""  # why the violation may be the work of a starved machine, if it may
     unjudged: str = ""  # why a settle came to no verdict, so that "no violation" proves nothing
+    failed_inputs: tuple[int, ...] = ()  # those whose commands failed, by number
 
 
 class Trace(Struct, frozen=True):

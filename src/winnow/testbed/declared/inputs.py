@@ -41,6 +41,7 @@ class DeclaredInputs:
             process = testbed.run_command(machine, declared.command_for(line))
             if process.exit_status != 0:
                 has_failed = True
+                testbed.failed_commands += 1
                 last_words = process.tail[-1] if process.tail else "no output"
                 testbed.recording.warn(f'{line.do} "{line.name}" {process.ending}: {last_words}')
         if rules := declared.rules_for(line):
