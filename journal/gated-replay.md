@@ -1,5 +1,8 @@
 # Gated replay
 
+This is the first gate, which [one causal graph](one-causal-graph.md) has replaced. Commit `4488833` holds it, with the
+designs and benchmarks that are named here.
+
 **The problem.** A bug must come back on a fresh, nondeterministic controller, from the whole of a
 200,000-event trace and from any part that holds its cause. STS walked the recording as one list, and
 took 3,815 s to replay 13,714 events that had been recorded in 15.

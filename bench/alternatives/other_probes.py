@@ -19,8 +19,9 @@ from winnow.minimize.causes import Cause, Matcher, cause_of
 from winnow.minimize.entries import Ended, Started
 from winnow.minimize.outline import Outline, outline_of
 from winnow.minimize.probe import Probe
-from winnow.replay.attempt import END, Attempt, Gap, Subsequence
+from winnow.replay.attempt import Attempt, Gap, Subsequence
 from winnow.replay.driver import Replayer
+from winnow.replay.graph import END
 from winnow.trace.file import read_trace
 
 ALIKE = ("lost-update", "damping-expiry", "takeover-gap")

@@ -7,8 +7,12 @@ journal/long-turns.md.
 from typing import NamedTuple
 
 from winnow.replay.attempt import Attempt, Subsequence
-from winnow.replay.driver import Replay, Replayer
+from winnow.replay.driver import Replayer
 from winnow.replay.plan import Plan
+from winnow.replay.playing import ReplayPlayer
+from winnow.replay.roles import Roles
+from winnow.testbed.gate.gate import Gate
+from winnow.testbed.run import Run
 from winnow.testbed.strain import Strain
 from winnow.trace.sameness import same_violation
 
@@ -19,7 +23,7 @@ class Judgements(NamedTuple):
     is_hit_unless_visible: bool
 
 
-class _Replay(Replay):
+class _Replay(ReplayPlayer):
     has_come = is_hit_unless_visible = False
 
     def judge(self, attempt: Attempt, strain: Strain) -> Attempt:
@@ -38,6 +42,6 @@ class BothWays(Replayer):
         outcome = self.attempt(subsequence).outcome
         return Judgements(outcome, self._replay.has_come, self._replay.is_hit_unless_visible)
 
-    def _replay_of(self, plan: Plan) -> Replay:
-        self._replay = _Replay(plan, self._target.replicas)
+    def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: Plan) -> ReplayPlayer:
+        self._replay = _Replay(run, gate, roles, plan)
         return self._replay

@@ -10,9 +10,7 @@ from typing import Literal
 from msgspec import Struct
 
 from bench.alternatives.humble_controllers import humbled
-from bench.alternatives.replay_by_timing import replay_by_timing
-from bench.alternatives.replay_in_total_order import OutOfTimeError, replay_in_total_order
-from bench.alternatives.replay_with_one_layer import ExactReplayer, LooseReplayer
+from bench.alternatives.replay_by_timing import TimedReplayer
 from bench.corpus import BUGS, Case, Note, noting, read_notes, without_bug
 from winnow.minimize.outline import outline_of
 from winnow.replay.attempt import Attempt, Subsequence
@@ -20,13 +18,10 @@ from winnow.replay.driver import Replayer
 from winnow.testbed.options import Options
 from winnow.trace.events import Trace
 from winnow.trace.file import read_trace
-from winnow.trace.sameness import same_violation
-from winnow.trace.violation import Violation
 
-DESIGNS = ("gate", "timing", "total-order", "exact", "loose", "humble")
+DESIGNS = ("gate", "timing", "humble")
 # The cause with this share of the other inputs; the bug switched off; the cause less one input.
 VARIANTS = ("whole", "50%", "10%", "1%", "0%", "bug-off", "less-one")
-_TOTAL_ORDER_LIMIT_S = 300
 
 Truth = Literal["fired", "mended", "elsewhere", "silent"]
 
@@ -42,7 +37,7 @@ class Trial(Struct, frozen=True):
 
 class Result(Struct, frozen=True):
     trial: Trial
-    outcome: str  # as of an Attempt, or "unfinished"
+    outcome: str  # as of an Attempt
     truth: Truth  # what the controller says of the planted cause
     reason: str
     seconds: float
@@ -73,10 +68,9 @@ def run_trial(trial: Trial, case: Case, keep_logs: Path | None) -> Result:
         if keep_logs and summary and (attempt.outcome == "reproduced") != is_wanted:
             name = f"{case.path.stem}-{trial.variant.strip('%')}-{trial.repeat}.log"
             (keep_logs / name).write_bytes(log.read_bytes())
-    is_unfinished = attempt.reason.startswith("stopped at")
     return Result(
         trial,
-        "unfinished" if is_unfinished else attempt.outcome,
+        attempt.outcome,
         truth,
         attempt.reason,
         seconds,
@@ -110,27 +104,9 @@ def _attempt(
     trial: Trial, trace: Trace, subsequence: Subsequence, options: Options, log: Path
 ) -> Attempt:
     target = without_bug(trace.header.target, trial.bug) if trial.variant == "bug-off" else None
-    replayer_type = {"exact": ExactReplayer, "loose": LooseReplayer}.get(trial.design, Replayer)
-    replayer = replayer_type(
-        trace, target, humbled(options) if trial.design == "humble" else options
-    )
-    planner = replayer.planner
-    if trial.design == "timing":
-        return _judged(trace, replay_by_timing(trace, planner.steps, subsequence, options))
-    if trial.design == "total-order":
-        longest_s = _TOTAL_ORDER_LIMIT_S
-        try:
-            seen = replay_in_total_order(trace, planner.reader, subsequence, options, longest_s)
-        except OutOfTimeError as error:
-            return Attempt("inconclusive", "", reason=str(error))
-        return _judged(trace, seen)
-    return replayer.attempt(subsequence, log)
-
-
-def _judged(trace: Trace, seen: Violation | None) -> Attempt:
-    recorded = trace.summary.violation
-    is_back = recorded and seen and same_violation(recorded, seen)
-    return Attempt("reproduced" if is_back else "missed", "", violation=seen)
+    replayer_type = TimedReplayer if trial.design == "timing" else Replayer
+    options = humbled(options) if trial.design == "humble" else options
+    return replayer_type(trace, target, options).attempt(subsequence, log)
 
 
 def _truth(case: Case, notes: list[Note]) -> Truth:

@@ -13,7 +13,7 @@ def test_a_sound_controller_is_ok_and_its_habits_are_told() -> None:
     assert result["ok"] is True
     assert [replica["switches"] for replica in result["replicas"]] == [6, 6, 6]
     assert result["peer_messages"] and result["states"]["leader"]
-    assert result["volatile"] and any("heartbeat" in name for name in result["periodic"])
+    assert any("heartbeat" in name for name in result["periodic"])
 
 
 def test_a_controller_that_does_not_start_is_not_ok_and_its_log_is_shown(tmp_path: Path) -> None:

@@ -20,7 +20,7 @@ class FakeBuild:
     def attempt(self, chance: random.Random) -> Attempt:
         if not self.starts:
             return Attempt("inconclusive", "", reason="it did not start", has_run=False)
-        tally = Tally(exact=1) if self.sends_what_is_awaited else Tally(timed_out=1)
+        tally = Tally(matched=1) if self.sends_what_is_awaited else Tally(given_up=1)
         if chance.random() < self.rate:
             return Attempt("reproduced", "", tally=tally)
         if chance.random() < self.starved_share:

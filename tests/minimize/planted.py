@@ -10,7 +10,8 @@ import msgspec
 from winnow.minimize.entries import Ended, Entry, Lost, Original, Started
 from winnow.minimize.outline import Outline, OutlinedInput
 from winnow.minimize.search import Limits, Search
-from winnow.replay.attempt import END, Attempt, Subsequence
+from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.graph import END, Edge
 from winnow.trace.topology import Link, Topology
 from winnow.trace.violation import Violation, Witness
 
@@ -79,7 +80,7 @@ class Bug:
         ids = [each * number + extra for number in subsequence.inputs for extra in range(each)]
         if subsequence.orderings is None:
             return ids
-        return sorted(set(ids).intersection(subsequence.orderings))
+        return sorted(set(ids).intersection(edge.line for edge in subsequence.orderings))
 
     def true_rate(self, subsequence: Subsequence) -> float:
         kept = frozenset(subsequence.inputs)
@@ -120,8 +121,12 @@ class Bug:
             violation=RECORDED,
             seconds=seconds + GRACE_S,
             orderings=len(ids) + len(subsequence.gaps),
-            ordering_ids=tuple(ids) if len(ids) <= 2000 else None,
+            edges=tuple(map(planted_edge, ids)) if len(ids) <= 2000 else None,
         )
+
+
+def planted_edge(number: int) -> Edge:
+    return Edge(("wait", "aim", "after", "before", "race")[number % 5], number)
 
 
 def _times_s(subsequence: Subsequence, slowness: float) -> dict[int, float]:

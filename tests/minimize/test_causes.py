@@ -4,7 +4,8 @@ from msgspec.structs import replace
 from tests.minimize.planted import Bug
 from winnow.minimize.causes import MOST_DEEDS, Cause, Matcher, cause_of
 from winnow.minimize.outline import Outline, OutlinedInput
-from winnow.replay.attempt import END, Gap, Subsequence
+from winnow.replay.attempt import Gap, Subsequence
+from winnow.replay.graph import END
 
 
 def outline_with(*inputs: str) -> Outline:

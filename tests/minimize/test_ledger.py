@@ -126,6 +126,6 @@ def test_a_flaky_subsequence_is_neither_certified_nor_reported() -> None:
 def test_neither_inputs_nor_orderings_rise_between_reports() -> None:
     ledger = Ledger()
     ledger.record(certify(ledger, SMALL, orderings=2))
-    for larger in (certify(ledger, LARGE), certify(ledger, Subsequence((1,), (1, 2, 3)), 3)):
+    for larger in (certify(ledger, LARGE), certify(ledger, Subsequence((1,)), 3)):
         with pytest.raises(LedgerError, match="never grows"):
             ledger.record(larger)

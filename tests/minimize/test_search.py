@@ -8,7 +8,7 @@ from itertools import pairwise
 
 import pytest
 
-from tests.minimize.planted import ANOTHER, Bug, Run
+from tests.minimize.planted import ANOTHER, Bug, Run, planted_edge
 from winnow.minimize.entries import Certificate, Ended, Entry, Lost, Reported, Sealed, Started
 from winnow.minimize.input_pass import InputPass
 from winnow.minimize.search import Limits
@@ -189,7 +189,7 @@ def test_an_unlucky_lead_is_cleared_by_its_own_inputs_with_fewer_orderings(
     for subsequence, hits, misses in [
         (Subsequence(tuple(range(8))), 14, 2),
         (Subsequence((1, 2, 3)), 7, 9),
-        (Subsequence((1, 2, 3), orderings=(3,)), hits_with_fewer_orderings, 2),
+        (Subsequence((1, 2, 3), orderings=(planted_edge(3),)), hits_with_fewer_orderings, 2),
     ]:
         for rate in [1.0] * hits + [0.0] * misses:
             number = search.ledger.next_number

@@ -46,7 +46,7 @@ def test_a_recorded_bug_comes_back_and_its_log_is_a_trace(case: Case, tmp_path: 
     log = read_trace(tmp_path / "replay-1.trace")
     attempt = msgspec.msgpack.decode(log.attachments[ATTEMPT], type=Attempt)
     assert attempt.run_id == log.header.run_id
-    assert attempt.tally.exact + attempt.tally.masked + attempt.tally.by_type > 0
+    assert attempt.tally.matched > 0
 
 
 def test_it_does_not_come_back_on_a_mended_build(case: Case) -> None:
@@ -87,9 +87,9 @@ def test_a_study_that_was_sent_gives_the_same_plans(case: Case) -> None:
     study = unpack_study(pack_study(own.study))
     assert study is not None
     sent = Replayer(skim_trace(case.path.read_bytes()), study=study)
-    topology, numbers = own.planner.trace.header.topology, own.planner.numbers
+    numbers = own.planner.numbers
     for kept in map(Subsequence, (numbers, numbers[::3], case.cause, ())):
-        assert sent.planner.plan(kept, topology) == own.planner.plan(kept, topology)
+        assert sent.planner.plan(kept) == own.planner.plan(kept)
 
 
 def test_a_controller_that_does_not_start_is_no_miss(case: Case) -> None:

@@ -5,11 +5,22 @@ from collections.abc import Callable
 
 import pytest
 
-from tests.replay.stage import TOPOLOGY
-from winnow.replay.fingerprints import Printer, Sorter
-from winnow.replay.learning import learn
+from tests.replay.stage import (
+    ACK,
+    BACKUP,
+    MASTER,
+    TOPOLOGY,
+    UPDATE,
+    Send,
+    link_down,
+    openflow,
+    recording,
+)
+from winnow.replay.learn.fingerprints import ChatterFilter, Fingerprinter
+from winnow.replay.learn.profile import learn_profile
 from winnow.trace.events import NO_CAUSE, Fate, Header, Input, Message, Record, Summary, Trace
-from winnow.trace.lines import Line
+from winnow.trace.lines import SETTLE, Line
+from winnow.trace.selecting import selects
 from winnow.trace.target import Fingerprints, Target
 
 # From a sequence number, a nonce, and a switch (none in a heartbeat) to a message.
@@ -49,31 +60,52 @@ def _trace(dialect: Dialect) -> Trace:
     return Trace(header, records, Summary(0, 0, 10.0, 0.0, 0.02))
 
 
+def _message(data: bytes) -> Message:
+    return Message(0, ~2, ~0, data, NO_CAUSE, Fate.DELIVERED)
+
+
+def _is_periodic(data: bytes, trace: Trace, overrides: Fingerprints = Fingerprints()) -> bool:  # noqa: B008
+    profile = learn_profile(trace, overrides)
+    return Fingerprinter(profile).form_of(_message(data)).name in profile.periodic
+
+
 @pytest.mark.parametrize("dialect", [as_json, as_words, as_binary])
 def test_heartbeats_are_chatter_and_news_is_not(dialect: Dialect) -> None:
-    lore = learn(_trace(dialect), Fingerprints())
-    sorter = Sorter(lore, Printer(lore), 0.02)
-    assert sorter.of_message(~2, ~0, dialect(999, 5, None), 0.0).is_chatter
-    assert not sorter.of_message(~2, ~0, dialect(999, 5, 4), 0.0).is_chatter
+    assert _is_periodic(dialect(999, 5, None), _trace(dialect))
+    assert not _is_periodic(dialect(999, 5, 4), _trace(dialect))
 
 
 @pytest.mark.parametrize("dialect", [as_json, as_words, as_binary])
-def test_counters_and_nonces_are_masked_and_the_subject_is_not(dialect: Dialect) -> None:
-    printer = Printer(learn(_trace(dialect), Fingerprints()))
-    one, alike, other = (
-        printer.of_message(~0, ~1, dialect(*values))
-        for values in ((7, 1 << 59, 4), (150, 12345 << 40, 4), (7, 1 << 59, 5))
-    )
-    assert one.masked == alike.masked != other.masked
-    assert one.exact != alike.exact
+def test_a_fingerprint_fits_the_same_news_with_other_counters_and_no_heartbeat(
+    dialect: Dialect,
+) -> None:
+    fingerprinter = Fingerprinter(learn_profile(_trace(dialect), Fingerprints()))
+    fingerprint = fingerprinter.fingerprint_of(_message(dialect(7, 1 << 59, 4)))
+    assert selects(fingerprint, _message(dialect(150, 12345 << 40, 4)))
+    assert not selects(fingerprint, _message(dialect(7, 1 << 59, None)))
 
 
 def test_a_target_may_override_what_was_learned() -> None:
-    overrides = Fingerprints(volatile=("switch",), stable=("index",), not_periodic=("*",))
-    lore = learn(_trace(as_json), overrides)
-    assert "index" in lore.stable
-    assert "switch" in lore.volatile
-    assert not lore.periodic
+    assert not _is_periodic(
+        as_words(9, 5, None), _trace(as_words), Fingerprints(not_periodic=("*",))
+    )
+    assert _is_periodic(as_words(9, 5, 4), _trace(as_words), Fingerprints(periodic=("SET",)))
+
+
+def test_the_ack_of_an_update_is_work_though_that_of_a_heartbeat_is_not() -> None:
+    ack = Send(0.002, BACKUP, MASTER, ACK)
+    sends = [Send(0.002, MASTER, BACKUP, UPDATE, (ack,)), Send(0.02, BACKUP, MASTER, ACK)]
+    sends.append(Send(0.01, MASTER, 1, openflow("PACKET_OUT")))
+    trace = recording([link_down(1), SETTLE, link_down(2)], lambda line, rng: sends)
+    profile = learn_profile(trace, Fingerprints(periodic=("ack",)))
+    chatter, fingerprinter = ChatterFilter(trace.records, profile, 0.03), Fingerprinter(profile)
+    messages = {at: each for at, each in enumerate(trace.records) if isinstance(each, Message)}
+    work = [
+        each.data
+        for at, each in messages.items()
+        if not chatter.is_chatter(at, fingerprinter.form_of(each))
+    ]
+    assert work == [UPDATE, ACK] * 2
 
 
 def _leaderless_trace(input_every_us: int) -> Trace:
@@ -99,7 +131,6 @@ def _leaderless_trace(input_every_us: int) -> Trace:
 def test_heartbeats_on_several_timers_are_chatter_and_regular_news_is_not(
     input_every_us: int,
 ) -> None:
-    lore = learn(_leaderless_trace(input_every_us), Fingerprints())
-    sorter = Sorter(lore, Printer(lore), 0.02)
-    assert sorter.of_message(~2, ~0, as_words(999, 0, None), 0.0).is_chatter
-    assert not sorter.of_message(~2, ~0, as_words(999, 7, 1), 0.0).is_chatter
+    trace = _leaderless_trace(input_every_us)
+    assert _is_periodic(as_words(999, 0, None), trace)
+    assert not _is_periodic(as_words(999, 7, 1), trace)

@@ -4,14 +4,22 @@ import pytest
 from msgspec.structs import replace
 
 from tests.replay.stage import Send, plan_of, recording
-from winnow.replay.endings import ample_waits_s, shortened
-from winnow.replay.plan import Ending
+from winnow.replay.graph import END
+from winnow.replay.plan import Plan
 from winnow.replay.slowing import at_speed, slowed
 from winnow.trace.events import Trace
 from winnow.trace.lines import Line, Selector
 from winnow.trace.violation import Violation, Witness
 
 IDLE_TIMEOUT, DELETE = 0, 2
+
+
+def waits_s(plan: Plan, line: int) -> float:
+    edges = (each.edge for each in plan.edges)
+    return max(
+        (each.seconds for each in edges if each.line == line and not (each.first or each.then)),
+        default=0.0,
+    )
 
 
 def crash_after_a_removal(reason: int) -> Trace:
@@ -25,31 +33,30 @@ def crash_after_a_removal(reason: int) -> Trace:
 
 
 def test_a_replay_waits_for_flows_to_expire_only_if_one_did_before_the_violation() -> None:
-    assert plan_of(crash_after_a_removal(IDLE_TIMEOUT), [0]).ending.after_last_input_s >= 2
-    assert plan_of(crash_after_a_removal(DELETE), [0]).ending.after_last_input_s < 0.1
+    assert waits_s(plan_of(crash_after_a_removal(IDLE_TIMEOUT), [0]), END) >= 2
+    assert waits_s(plan_of(crash_after_a_removal(DELETE), [0]), END) < 0.1
 
 
 def test_a_timer_that_fired_during_the_last_settle_is_waited_for() -> None:
     flow_mod = struct.pack("!BBHI48x", 4, 14, 56, 0)
-    writes = [Send(delay_s, ~0, 1, flow_mod) for delay_s in (0.02, 0.04, 0.06)]
+    writes = [Send(delay_s, ~0, 1, flow_mod) for delay_s in (0.04, 0.08, 0.12)]
     trace = recording([Line("link-down", a=1, b=2)], lambda line, rng: writes)
     violation = Violation("blackhole", (Witness("no-entry", "switch 1", ""),))
     trace = replace(trace, summary=replace(trace.summary, violation=violation))
-    assert plan_of(trace).ending.after_inputs_s[0] > 0.06
+    assert waits_s(plan_of(trace), END) > 0.12
 
 
-def test_a_hit_shortens_only_the_waits_that_were_many_times_too_long() -> None:
-    ending = Ending(after_last_input_s=1.0, after_inputs_s={1: 4.0, 2: 1.5})
-    ample_s = ample_waits_s(ending, took_s={0: 0.7, 1: 0.1, 2: 0.5}, grace_s=2.0)
-    assert shortened(ending, ample_s) == Ending(1.0, {1: 0.55, 2: 1.5})
+def test_a_candidate_may_cut_its_ending_short() -> None:
+    trace = crash_after_a_removal(IDLE_TIMEOUT)
+    assert waits_s(plan_of(trace, longest_ending_s=0.3), END) == 0.3
 
 
 def test_at_real_speed_the_controller_gets_as_many_of_its_own_seconds() -> None:
     trace = crash_after_a_removal(IDLE_TIMEOUT)
     plan = plan_of(trace)
     slow = slowed(plan, trace, ratio=10)
-    assert slow.stages[1].gap_s == pytest.approx(5, abs=0.1)
-    assert slow.ending.after_last_input_s == 10 * plan.ending.after_last_input_s
+    assert waits_s(slow, 1) == pytest.approx(5, abs=0.1)
+    assert waits_s(slow, END) == 10 * waits_s(plan, END)
     assert at_speed(trace.header.target, 1).check.grace_s == 20
 
 
@@ -57,4 +64,4 @@ def test_at_real_speed_an_input_still_goes_in_on_the_event_that_it_was_aimed_at(
     hello = Send(0.08, ~0, 1, struct.pack("!BBHI", 4, 0, 8, 0))
     lines = [Line("link-down", a=1, b=2), Line("link-up", a=1, b=2, after=Selector(type="HELLO"))]
     trace = recording(lines, lambda line, rng: [hello])
-    assert slowed(plan_of(trace), trace, ratio=10).stages[1].gap_s == 0
+    assert waits_s(slowed(plan_of(trace), trace, ratio=10), 1) == 0

@@ -1,5 +1,11 @@
 from typing import Literal
 
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from tests.replay.stage import answers, link_down, plan_of, recording
+from winnow.replay.graph import END, Edge
+from winnow.replay.plan import PLAN
 from winnow.report.scenario import scenario_of
 from winnow.trace.events import (
     NO_CAUSE,
@@ -13,7 +19,7 @@ from winnow.trace.events import (
     Summary,
     Trace,
 )
-from winnow.trace.lines import SETTLE, Line, Selector
+from winnow.trace.lines import SETTLE, Line, Ordering, Selector
 from winnow.trace.target import Target
 from winnow.trace.topology_file import load_topology
 
@@ -29,16 +35,22 @@ def _trace(made_by: Literal["record", "replay"], *records: Record) -> Trace:
 def test_a_drop_that_caught_the_masters_message_in_a_replay_is_exported_as_the_masters() -> None:
     lost = Message(2, ~2, 1, b"\x04\x18\x00\x08\0\0\0\0", NO_CAUSE, Fate.LOST)
     records = (Input(1, 0, DROP, 2, True), lost, Caught(2, 0, 2))
-    narrowed = Selector(type="ROLE_REQUEST", replica="master")
+    narrowed = Selector(1, "to-switch", "ROLE_REQUEST", replica="master")
     assert scenario_of(_trace("replay", *records))[0].selector == narrowed
     assert scenario_of(_trace("record", *records))[0] == DROP
 
 
-def test_the_wait_for_a_last_timer_does_not_count_on_slow_settles() -> None:
-    cut = Input(0, 0, Line("link-down", a=1, b=2), 2, True)
-    slow = Settle(900_000, SETTLE, 0, 2)
-    last = Settle(1_100_000, Line("settle", wait_s=0.2), 1_100_000, 2)
-    assert scenario_of(_trace("replay", cut, slow, last))[-1].wait_s > 1.1
+def test_a_result_is_exported_as_the_plan_that_it_was_played_from() -> None:
+    """In that run replica 2 stood for the recorded master, 0."""
+    ack = Selector(receiver=0, contains="ack")
+    edges = (Edge("before", 1, 0, then=ack, seconds=0.1), Edge("ending", END, 0, seconds=1.2))
+    plan = plan_of(recording([link_down(1), link_down(2)], answers()), orderings=edges)
+    played = msgpack.encode(replace(plan, casts={0: (2, 0, 1)}))
+    result = replace(_trace("replay"), attachments={PLAN: played})
+    _, second, _, last = scenario_of(result)
+    assert second.orderings == (Ordering(then=replace(ack, receiver="master"), within_s=0.1),)
+    assert last.orderings == (Ordering(wait_s=1.2, since=3),)
+    assert scenario_of(result, numbered=True)[1].orderings[0].then == replace(ack, receiver=2)
 
 
 def test_a_recovery_names_the_replica_that_failed_and_not_the_new_master() -> None:

@@ -115,9 +115,8 @@ def replay(
 def _describe(attempt: Attempt) -> str:
     tally = attempt.tally
     text = (
-        f"{attempt.outcome} in {attempt.seconds:.1f} s (matched {tally.exact} exact, "
-        f"{tally.masked} masked, {tally.by_type} by type; {tally.skipped} skipped, "
-        f"{tally.timed_out} timed out)"
+        f"{attempt.outcome} in {attempt.seconds:.1f} s ({counted(attempt.orderings, 'ordering')}; "
+        f"{tally.matched} awaited events came, {tally.given_up} did not)"
     )
     return f"{text}\n  {attempt.reason}" if attempt.reason else text
 

@@ -69,11 +69,7 @@ def _heading(stop: Stop) -> list[str]:
             "The run is over, and the controller is still up.",
             *verdict_lines(stop.run.summary()),
         ]
-    first, *racing = (
-        f"input {stage.number}: {describe_line(stage.line)}"
-        for stage in stop.upcoming
-        if stage.line
-    )
+    first, *racing = (f"input {cue.number}: {describe_line(cue.line)}" for cue in stop.upcoming)
     return ["", f"Next is {first}", *(f"  and, in a race with it, {each}" for each in racing)]
 
 

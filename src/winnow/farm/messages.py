@@ -84,7 +84,6 @@ class Replay(_Tagged, frozen=True):
     subsequence: Subsequence
     keep_log: bool
     study: str | None = None  # the survey's; without it, a worker studies the trace itself
-    ample_s: dict[int, float] = {}  # see minimize/waits.py
     is_whole: bool = False  # all of the trace, and not `subsequence`; a result as it was certified
     build: str | None = None  # the blob of a Target, in place of the one that the trace carries
 

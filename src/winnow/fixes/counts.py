@@ -33,8 +33,6 @@ def count(attempts: Sequence[Attempt]) -> Counts:
         clean=len(missed) - len(others),
         other_violations=len(others),
         inconclusive=len(doubts),
-        followed=sum(
-            bool(each.tally.exact or each.tally.masked or each.tally.by_type) for each in attempts
-        ),
+        followed=sum(each.tally.matched > 0 for each in attempts),
         complaint=complaints[-1] if complaints else "",
     )

@@ -14,7 +14,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.minimize.outline import Outline, OutlinedInput
-from winnow.replay.attempt import END, Gap, Subsequence
+from winnow.replay.attempt import Gap, Subsequence
+from winnow.replay.graph import END
 
 # A larger result has most likely kept noise, and no other trace will have its like.
 MOST_DEEDS = 16

@@ -94,9 +94,8 @@ class Driver:
         self._record([Started(number, ask.subsequence, ask.in_batch) for number, ask in numbered])
         for number, ask in numbered:
             patience_s = _LEAST_PATIENCE_S + _PATIENCE_FACTOR * ask.cost_s
-            ample_s = self._search.waits.ample_s(ask.subsequence, ask.in_batch)
             log = self._folder.log_path(number)
-            self._pool.start(number, ask.subsequence, log, patience_s, ample_s)
+            self._pool.start(number, ask.subsequence, log, patience_s)
 
     def _stop(self, numbers: list[int]) -> None:
         self._record([Lost(number, "no longer wanted") for number in numbers])

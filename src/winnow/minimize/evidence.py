@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from winnow.minimize.bits import Bits
 from winnow.minimize.entries import Ended, Entry, Lost, Sealed, Started, Verdict
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.graph import Edge, sorted_edges
 
 # No question is put to more replays than this.
 MOST_TRIES = 24
@@ -40,7 +41,7 @@ class Trial:
     running: int = 0
     lost: int = 0
     orderings: int = 0  # known from the first hit on
-    binding: frozenset[int] = frozenset()  # orderings that made something wait in a hit
+    binding: frozenset[Edge] = frozenset()  # orderings that made something wait in a hit
     verdict: Verdict | None = None
     last_reason: str = ""  # for its latest miss
     # For choosing what to try. A verdict counts true misses only.
@@ -213,12 +214,12 @@ class Evidence:
         else:
             trial.hits += 1
             trial.orderings = max(trial.orderings, attempt.orderings)
-            trial.binding = trial.binding.union(attempt.binding_ids or ())
-            if trial.subsequence.orderings is None and attempt.ordering_ids is not None:
-                self._spell_out(trial, tuple(sorted(attempt.ordering_ids)))
+            trial.binding = trial.binding.union((attempt.edges or ())[at] for at in attempt.binding)
+            if trial.subsequence.orderings is None and attempt.edges is not None:
+                self._spell_out(trial, sorted_edges(attempt.edges))
 
-    def _spell_out(self, trial: Trial, ordering_ids: tuple[int, ...]) -> None:
-        trial.subsequence = replace(trial.subsequence, orderings=ordering_ids)
+    def _spell_out(self, trial: Trial, edges: tuple[Edge, ...]) -> None:
+        trial.subsequence = replace(trial.subsequence, orderings=edges)
         # Rarely, another pass has come to the same spelling first.
         earlier = self._trials.setdefault(trial.subsequence, trial)
         if earlier is not trial:

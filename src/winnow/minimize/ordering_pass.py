@@ -13,9 +13,9 @@ from winnow.minimize.agenda import Agenda
 from winnow.minimize.cutting import cutting_one_by_one
 from winnow.minimize.evidence import Evidence, Standard, Trial, measured_rate
 from winnow.replay.attempt import Gap, Subsequence
-from winnow.replay.causality import Kind
+from winnow.replay.graph import Edge, Rule, sorted_edges
 
-Ordering = int | Gap
+Ordering = Edge | Gap
 
 # How many orderings are expected to be needed, by whether they were aimed and ever made any wait.
 _EXPECTED = {(True, True): 1.5, (True, False): 0.2, (False, True): 1.0, (False, False): 0.2}
@@ -23,7 +23,6 @@ _EXPECTED = {(True, True): 1.5, (True, False): 0.2, (False, True): 1.0, (False, 
 _REPLAYS_TO_SETTLE, _MOST_REPLAYS = 200, 280
 _IN_DOUBT_AT = 0.1
 _DEPENDABLE_RATE = 0.8
-_KINDS = sorted(Kind)
 
 
 class OrderingPass:
@@ -77,7 +76,7 @@ class OrderingPass:
         misses with its fences, which are few, then they stay."""
         if not self.lead.misses or self._standard.rate < _DEPENDABLE_RATE:
             return None
-        fences = {each for each in self._all if _kind_of(each) is Kind.FENCE}
+        fences = {each for each in self._all if _rule_of(each) == "before"}
         if fences <= self._kept:
             return None
         fenced = self._trial_of(self._kept | fences)
@@ -115,7 +114,7 @@ class OrderingPass:
 
     def _trial_of(self, kept: frozenset[Ordering]) -> Trial:
         full = self._full.subsequence
-        ids = tuple(sorted(each for each in kept if isinstance(each, int)))
+        ids = sorted_edges(each for each in kept if isinstance(each, Edge))
         gaps = tuple(gap for gap in full.gaps if gap in kept)
         return self._evidence.trial(replace(full, orderings=ids, gaps=gaps), self._full.inputs)
 
@@ -134,16 +133,17 @@ def _rate_of(full: Trial, evidence: Evidence) -> float:
 
 def _is_aimed(ordering: Ordering) -> bool:
     """Whether it is a line's own `wait` or `after`, or a gap, and not derived from the run."""
-    return _kind_of(ordering) in (Kind.PAUSE, Kind.TRIGGER)
+    return _rule_of(ordering) in ("aim", "wait", "gap", "ending")
 
 
-def _kind_of(ordering: Ordering) -> Kind:
-    return Kind.PAUSE if isinstance(ordering, Gap) else _KINDS[ordering % len(_KINDS)]
+def _rule_of(ordering: Ordering) -> Rule:
+    return "gap" if isinstance(ordering, Gap) else ordering.rule
 
 
 def _orderings_of(subsequence: Subsequence) -> frozenset[Ordering]:
     return frozenset((*(subsequence.orderings or ()), *subsequence.gaps))
 
 
-def _position(ordering: Ordering) -> tuple[bool, int]:
-    return (False, ordering) if isinstance(ordering, int) else (True, ordering.before)
+def _position(ordering: Ordering) -> tuple[bool, int, str]:
+    is_gap = isinstance(ordering, Gap)
+    return is_gap, ordering.before if isinstance(ordering, Gap) else ordering.line, repr(ordering)

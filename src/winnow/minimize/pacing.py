@@ -11,7 +11,8 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from winnow.minimize.outline import Outline
-from winnow.replay.attempt import END, Gap, Subsequence
+from winnow.replay.attempt import Gap, Subsequence
+from winnow.replay.graph import END
 
 # Gaps are whole multiples of this, and a shorter one is not worth having.
 _GAP_STEP_S = 0.05

@@ -10,7 +10,7 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass
 from multiprocessing.connection import Connection, wait
 from pathlib import Path
@@ -18,7 +18,7 @@ from pathlib import Path
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
 
-Replay = Callable[[Subsequence, Path, Mapping[int, float]], Attempt]
+Replay = Callable[[Subsequence, Path], Attempt]
 
 _PR_SET_PDEATHSIG = 1
 _TIME_TO_TIDY_S = 3.0
@@ -53,12 +53,11 @@ class Pool:
         subsequence: Subsequence,
         log: Path,
         patience_s: float,
-        ample_s: Mapping[int, float] | None = None,
     ) -> None:
         worker = self._idle.pop() if self._idle else _Worker(self._replay)
         self._tasks[number] = _Task(worker, subsequence, time.monotonic() + patience_s)
         try:
-            worker.connection.send((subsequence, log, ample_s or {}))
+            worker.connection.send((subsequence, log))
         except OSError:
             return  # it has died, and `collect` will find that out
 
@@ -122,11 +121,11 @@ def _serve(replay: Replay, connection: Connection, parent: int) -> None:
     gc.freeze()
     while True:
         try:
-            subsequence, log, ample_s = connection.recv()
+            subsequence, log = connection.recv()
         except EOFError:
             return
         try:
-            attempt = replay(subsequence, log, ample_s)
+            attempt = replay(subsequence, log)
         except (BadInputError, OSError) as error:
             attempt = Attempt("inconclusive", subsequence.identity(), reason=str(error))
         connection.send(attempt)

@@ -31,7 +31,6 @@ from winnow.minimize.outline import Outline
 from winnow.minimize.pacing import Timeline
 from winnow.minimize.parts import Clues
 from winnow.minimize.topology_pass import TopologyPass
-from winnow.minimize.waits import Waits
 from winnow.trace.words import describe_doubt
 
 # Every further batch is one more go at passing by luck, so they are few.
@@ -74,7 +73,6 @@ class Search:
     def __init__(self, outline: Outline, limits: Limits = Limits()) -> None:  # noqa: B008
         self.outline = outline
         self.ledger = Ledger()
-        self.waits = Waits()
         self._limits = limits
         kept_back = min(_REPLAYS_KEPT_FOR_THE_END, limits.replays // 2)
         self._replays_to_explore = limits.replays - kept_back
@@ -94,7 +92,6 @@ class Search:
         if isinstance(entry, Ended) and entry.attempt.outcome != "inconclusive":
             subsequence = self._evidence.running[entry.number].subsequence
             self._timeline.learn(subsequence, entry.attempt.seconds)
-            self.waits.learn(subsequence, entry.attempt)
         self._evidence.record(entry)
         if isinstance(entry, Started) and entry.in_batch:
             standing = self.ledger.running[entry.number]

@@ -43,7 +43,6 @@ def remarks_on(checkup: Checkup, target: Target, topology: Topology) -> list[Rem
         *_channels(checkup, target),
         *_states(checkup),
         *_invariants(checkup, target),
-        Remark("ok", "volatile", _listing(["xid", *checkup.volatile])),
         Remark("ok", "periodic", _listing(_periodic_names(checkup.periodic))),
     ]
 

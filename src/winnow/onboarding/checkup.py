@@ -1,8 +1,7 @@
 """Tries a target out, and notes what works.
 
 The run has two parts. The first has no faults, and only that one decides whether the target is
-fit to be fuzzed. The second has a few mild ones, since fields only show as volatile in messages
-that are sent more than once.
+fit to be fuzzed. The second has a few mild ones, to see how the controller takes them.
 """
 
 import tempfile
@@ -13,7 +12,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from winnow.onboarding.channels import ChannelReport, channel_reports, unseen_connections
-from winnow.replay.learning import learn
+from winnow.replay.learn.profile import learn_profile
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Connection, Message, Settle, StateChange, Trace
@@ -49,7 +48,6 @@ class Checkup(Struct, frozen=True):
     violation: Violation | None  # with no faults
     violation_after_faults: Violation | None
     unjudged: str  # why a settle came to no verdict, if one did
-    volatile: list[str]
     periodic: list[str]
     logs: tuple[str, ...]  # the end of each replica's
     expects_switches: bool  # False if it brings its own
@@ -71,12 +69,12 @@ def check_up(target: Target, topology: Topology) -> Checkup:
         summary = record(target, topology, scenario.lines, path)
         trace = read_trace(path)
     had_faults = scenario.faults_began_at is not None
-    lore = learn(trace, target.fingerprints)
+    profile = learn_profile(trace, target.fingerprints)
     messages = [each for each in trace.records if isinstance(each, Message) and each.source < 0]
     states = Counter(each.name for each in trace.records if isinstance(each, StateChange))
     return Checkup(
         startup_seconds=round(summary.startup_s, 3),
-        late_seconds=0.0 if "FLOW_MOD add" in lore.periodic else _late_s(trace),
+        late_seconds=0.0 if "FLOW_MOD add" in profile.periodic else _late_s(trace),
         replicas=[
             _replica_report(trace, replica, scenario.faults_began_at)
             for replica in range(target.replicas)
@@ -93,8 +91,7 @@ def check_up(target: Target, topology: Topology) -> Checkup:
         violation=None if had_faults else summary.violation,
         violation_after_faults=summary.violation if had_faults else None,
         unjudged=summary.unjudged,
-        volatile=sorted(lore.volatile),
-        periodic=sorted(lore.periodic),
+        periodic=sorted(profile.periodic),
         logs=summary.log_tails,
         expects_switches=not target.openflow.own_switches,
     )

@@ -1,1 +1,1 @@
-"""Fingerprints, causal order and the gate. No I/O, but for the driver."""
+"""Brings a recorded failure back. Start at derive/planner.py, and docs/replay.md."""

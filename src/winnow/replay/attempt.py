@@ -5,16 +5,20 @@ from typing import Literal
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
+from winnow.replay.graph import Edge
+from winnow.replay.history import History
+from winnow.trace.lines import SETTLE, Line
 from winnow.trace.violation import Violation
 
 # The attachment of a replay's log that holds its Attempt, as MessagePack.
 ATTEMPT = "attempt"
 
-# In a gap, stands for the end of the run.
-END = -1
-
-MAX_LISTED_ORDERINGS = 2000
+# An answer must stay small, since a search keeps every one.
+MAX_LISTED_EDGES = 200
+MAX_INPUTS_WITH_HISTORY = 32
+MAX_WAVES_IN_HISTORY = 400
 
 
 class Gap(Struct, frozen=True, array_like=True, gc=False):
@@ -29,25 +33,32 @@ class Gap(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Subsequence(Struct, frozen=True, cache_hash=True):
-    """What a candidate keeps, in terms of the original trace. Every tuple is sorted."""
+    """A candidate: all that a replay depends on, given its trace and the controller's build.
+
+    Numbers are those of the original trace. Every tuple is sorted; for edges, see `sorted_edges`.
+    """
 
     inputs: tuple[int, ...]
-    orderings: tuple[int, ...] | None = None  # None keeps all that bear on the kept inputs
+    orderings: tuple[Edge, ...] | None = None  # None is all that the recording gives for the inputs
     gaps: tuple[Gap, ...] = ()
     switches: tuple[int, ...] | None = None  # None keeps the whole topology
+    rewrites: tuple[tuple[int, Line], ...] = ()  # lines that go in instead of the recorded ones
+    added: tuple[Edge, ...] = ()  # on top of the orderings
+    longest_ending_s: float | None = None  # cuts the wait for timers after the last input short
 
     def identity(self) -> str:
-        return hashlib.sha256(msgspec.msgpack.encode(self)).hexdigest()[:32]
+        # A default is left out only if it is that very object, which a copied 0.0 is not. A
+        # rewritten line's own wait has no effect anyway.
+        rewrites = tuple((at, replace(line, wait_s=SETTLE.wait_s)) for at, line in self.rewrites)
+        encoded = msgspec.msgpack.encode(replace(self, rewrites=rewrites))
+        return hashlib.sha256(encoded).hexdigest()[:32]
 
 
-class Tally(Struct):
-    """What became of the recorded events that the gate looked for."""
+class Tally(Struct, frozen=True):
+    """What became of the edges that wait for an event."""
 
-    exact: int = 0
-    masked: int = 0
-    by_type: int = 0
-    skipped: int = 0
-    timed_out: int = 0
+    matched: int = 0  # a line waited for it, and it came
+    given_up: int = 0
 
 
 class Phases(Struct, frozen=True):
@@ -70,24 +81,22 @@ class Attempt(Struct, frozen=True):
     violation: Violation | None = None  # unless reproduced, this is a finding of its own
     seconds: float = 0.0
     cpu_s: float = 0.0  # Winnow's and the controller's
-    # How many orderings were in force, gaps included. Never rises when inputs are pruned.
-    orderings: int = 0
-    # Their ids, for Subsequence.orderings; None if there are more than MAX_LISTED_ORDERINGS.
-    ordering_ids: tuple[int, ...] | None = None
-    # Of those, the ones that made something wait in this run.
-    binding_ids: tuple[int, ...] | None = None
+    orderings: int = 0  # how many edges were in force, gaps included
+    # Of a hit, those edges less the gaps; None if there are more than MAX_LISTED_EDGES.
+    edges: tuple[Edge, ...] | None = None
+    binding: tuple[int, ...] = ()  # indices into `edges`: those that made something wait
     has_run: bool = True  # False if the controller did not start, or flooded; it then has no log
     # Other programs took its cores, so badly that no miss would have counted. A hit may have this.
     was_starved: bool = False
     tally: Tally = msgspec.field(default_factory=Tally)
     phases: Phases | None = None
-    # Of a hit: the inputs after which it would have waited far longer than the violation took.
-    ample_waits_s: dict[int, float] = {}
+    late_s: float | None = None  # of a hit: from the last input until the violation first showed
+    history: History | None = None  # of a small candidate; proposals.py learns from it
 
 
 def for_a_batch(attempt: Attempt) -> Attempt:
-    """A starved miss is replaced. So must a starved hit be, or the feeblest lead would pass."""
+    """Discards a hit that was short of CPU, as a miss is. Keeping it would inflate the rate."""
     if attempt.was_starved and attempt.outcome == "reproduced":
         reason = "it reproduced, but on a machine so overloaded that a miss would not have counted"
-        return msgspec.structs.replace(attempt, outcome="inconclusive", reason=reason)
+        return replace(attempt, outcome="inconclusive", reason=reason)
     return attempt

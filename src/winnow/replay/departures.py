@@ -1,27 +1,26 @@
 """Says where a replay left its recording."""
 
-from msgspec.structs import replace
-
-from winnow.replay.gate import Gate
-from winnow.trace.lines import Line
+from winnow.replay.plan import Plan
+from winnow.replay.words import describe_cue, describe_event
+from winnow.testbed.gate.gate import Gate
 from winnow.trace.violation import Violation
-from winnow.trace.words import describe_line, describe_selector, describe_violation
+from winnow.trace.words import describe_violation
 
 
-def explain_miss(gate: Gate, other: Violation | None) -> str:
-    departures = [
-        (
-            each.at,
-            f"{_name(each.before.number, each.before.line)} went in without the "
-            f"{describe_selector(each.missing.selector)} that came before it in the recording",
-        )
-        for each in gate.departures
-    ]
+def explain_miss(plan: Plan, gate: Gate, other: Violation | None) -> str:
+    lapsed, empty = set(gate.lapsed), set(gate.empty_traps)
+    departures = []
+    for placed in plan.edges:
+        edge, cue = placed.edge, plan.cues[placed.cue]
+        if (placed.cue, placed.place) in lapsed and edge.first and not edge.then:
+            missing = describe_event(edge.first, cue.master, plan.habits)
+            departures.append((placed.cue, f"went in without {missing}, which came before it"))
     departures += [
-        (snare.number, f"{_name(snare.number, snare.line)} did not meet the message that it caught")
-        for snare in gate.snares.empty
+        (index, "did not meet the message that it caught")
+        for index, cue in enumerate(plan.cues)
+        if cue.number in empty
     ]
-    texts = [text for _, text in sorted(departures)]
+    texts = [f"{_name(plan, index)} {what}" for index, what in sorted(departures)]
     parts = [f"another violation came: {describe_violation(other)}"] if other else []
     if texts:
         parts.append(f"the run first left the recording when {texts[0]}")
@@ -35,7 +34,8 @@ def explain_miss(gate: Gate, other: Violation | None) -> str:
     return "; ".join(parts)
 
 
-def _name(number: int | None, line: Line | None) -> str:
-    if number is None or line is None:
+def _name(plan: Plan, index: int) -> str:
+    cue = plan.cues[index]
+    if cue.number is None:
         return "a settle"
-    return f"input {number} ({describe_line(replace(line, wait_s=0.0, after=None))})"
+    return f"input {cue.number} ({describe_cue(cue, plan.habits)})"

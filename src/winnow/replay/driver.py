@@ -1,42 +1,27 @@
 """Replays a trace, or a subsequence of it, on a fresh controller."""
 
 import time
-from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from winnow.replay.attempt import ATTEMPT, MAX_LISTED_ORDERINGS, Attempt, Phases, Subsequence
-from winnow.replay.departures import explain_miss
-from winnow.replay.endings import ample_waits_s, shortened
-from winnow.replay.gate import Gate, Go
-from winnow.replay.parts import Parts
-from winnow.replay.plan import PLAN, Ending, Plan
-from winnow.replay.planner import Planner
+from winnow.replay.attempt import ATTEMPT, MAX_INPUTS_WITH_HISTORY, Attempt, Phases, Subsequence
+from winnow.replay.derive.planner import Planner
+from winnow.replay.plan import PLAN, Plan, stored_plan
+from winnow.replay.playing import ReplayPlayer
+from winnow.replay.proposals import history_of
+from winnow.replay.roles import Roles
 from winnow.replay.slowing import slowed
-from winnow.replay.study import UNSETTLING, Study, study_of
+from winnow.replay.study import Study, study_of
 from winnow.testbed.errors import ControllerError
+from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run, new_header, open_run
-from winnow.testbed.settling import is_violated
-from winnow.testbed.strain import Strain, Usage
+from winnow.testbed.strain import Usage
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.sameness import same_violation
 from winnow.trace.target import Target
-from winnow.trace.topology import Topology
-
-
-def stored_plan(trace: Trace) -> Plan | None:
-    """The plan that a result was certified with."""
-    if PLAN not in trace.attachments:
-        return None
-    try:
-        return msgspec.msgpack.decode(trace.attachments[PLAN], type=Plan)
-    except msgspec.DecodeError as error:
-        raise BadInputError(f"the plan in this trace is damaged: {error}") from error
 
 
 class Replayer:
@@ -65,44 +50,36 @@ class Replayer:
         self.study = study or study_of(trace, self._target.fingerprints)
         self.planner = Planner(trace, self.study)
 
-    def attempt(
-        self,
-        subsequence: Subsequence | None = None,
-        log: Path | None = None,
-        ample_s: Mapping[int, float] | None = None,
-    ) -> Attempt:
-        """With no subsequence, replays all of the trace; a result, just as it was certified.
-
-        `ample_s` comes from an earlier hit, and shortens the wait for timers at the end.
-        """
+    def attempt(self, subsequence: Subsequence | None = None, log: Path | None = None) -> Attempt:
+        """With no subsequence, replays all of the trace; a result, just as it was certified."""
         began_s, usage_before = time.monotonic(), Usage.so_far()
-        plan = stored_plan(self._trace) if subsequence is None else None
-        keeps_plan = plan is not None or bool(subsequence and subsequence.orderings is not None)
+        plan = self._plan_for(subsequence)
         subsequence = subsequence or Subsequence(self.planner.numbers)
-        topology = self._topology(subsequence)
-        plan = plan or self.planner.plan(subsequence, topology)
-        if (ratio := self._trace.header.target.speed / self._target.speed) > 1:
-            plan = slowed(plan, self._trace, ratio)
-        header = new_header("replay", self._target, topology)
-        is_listed = len(plan.ordering_ids) <= MAX_LISTED_ORDERINGS
+        header = new_header("replay", self._target, self.planner.topology_of(subsequence))
         attempt = Attempt(
-            "inconclusive",
-            subsequence.identity(),
-            header.run_id,
-            orderings=len(plan.ordering_ids) + plan.gaps,
-            ordering_ids=plan.ordering_ids if is_listed else None,
+            "inconclusive", subsequence.identity(), header.run_id, orderings=len(plan.edges)
         )
-        replay = self._replay_of(plan)
+        roles = Roles(self._target.replicas, lambda: run.testbed.network.leading_replica())
+        gate = Gate(roles.number_of, self._target.check.grace_s)
         planned_s = time.monotonic()
         try:
-            with open_run(header, replay.gate, log, self._options, plan.quiet_s) as run:
-                replay.play(run, ample_s or {})
+            with open_run(header, gate, log, self._options, plan.habits.quiet_s) as run:
+                player = self._player_for(run, gate, roles, plan)
+                player.keeps_records = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
+                player.play_plan()
                 stopped_s, played_s = time.monotonic(), run.testbed.poller.tick()
                 strain = run.stop()
-                attempt = replay.judge(attempt, strain)
+                attempt = replace(player.judge(attempt, strain), was_starved=strain.is_by_others)
+                if player.keeps_records and attempt.outcome != "inconclusive":
+                    records, fingerprinter = (
+                        run.testbed.recording.since(0),
+                        self.planner.fingerprinter,
+                    )
+                    history = history_of(records, player.casts, fingerprinter, plan.habits)
+                    attempt = replace(attempt, history=history)
                 ended_s = time.monotonic()
-                inputs_s = replay.last_input_s - run.startup_s
-                ending_s = played_s - replay.last_input_s
+                inputs_s = player.last_input_s - run.startup_s
+                ending_s = played_s - player.last_input_s
                 phases = Phases(
                     plan_s=planned_s - began_s,
                     startup_s=stopped_s - planned_s - inputs_s - ending_s,
@@ -112,128 +89,24 @@ class Replayer:
                 )
                 cpu_s = Usage.so_far().since(usage_before).cpu_s
                 attempt = replace(attempt, seconds=ended_s - began_s, cpu_s=cpu_s, phases=phases)
-                attempt = replace(attempt, was_starved=strain.is_by_others)
-                attachments = {ATTEMPT: msgspec.msgpack.encode(attempt)}
-                if keeps_plan:
-                    attachments[PLAN] = msgspec.msgpack.encode(plan)
-                run.finish(attachments)
+                encode = msgspec.msgpack.encode
+                run.finish(
+                    {ATTEMPT: encode(attempt), PLAN: encode(replace(plan, casts=player.casts))}
+                )
         except ControllerError as error:
             seconds = time.monotonic() - began_s
             return replace(attempt, reason=str(error), seconds=seconds, has_run=False)
         return attempt
 
-    def _replay_of(self, plan: Plan) -> "Replay":
-        return Replay(plan, self._target.replicas)
+    def _plan_for(self, subsequence: Subsequence | None) -> Plan:
+        trace = self._trace
+        plan = stored_plan(trace) if subsequence is None else None
+        if plan:
+            # A log that ended in another violation than was sought is a finding, and that is next.
+            plan = replace(plan, violation=trace.summary.violation or plan.violation)
+        plan = plan or self.planner.plan(subsequence or Subsequence(self.planner.numbers))
+        ratio = trace.header.target.speed / self._target.speed
+        return slowed(plan, trace, ratio) if ratio > 1 else plan
 
-    def _topology(self, subsequence: Subsequence) -> Topology:
-        topology = self._trace.header.topology
-        if subsequence.switches is None:
-            return topology
-        return topology.restricted_to(frozenset(subsequence.switches))
-
-
-class Replay:
-    """One attempt: puts in what the gate lets go, and judges the outcome."""
-
-    def __init__(
-        self, plan: Plan, replicas: int, make_gate: Callable[[Plan, Parts], Gate] = Gate
-    ) -> None:
-        self._plan = plan
-        self._run: Run
-        self._parts = Parts(replicas, self._master)
-        self.gate = make_gate(plan, self._parts)
-        self._input_times_s: dict[int, float] = {}
-        self._disturbed_s: float | None = None
-        self._last_master: int | None = None
-        self._drift = ""
-
-    @property
-    def last_input_s(self) -> float:
-        return max(self._input_times_s.values(), default=self._run.startup_s)
-
-    def _master(self) -> int | None:
-        return self._run.testbed.network.leading_replica()
-
-    def play(self, run: Run, ample_s: Mapping[int, float]) -> None:
-        self._run = run
-        run.sought = self._plan.violation
-        testbed, gate = run.testbed, self.gate
-        run.start()
-        self._last_master = self._master()
-        if self._plan.home_master is not None:
-            self._parts.fix(self._plan.home_master)
-        while not (run.is_over or gate.is_finished):
-            go = gate.due(testbed.moment)
-            if go is None:
-                testbed.turn(gate.wake_at_s - testbed.now_s)
-            else:
-                self._put_in(go)
-                gate.went()
-                testbed.poller.tick()
-        if not run.is_over:
-            self._linger(shortened(self._plan.ending, ample_s))
-
-    def _put_in(self, go: Go) -> None:
-        run, testbed = self._run, self._run.testbed
-        testbed.tend()  # what the gate has just freed came before this line
-        self._watch_master(go.line)
-        if go.number is None:
-            run.settle(go.line)
-            testbed.recording.write_before(testbed.recording.next_position)
-            return
-        run.apply(go.number, go.line)
-        self._input_times_s[go.number] = testbed.now_s
-
-    def _watch_master(self, line: Line) -> None:
-        testbed, master = self._run.testbed, self._master()
-        is_calm = self._disturbed_s is None
-        if is_calm and master != self._last_master and self._plan.has_steady_master:
-            self._drift = self._drift or f"the master changed at {testbed.now_s:.1f} s, unprovoked"
-        self._last_master = master
-        if line.do in UNSETTLING:
-            self._disturbed_s = testbed.now_s
-        elif self._disturbed_s and testbed.now_s - self._disturbed_s > testbed.target.check.grace_s:
-            self._disturbed_s = None if testbed.is_whole() else self._disturbed_s
-
-    def _linger(self, ending: Ending) -> None:
-        """Gives timers the time that they had in the recording, unless the violation comes."""
-        run, testbed = self._run, self._run.testbed
-        until_s = max(
-            [self.last_input_s + ending.after_last_input_s]
-            + [
-                self._input_times_s[number] + seconds
-                for number, seconds in ending.after_inputs_s.items()
-                if number in self._input_times_s
-            ]
-        )
-        is_last = False
-        while not (run.is_over or is_last):
-            began_s = testbed.now_s
-            is_last = not testbed.turn_until(lambda: is_violated(testbed), until_s - began_s)
-            is_last |= testbed.now_s >= until_s
-            if not testbed.crash:
-                waited_s = round(testbed.now_s - began_s, 3)
-                run.settle(replace(SETTLE, wait_s=waited_s), is_last=is_last)
-
-    def judge(self, attempt: Attempt, strain: Strain) -> Attempt:
-        recorded, seen = self._plan.violation, self._run.violation
-        binding_ids = None if attempt.ordering_ids is None else self.gate.binding_ids
-        attempt = replace(attempt, violation=seen, tally=self.gate.tally, binding_ids=binding_ids)
-        is_unprovoked = seen is not None and seen.after_input is None
-        if doubt := strain.doubt(was_odd=bool(self._drift) or is_unprovoked):
-            return replace(attempt, violation=None, reason=doubt)
-        if recorded and seen and same_violation(recorded, seen):
-            return replace(attempt, outcome="reproduced", ample_waits_s=self._ample_waits_s())
-        doubt = strain.shortage or self._drift
-        if is_unprovoked:
-            doubt = "an invariant was violated before any input"
-        if doubt:
-            return replace(attempt, reason=doubt)
-        return replace(attempt, outcome="missed", reason=explain_miss(self.gate, seen))
-
-    def _ample_waits_s(self) -> dict[int, float]:
-        seen_s = self._run.violation_seen_s
-        if seen_s is None:
-            return {}
-        took_s = {number: seen_s - at_s for number, at_s in self._input_times_s.items()}
-        return ample_waits_s(self._plan.ending, took_s, self._run.testbed.target.check.grace_s)
+    def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: Plan) -> ReplayPlayer:
+        return ReplayPlayer(run, gate, roles, plan)

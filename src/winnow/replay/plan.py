@@ -1,130 +1,78 @@
-"""What a replay is to do: the kept lines in their order, and the orderings that bind them.
+"""All that a replay enforces: a scenario, and the edges that it was made from.
 
-There are four kinds of ordering. Each has an id that depends only on the original trace.
-
-    Pause   a line waits for some time
-    Await   a line waits for an event that came before it
-    Fence   what had not yet been delivered when an input went in is held until it is in
-    Race    a message waits for the one from another sender that reached its receiver first
-
-Replicas have their recorded numbers here. parts.py translates.
+Replicas have their recorded numbers here, and roles.py says which live one each stands for.
 """
 
+from functools import partial
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct, msgpack
+from msgspec.structs import replace
 
-from winnow.replay.fingerprints import Lore, Print, Sort
-from winnow.trace.events import Node
-from winnow.trace.lines import Line, Selector
+from winnow.replay.graph import END, Edge
+from winnow.replay.history import Habits
+from winnow.replay.learn.fingerprints import ControllerProfile
+from winnow.testbed.gate.player import Cue
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Trace
+from winnow.trace.lines import ReplicaName
+from winnow.trace.selecting import Renaming, renamed_line, renamed_selector
 from winnow.trace.violation import Violation
 
 # The attachment of a replay's log that holds its Plan, as MessagePack.
-PLAN = "plan"
-
-Layer = Literal["exact", "masked", "by_type"]
+PLAN = "replay-plan"
 
 
-class Known(Struct, frozen=True):
-    """A recorded event, with the rest of its wave, since controllers shuffle within one."""
+class PlacedEdge(Struct, frozen=True, array_like=True):
+    """An edge, and where it stands in the scenario."""
 
-    sort: Sort
-    exact: frozenset[int]
-    masked: frozenset[int]
-    # The masked prints of that type's other waves nearby: events that are known not to be it.
-    others: frozenset[int] = frozenset()
-
-    def layer_of(self, live: Print) -> Layer | None:
-        if live.exact in self.exact:
-            return "exact"
-        if live.masked in self.masked:
-            return "masked"
-        return None if live.masked in self.others else "by_type"
-
-
-class Pause(Struct, frozen=True):
-    id: int
-    seconds: float
-
-
-class Await(Struct, frozen=True):
-    id: int
-    event: Known
-    selector: Selector
-    # The line's own `after`, so `selector` must match. Otherwise any event of the type will do.
-    is_trigger: bool
-    # No pruned input can have caused it, so it is a surprise if it does not come.
-    is_sure: bool
-    recorded_s: float  # how long the recording waited
-    timeout_s: float  # on the idle clock
-    waves: int = 1  # it was in this wave of its type, counted from the line before
-    is_first: bool = False  # of its type in its burst, so it cannot have come too early
-    then_s: float = 0.0  # the line went in this long after it
-    speaker: int | None = None  # the replica that sent it
-    # It began a frame's way from switch to switch through the controller, and that way had ended.
-    runs_its_course: bool = False
-
-
-class Fence(Struct, frozen=True):
-    id: int
-    passing: frozenset[Sort]  # the sorts of event that had been seen when the input went in
-    # What came next in the recording, of all that a scenario can name, and on how many channels.
-    next_up: Selector | None = None
-    channels: int = 1
-
-
-class Race(Struct, frozen=True):
-    id: int
-    dest: Node
-    source: Node
-    type: str
-    first_source: Node
-    first_type: str
-    is_timed: bool  # a timer sent the first, so an idle sender does not mean that it won't come
-
-
-class Victim(Struct, frozen=True):
-    """The message that a drop or a hold caught."""
-
-    event: Known
-    source: Node
-    dest: Node
-    has_rivals: bool  # others of its wave fit the selector too
-
-
-class Stage(Struct, frozen=True):
-    """One line of the original. A pruned line stays, with no `line`, if its waiting does."""
-
-    line: Line | None
-    number: int | None = None  # of an input
-    master_before: int | None = None  # as its waiting began
-    master: int | None = None
-    gap_s: float = 0.0  # since the kept input before
-    pause: Pause | None = None
-    awaits: tuple[Await, ...] = ()
-    fence: Fence | None = None
-    victim: Victim | None = None
-    races: tuple[Race, ...] = ()  # among the messages that follow it
-    turns: tuple[int, ...] = ()  # the switches whose reports of its frame are read one by one
-
-
-class Ending(Struct, frozen=True):
-    """How long a timer may still be running, if the stages are over and no violation has come."""
-
-    after_last_input_s: float = 0.0
-    # Inputs, each with the time from it to the violation in the recording.
-    after_inputs_s: dict[int, float] = {}
+    edge: Edge
+    cue: int  # an index into the cues
+    place: int | Literal["wait", "after"]  # an index into the line's orderings, or one of its keys
 
 
 class Plan(Struct, frozen=True):
-    lore: Lore
-    quiet_s: float
-    stages: tuple[Stage, ...]
-    ending: Ending
+    cues: tuple[Cue, ...]
+    edges: tuple[PlacedEdge, ...]
+    habits: Habits
     violation: Violation | None
-    ordering_ids: tuple[int, ...]  # of all that are in force, though some may have nothing to do
-    gaps: int = 0
+    profile: ControllerProfile = ControllerProfile()  # of the original, for those who read the log
     # Whether the recording shows that the master only changes when an input disturbs it.
     has_steady_master: bool = False
     # If each replica has a fixed share of the switches, the one that began with the largest.
     home_master: int | None = None
+    # In a log: as each input went in, the live replica that stood for each recorded one.
+    casts: dict[int, tuple[int, ...]] = {}
+
+
+def stored_plan(trace: Trace) -> Plan | None:
+    """The plan that a replay's log, or a result, was played from."""
+    if PLAN not in trace.attachments:
+        return None
+    try:
+        return msgpack.decode(trace.attachments[PLAN], type=Plan)
+    except DecodeError as error:
+        raise BadInputError(f"the plan in this trace is damaged: {error}") from error
+
+
+def as_played(plan: Plan) -> Plan:
+    """With the numbers that the replicas have in the log that it was stored with."""
+    renamings: list[Renaming] = []
+    cast = next(iter(plan.casts.values()), ())
+    for cue in plan.cues:
+        cast = plan.casts.get(END if cue.number is None else cue.number, cast)
+        renamings.append(partial(_live_name, cast))
+    cues = []
+    for cue, rename in zip(plan.cues, renamings, strict=True):
+        master = None if cue.master is None else int(rename(cue.master))
+        cues.append(replace(cue, line=renamed_line(cue.line, rename), master=master))
+    edges = []
+    for placed in plan.edges:
+        edge, rename = placed.edge, renamings[placed.cue]
+        first, then = (each and renamed_selector(each, rename) for each in (edge.first, edge.then))
+        edges.append(replace(placed, edge=replace(edge, first=first, then=then)))
+    return replace(plan, cues=tuple(cues), edges=tuple(edges), casts={})
+
+
+def _live_name(cast: tuple[int, ...], recorded: ReplicaName) -> ReplicaName:
+    return cast[recorded] if isinstance(recorded, int) and recorded < len(cast) else recorded

@@ -2,7 +2,9 @@
 
 from msgspec.structs import replace
 
-from winnow.replay.plan import Ending, Plan
+from winnow.replay.derive.writing import with_edges
+from winnow.replay.graph import END, Edge
+from winnow.replay.plan import Plan
 from winnow.trace.events import Connection, Input, Trace
 from winnow.trace.target import Target
 
@@ -25,16 +27,28 @@ def at_speed(target: Target, speed: float) -> Target:
 
 def slowed(plan: Plan, trace: Trace, ratio: float) -> Plan:
     """Lets as much time pass between inputs, on the controller's clock, as passed in the trace."""
-    gaps_s: dict[int | None, float] = {}
+    edges = [_stretched(each.edge, ratio) for each in plan.edges]
+    aimed = {each.line for each in edges if each.rule == "aim"}
     latest_us = next((each.time_us for each in trace.records if isinstance(each, Connection)), 0)
     latest_us += round(1e6 * trace.header.target.check.warmup_s)
+    latest: int | None = None
     for record in trace.records:
         if isinstance(record, Input):
-            gap_s, latest_us = (record.time_us - latest_us) / 1e6, record.time_us
+            gap_s = (record.time_us - latest_us) / 1e6
             # An input that was aimed at an event must not be made late for it.
-            if gap_s >= _SHORTEST_FOR_A_TIMER_S and not record.line.after:
-                gaps_s[record.number] = gap_s * ratio
-    stages = (replace(each, gap_s=gaps_s.get(each.number, each.gap_s)) for each in plan.stages)
-    after_inputs_s = {number: each * ratio for number, each in plan.ending.after_inputs_s.items()}
-    ending = Ending(plan.ending.after_last_input_s * ratio, after_inputs_s)
-    return replace(plan, stages=tuple(stages), ending=ending)
+            if gap_s >= _SHORTEST_FOR_A_TIMER_S and record.number not in aimed:
+                edges.append(Edge("pace", record.number, latest, seconds=gap_s * ratio))
+            latest, latest_us = record.number, record.time_us
+    burst_of, settles = {}, 0
+    for cue in plan.cues:
+        if cue.number is None:
+            settles += 1
+        else:
+            burst_of[cue.number] = settles
+    cues, placed = with_edges(list(plan.cues), edges, burst_of)
+    return replace(plan, cues=tuple(cues), edges=tuple(placed))
+
+
+def _stretched(edge: Edge, ratio: float) -> Edge:
+    is_for_a_timer = edge.line == END or edge.seconds >= _SHORTEST_FOR_A_TIMER_S
+    return replace(edge, seconds=edge.seconds * ratio) if is_for_a_timer else edge

@@ -4,51 +4,45 @@ It takes a pass over every record, and is the same for every replay. With it in 
 only the bursts that it keeps, so on a farm one worker makes it and the others are sent it.
 """
 
-from itertools import pairwise
-
 import zstandard
 from msgspec import DecodeError, Struct, msgpack
 
-from winnow.replay.bursts import Script, Step, read_script
-from winnow.replay.endings import Endings, read_endings
-from winnow.replay.fingerprints import Lore
-from winnow.replay.learning import learn
-from winnow.replay.shares import home_master, is_shared
+from winnow.replay.derive.reading import Mark, find_bursts
+from winnow.replay.derive.timers import Onset, find_onset
+from winnow.replay.history import Habits
+from winnow.replay.learn.fingerprints import ControllerProfile
+from winnow.replay.learn.leadership import has_steady_master, home_master, is_shared
+from winnow.replay.learn.profile import learn_profile
 from winnow.trace.events import Trace
-from winnow.trace.lines import Action
 from winnow.trace.target import Fingerprints
-
-TRAPS: frozenset[Action] = frozenset(("drop", "hold"))
-DELAYING: frozenset[Action] = TRAPS | {"controller-pause", "partition", "channel-down"}
-# After one of these, a new master is no surprise.
-UNSETTLING: frozenset[Action] = DELAYING | {
-    "controller-crash",
-    "controller-start",
-    "controller-resume",
-    "heal",
-    "release",
-    "channel-up",
-    "run",
-}
 
 
 class Study(Struct, frozen=True):
-    lore: Lore
-    script: Script
-    endings: Endings
+    profile: ControllerProfile
+    habits: Habits
+    bursts: list[list[Mark]]  # the first is the start-up
+    onset: Onset
     has_steady_master: bool
     home_master: int | None
 
 
 def study_of(trace: Trace, overrides: Fingerprints) -> Study:
-    script = read_script(trace.records)
-    steps = [step for burst in script.bursts for step in burst]
-    grace_s = trace.header.target.check.grace_s
+    bursts = find_bursts(trace.records)
+    marks = [mark for burst in bursts for mark in burst]
+    lines = [mark.record for mark in marks]
+    grace_s, has_shares = trace.header.target.check.grace_s, is_shared(trace)
+    habits = Habits(
+        trace.summary.quiet_s,
+        grace_s,
+        has_leader=not has_shares and any(each.master is not None for each in lines),
+        is_scripted=trace.header.made_by != "fuzz",
+    )
     return Study(
-        learn(trace, overrides),
-        script,
-        read_endings(trace, steps),
-        has_steady_master=not is_shared(trace) and _has_steady_master(steps, grace_s),
+        learn_profile(trace, overrides),
+        habits,
+        bursts,
+        find_onset(trace, marks),
+        has_steady_master=not has_shares and has_steady_master(lines, grace_s),
         home_master=home_master(trace),
     )
 
@@ -63,14 +57,3 @@ def unpack_study(packed: bytes) -> Study | None:
         return msgpack.decode(zstandard.decompress(packed), type=Study)
     except (DecodeError, zstandard.ZstdError):
         return None
-
-
-def _has_steady_master(steps: list[Step], grace_s: float) -> bool:
-    disturbed_us = 0
-    for before, step in pairwise(steps):
-        if before.line.do in UNSETTLING:
-            disturbed_us = before.due_us
-        is_calm = before.record.time_us - disturbed_us > 1e6 * grace_s or not disturbed_us
-        if is_calm and before.record.master != step.record.master:
-            return False
-    return True

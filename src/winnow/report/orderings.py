@@ -1,83 +1,96 @@
-"""The orderings of a result, in words."""
+"""The orderings of a result: in words, and among the records of its run."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
+from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.replay.driver import stored_plan
-from winnow.replay.plan import Await, Plan, Race, Stage
-from winnow.trace.events import Caught, Input, Message, Node, Outcome, Settle, Trace
-from winnow.trace.lines import Line, ReplicaName, Selector
+from winnow.replay.plan import PlacedEdge, Plan, as_played, stored_plan
+from winnow.replay.words import describe_duration, describe_edge
+from winnow.trace.events import Caught, Input, Message, Outcome, Record, Settle, Trace
+from winnow.trace.lines import WAVE_S, Line, Selector
 from winnow.trace.openflow_types import type_of
-from winnow.trace.selecting import renamed_selector
+from winnow.trace.selecting import selects
 from winnow.trace.words import describe_line, describe_node, describe_selector
 
 _SHORTEST_TIMER_S = 0.05
 
 
+class OrderingMark(Struct, frozen=True):
+    """An ordering, with the positions of its two records. None for one that is not in the run."""
+
+    words: str
+    first: int | None
+    then: int | None
+
+
 def orderings_in_words(trace: Trace) -> list[str]:
-    """One sentence for each. For a trace that is no result, only what its holds did."""
-    plan = stored_plan(trace)
-    sentences = list(_planned(plan, trace)) if plan else []
-    return [*sentences, *_in_flight(trace), *_last_timer(trace)]
+    """One sentence for each."""
+    planned = _planned(trace)
+    return [*(each.words for each in (*planned, *_in_flight(trace))), *_last_timer(trace)]
+
+
+def marks_of(trace: Trace) -> list[OrderingMark]:
+    """The edges of a replay, and what the holds of any run did."""
+    return [*_planned(trace), *_in_flight(trace), *_aimed(trace)]
+
+
+def _aimed(trace: Trace) -> Iterator[OrderingMark]:
+    """In a run that is no replay, the lines that had an `after`."""
+    start = 0
+    for position, record in enumerate(() if stored_plan(trace) else trace.records):
+        if isinstance(record, Input):
+            trigger = record.line.after and _find(record.line.after, trace.records, start)
+            if isinstance(trigger, int) and trigger < position:
+                yield OrderingMark(describe_line(record.line), trigger, position)
+            start = position
+
+
+def _planned(trace: Trace) -> list[OrderingMark]:
+    stored = stored_plan(trace)
+    if stored is None:
+        return []
+    plan, records = as_played(stored), trace.records
+    inputs = {each.number: at for at, each in enumerate(records) if isinstance(each, Input)}
+    positions = [None if cue.number is None else inputs.get(cue.number) for cue in plan.cues]
+    return [_mark(plan, placed, positions, records) for placed in plan.edges]
+
+
+def _mark(
+    plan: Plan, placed: PlacedEdge, positions: list[int | None], records: Sequence[Record]
+) -> OrderingMark:
+    edge, orderings = placed.edge, plan.cues[placed.cue].line.orderings
+    since = placed.cue - (orderings[placed.place].since if isinstance(placed.place, int) else 1)
+    start = next((at for at in reversed(positions[: since + 1]) if at is not None), None)
+    line, words = positions[placed.cue], describe_edge(plan, placed)
+    if not (edge.first or edge.then):
+        return OrderingMark(words, start, line)
+    first = _find(edge.first, records, start or 0) if edge.first else line
+    return OrderingMark(words, first, _find(edge.then, records, start or 0) if edge.then else line)
+
+
+def _find(selector: Selector, records: Sequence[Record], start: int) -> int | None:
+    waves, last_us = 0, float("-inf")
+    for position in range(start, len(records)):
+        record = records[position]
+        if selects(selector, record):
+            waves += record.time_us - last_us > 1e6 * WAVE_S
+            last_us = record.time_us
+            if waves >= (selector.nth or 1):
+                return position
+    return None
 
 
 def _plainly(line: Line) -> str:
     return describe_line(replace(line, wait_s=0.0, after=None, alias=None))
 
 
-def _planned(plan: Plan, trace: Trace) -> Iterator[str]:
-    lines = {each.number: each.line for each in trace.records if isinstance(each, Input)}
-    waiting: list[Stage] = []
-    for stage in plan.stages:
-        waiting.append(stage)
-        if stage.line is None:
-            continue
-        what = _plainly(stage.line if stage.number is None else lines.get(stage.number, stage.line))
-        for each in waiting:
-            if each.pause:
-                yield f"{what} only after {_duration(each.pause.seconds)}"
-            for awaited in each.awaits:
-                yield f"{what} {_after(awaited, each.master_before)}"
-        if stage.gap_s:
-            yield f"{what} no sooner than {_duration(stage.gap_s)} after the input before"
-        if stage.fence:
-            upcoming = stage.fence.next_up
-            held = f"the next {describe_selector(upcoming)}" if upcoming else "anything more"
-            yield f"{what} before {held} is delivered"
-        for race in stage.races:
-            yield f"once {what}, {_race(race, stage.master)}"
-        waiting = []
-
-
-def _after(awaited: Await, master: int | None) -> str:
-    def part(replica: ReplicaName) -> ReplicaName:
-        return replica if master is None else "master" if replica == master else "backup"
-
-    delay = _duration(awaited.then_s) if awaited.then_s else "just"
-    return f"{delay} after the next {describe_selector(renamed_selector(awaited.selector, part))}"
-
-
-def _race(race: Race, master: int | None) -> str:
-    def node(each: Node) -> str:
-        if each >= 0 or master is None:
-            return describe_node(each)
-        return "the master" if ~each == master else f"backup {~each}"
-
-    def message(name: str, source: Node) -> str:
-        kind = name.removeprefix("peer ")
-        return f"the {kind if kind == name else f'{kind!r} message'} from {node(source)}"
-
-    first, second = message(race.first_type, race.first_source), message(race.type, race.source)
-    return f"{node(race.dest)} gets {first} before {second}"
-
-
-def _in_flight(trace: Trace) -> Iterator[str]:
+def _in_flight(trace: Trace) -> Iterator[OrderingMark]:
     """The inputs that went in while a hold was keeping a message back."""
     records = trace.records
     held: dict[int, Message] = {}
     ended = set()
-    for record in records:
+    for position, record in enumerate(records):
         if isinstance(record, Outcome):
             ended.add(record.message)
             held.pop(record.message, None)
@@ -86,8 +99,11 @@ def _in_flight(trace: Trace) -> Iterator[str]:
             if isinstance(message, Message) and message.fate.name == "HELD":
                 held[record.message] = message
         elif isinstance(record, Input) and record.line.selector is None:
-            for message in held.values():
-                yield f"{_plainly(record.line)} while {_message(message, record.line)} is in flight"
+            for at, message in held.items():
+                what = _message(message, record.line)
+                yield OrderingMark(
+                    f"{_plainly(record.line)} while {what} is in flight", position, at
+                )
 
 
 def _message(message: Message, line: Line) -> str:
@@ -102,8 +118,5 @@ def _last_timer(trace: Trace) -> Iterator[str]:
     last = next((each for each in reversed(trace.records) if isinstance(each, Settle)), None)
     is_found = trace.header.made_by == "replay" and trace.summary.violation
     if is_found and last and last.line.wait_s >= _SHORTEST_TIMER_S:
-        yield f"the violation comes by itself, {_duration(last.line.wait_s)} after all is quiet"
-
-
-def _duration(seconds: float) -> str:
-    return f"{seconds:.2g} s" if seconds >= 0.1 else f"{seconds * 1000:.2g} ms"
+        duration = describe_duration(last.line.wait_s)
+        yield f"the violation comes by itself, {duration} after all is quiet"

@@ -74,7 +74,7 @@ class Exchange:
         recording = self._recording
         source, dest, route = channel.source, channel.dest, channel.route
         position = recording.next_position
-        fate = self._policy.sent(position, channel, data, label)
+        fate = self._policy.sent(position, channel, data, label, self._poller.now_s)
         if route:
             self._quiet.heard_peer(source, dest, data, self._poller.now_s)
             if fate is _DELIVERED and self.conditions.loses(channel):

@@ -1,4 +1,4 @@
-"""The one thing in which recording, fuzzing and replaying differ: who decides on each message."""
+"""What the testbed tells the gate, and what it is told in return."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -42,7 +42,9 @@ class Policy(Protocol):
 
     orders: Orders
 
-    def sent(self, position: int, channel: Channel, data: bytes, label: str = "") -> Fate: ...
+    def sent(
+        self, position: int, channel: Channel, data: bytes, label: str, now_s: float
+    ) -> Fate: ...
 
     def state_changed(self, position: int, change: StateChange) -> None: ...
 

@@ -106,8 +106,8 @@ class Run:
             recording.rewrite(position, Input(time_us, number, line, master, changed))
         testbed.exchange.send_from_switches(position)
         testbed.quiet.restart()
-        testbed.tend()
-        testbed.is_still = False
+        testbed.tend(flushes=False)
+        testbed.stir()
         testbed.inputs += 1
         self._last_burst = [*(self._last_burst if self._burst else ()), (number, line)]
         self._burst.append(line)

@@ -165,8 +165,7 @@ class Testbed:
         """Moves the messages that are ready, waiting a moment for some if there are none."""
         poller = self.poller
         if self.tend():
-            self.is_still = False
-            self._wait_s = _FIRST_LOOK_S
+            self.stir()
         began_s = poller.now_s
         wait_s = min(_LOOK_EVERY_S if self.is_still else self._wait_s, longest_s)
         ready = poller.wait(wait_s)
@@ -179,13 +178,17 @@ class Testbed:
             poller.serve(ready)
             self.tend()
             self.recording.check_for_flood()
-            self.is_still = False
-            self._wait_s = _FIRST_LOOK_S
+            self.stir()
         elif longest_s > 0:
             poller.acknowledge()
             self.is_still = self._is_idle() and not poller.wait(0)
             self._wait_s = min(2 * self._wait_s, _LOOK_EVERY_S)
         self._policy.tick(self.moment)
+
+    def stir(self) -> None:
+        """The controller has been given something to do, so look soon whether it is done."""
+        self.is_still = False
+        self._wait_s = _FIRST_LOOK_S
 
     def turn_until(self, is_done: Callable[[], bool], longest_s: float) -> bool:
         """False if time ran out, or a replica crashed, first."""
@@ -205,8 +208,12 @@ class Testbed:
             self.now_s,
         )
 
-    def tend(self) -> bool:
-        """Does what is due, and sends what has been written. True if anything was sent."""
+    def tend(self, *, flushes: bool = True) -> bool:
+        """Does what is due, and sends what has been written. True if anything was sent.
+
+        Inputs that go in together are flushed together. Each socket is then written once, and the
+        order in which a replica reads them does not depend on when it gets the core.
+        """
         now_s, network = self.poller.now_s, self.network
         self.supervisor.tend(now_s)
         for port in self.control_ports:
@@ -216,7 +223,8 @@ class Testbed:
             self.exchange.send_from_switches(self.recording.next_position - 1)
         self.exchange.take_arrivals()
         has_acted = self.exchange.follow_orders() or bool(self.poller.unflushed)
-        self.poller.flush()
+        if flushes:
+            self.poller.flush()
         self.proxy.tend()
         if network.changes != self._changes:
             self._changes = network.changes

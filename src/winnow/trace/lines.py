@@ -43,6 +43,9 @@ Way = Literal["out", "in"]
 # A number, "master", "backup", or a name that an earlier line gave with "as".
 ReplicaName = int | str
 
+# Messages of one kind that follow each other as closely as this were sent in one go: a *wave*.
+WAVE_S = 0.0015
+
 
 class Selector(Struct, frozen=True, omit_defaults=True):
     """Names messages, or a state change. A field that is None matches anything."""
@@ -56,6 +59,28 @@ class Selector(Struct, frozen=True, omit_defaults=True):
     contains: str | None = None
     state: str | None = None
     channel: str | None = None  # the name of one of the target's ports
+    subtype: str | None = None  # "down" for a PORT_STATUS, "delete" for a FLOW_MOD
+    hex: str | None = None  # bytes that the message contains
+    offset: int | None = None  # where, if not anywhere
+    # Leaves out the earlier ones on each channel. A wave counts once. Not for a drop or a hold.
+    nth: int | None = None
+
+
+class Ordering(Struct, frozen=True, omit_defaults=True):
+    """One thing goes before another. A line carries it, and stands for the side that is None.
+
+    Ordering(first=UPDATE)              the line waits until an update has been sent
+    Ordering(then=ACK)                  every ack waits until the line is in
+    Ordering(first=VOTE, then=ACK)      every ack waits until a vote has been delivered
+    Ordering(wait_s=2, since=3)         the line goes in 2 s after the third line before it
+    """
+
+    first: Selector | None = None
+    then: Selector | None = None
+    wait_s: float = 0.0
+    since: int = 1  # events and time are counted from so many lines before this one
+    # How long the controller may sit idle before the ordering is given up. None is `grace`.
+    within_s: float | None = None
 
 
 class Line(Struct, frozen=True, omit_defaults=True):
@@ -83,6 +108,7 @@ class Line(Struct, frozen=True, omit_defaults=True):
     # Of an input that the target declares. The arguments are sorted, and are "with" in a file.
     name: str | None = None
     arguments: tuple[tuple[str, str], ...] | None = None
+    orderings: tuple[Ordering, ...] = ()  # "order" in a file
 
 
 SETTLE = Line("settle")

@@ -20,3 +20,55 @@ def type_name(number: int) -> str:
 def type_of(message: bytes) -> str:
     """The type's name for a message as it was on the wire."""
     return type_name(message[1]) if len(message) > 1 else "GARBAGE"
+
+
+_FLOW_COMMANDS = ("add", "modify", "modify", "delete", "delete")
+_ROLES = ("query", "equal", "master", "slave")
+_MULTIPARTS = {0: "desc", 1: "flow", 3: "table", 4: "port", 6: "group", 7: "group-desc"}
+_MULTIPARTS |= {12: "table-features", 13: "port-desc"}
+_ETHERTYPES = {0x0800: "ipv4", 0x0806: "arp", 0x86DD: "ipv6", 0x88CC: "lldp"}
+_VLAN_TAG = 0x8100
+
+# For the types that are really several, the byte that tells which, and the words for its values.
+_TELLING_BYTES: dict[int, tuple[int, dict[int, str]]] = {
+    TYPE_NUMBERS["FLOW_MOD"]: (25, dict(enumerate(_FLOW_COMMANDS))),
+    TYPE_NUMBERS["GROUP_MOD"]: (9, dict(enumerate(("add", "modify", "delete")))),
+    TYPE_NUMBERS["ROLE_REQUEST"]: (11, dict(enumerate(_ROLES))),
+    TYPE_NUMBERS["ROLE_REPLY"]: (11, dict(enumerate(_ROLES))),
+    TYPE_NUMBERS["MULTIPART_REQUEST"]: (9, _MULTIPARTS),
+    TYPE_NUMBERS["MULTIPART_REPLY"]: (9, _MULTIPARTS),
+    TYPE_NUMBERS["PORT_STATUS"]: (55, dict(enumerate(("up", "down") * 3))),
+}
+_PACKET_IN, _PACKET_OUT = TYPE_NUMBERS["PACKET_IN"], TYPE_NUMBERS["PACKET_OUT"]
+
+SUBTYPES: dict[str, tuple[str, ...]] = {
+    TYPE_NAMES[number]: tuple(dict.fromkeys(words.values()))
+    for number, (_, words) in _TELLING_BYTES.items()
+} | dict.fromkeys(("PACKET_IN", "PACKET_OUT"), tuple(_ETHERTYPES.values()))
+
+
+def subtype_of(message: bytes) -> str | None:
+    """What kind of its type a message is: a FLOW_MOD may "delete", a PACKET_IN carry "lldp"."""
+    number = message[1] if len(message) > 1 else None
+    if number in _TELLING_BYTES:
+        offset, words = _TELLING_BYTES[number]
+        return words.get(message[offset]) if offset < len(message) else None
+    if number == _PACKET_IN:
+        match_bytes = int.from_bytes(message[26:28])
+        return _protocol_of(message, 24 + (match_bytes + 7) // 8 * 8 + 2)
+    if number == _PACKET_OUT:
+        return _protocol_of(message, 24 + int.from_bytes(message[16:18]))
+    return None
+
+
+def _protocol_of(message: bytes, frame_at: int) -> str | None:
+    ethertype = int.from_bytes(message[frame_at + 12 : frame_at + 14])
+    if ethertype == _VLAN_TAG:
+        ethertype = int.from_bytes(message[frame_at + 16 : frame_at + 18])
+    return _ETHERTYPES.get(ethertype)
+
+
+def full_type_of(message: bytes) -> str:
+    """As in "FLOW_MOD delete" or "BARRIER_REPLY"."""
+    subtype = subtype_of(message)
+    return f"{type_of(message)} {subtype}" if subtype else type_of(message)

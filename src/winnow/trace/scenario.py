@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from collections.abc import Collection
 from pathlib import Path
 from typing import Any
@@ -14,16 +15,18 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, convert, listing, read_text, suggestion
 from winnow.trace.kinds import KINDS
 from winnow.trace.layout import Layout, machine_count
-from winnow.trace.lines import Action, Direction, Line, ReplicaName, Selector, Way
-from winnow.trace.openflow_types import TYPE_NAMES
+from winnow.trace.lines import Action, Direction, Line, Ordering, ReplicaName, Selector, Way
+from winnow.trace.openflow_types import SUBTYPES, TYPE_NAMES
 from winnow.trace.placeholders import check_placeholders
 from winnow.trace.process_tables import own_placeholders
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
 
-_ROLES = ("master", "backup")
+_ROLES = ("master", "backup", "other")
+_SELECTOR_KEYS: tuple[str, ...]
 _SELECTOR_KEYS = ("switch", "direction", "type", "replica", "from", "to", "contains", "channel")
-_COMMON_KEYS = ("do", "as", "id", "wait", "after", "within")
+_SELECTOR_KEYS += ("subtype", "hex", "offset")
+_COMMON_KEYS = ("do", "as", "id", "wait", "after", "within", "order")
 _KEY_OF_FIELD = {"delay_s": "delay", "arguments": "with"}
 
 
@@ -39,6 +42,18 @@ class _WrittenSelector(Struct, forbid_unknown_fields=True, omit_defaults=True):
     contains: str | None = None
     state: str | None = None
     channel: str | None = None
+    subtype: str | None = None
+    hex: str | None = None
+    offset: int | None = None
+    nth: int | None = None
+
+
+class _WrittenOrdering(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    first: _WrittenSelector | None = None
+    then: _WrittenSelector | None = None
+    wait_s: float | None = field(default=None, name="wait")
+    since: int = 1
+    within_s: float | None = field(default=None, name="within")
 
 
 class _WrittenLine(Struct, omit_defaults=True):
@@ -65,6 +80,7 @@ class _WrittenLine(Struct, omit_defaults=True):
     wait_s: float = field(default=0.0, name="wait")
     after: _WrittenSelector | None = None
     within_s: float | None = field(default=None, name="within")
+    orderings: tuple[_WrittenOrdering, ...] = field(default=(), name="order")
 
 
 def load_scenario(
@@ -97,12 +113,30 @@ def format_line(line: Line) -> str:
     fields = structs.asdict(line)
     del fields["selector"]
     fields["arguments"] = line.arguments and dict(line.arguments)
-    fields["after"] = line.after and _WrittenSelector(*structs.astuple(line.after))
+    fields["after"] = _written(line.after)
+    fields["orderings"] = tuple(
+        _WrittenOrdering(
+            _written(each.first),
+            _written(each.then),
+            each.wait_s or None,
+            each.since,
+            each.within_s,
+        )
+        for each in line.orderings
+    )
     written = msgspec.to_builtins(_WrittenLine(**fields))
     if not line.wait_s:
         written.pop("wait", None)
     selector = _WrittenSelector(*structs.astuple(line.selector or Selector()))
     return json.dumps({"do": line.do, **msgspec.to_builtins(selector), **written})
+
+
+def _written(selector: Selector | None) -> _WrittenSelector | None:
+    return _WrittenSelector(*structs.astuple(selector)) if selector else None
+
+
+def _read(selector: _WrittenSelector | None) -> Selector | None:
+    return Selector(*structs.astuple(selector)) if selector else None
 
 
 def _parse_line(text: str) -> Line:
@@ -129,7 +163,11 @@ def _parse_line(text: str) -> Line:
         selector = Selector(*structs.astuple(convert(picked, _WrittenSelector)))
     written = convert(document, _WrittenLine)
     fields = structs.asdict(written)
-    fields["after"] = written.after and Selector(*structs.astuple(written.after))
+    fields["after"] = _read(written.after)
+    fields["orderings"] = tuple(
+        Ordering(_read(each.first), _read(each.then), each.wait_s or 0.0, each.since, each.within_s)
+        for each in written.orderings
+    )
     fields["id"] = None if written.id is None else str(written.id)
     arguments = sorted((name, str(value)) for name, value in (written.arguments or {}).items())
     fields["arguments"] = tuple(arguments) or None
@@ -168,6 +206,7 @@ class _Checker:
         self._target = target
         self._states = states
         self._names = list(_ROLES)
+        self._lines = self._lines_in_burst = 0  # before the one that is being checked
         self._hosts = dict.fromkeys(host.name for host in topology.hosts)
         self._neighbours: dict[int, set[int]] = {switch: set() for switch in topology.switches}
         for link in topology.links:
@@ -224,6 +263,33 @@ class _Checker:
                 self._check_selector(selector)
         if line.alias is not None:
             self._learn_alias(line, line.alias)
+        for ordering in line.orderings:
+            self._check_ordering(ordering)
+        self._lines += 1
+        self._lines_in_burst = 0 if line.do == "settle" else self._lines_in_burst + 1
+
+    def _check_ordering(self, ordering: Ordering) -> None:
+        selectors = [each for each in (ordering.first, ordering.then) if each]
+        if bool(selectors) == bool(ordering.wait_s):
+            raise _flaw(
+                'an entry of "order" must name events or a time, and not both',
+                'give it "first", "then" or both of them, or else "wait"',
+            )
+        if not all(0 <= (each or 0) < math.inf for each in (ordering.wait_s, ordering.within_s)):
+            raise _flaw('an entry of "order" has a time below 0', "give seconds, 0 or more")
+        if ordering.then and ordering.then.state:
+            raise _flaw('"then" names a state change, which cannot be held', "name a message")
+        # Time may be counted from the start, and what has been sent from the last settle. Only
+        # what comes after that settle can still be held.
+        most = self._lines + 1 if ordering.wait_s else self._lines_in_burst + (not ordering.then)
+        least = 0 if ordering.first and ordering.then else 1
+        if not least <= ordering.since <= most:
+            raise _flaw(
+                f'"since" is {ordering.since}, which is no line that this ordering can count from',
+                f"give {least} to {most}" if least <= most else "no input comes before it",
+            )
+        for selector in selectors:
+            self._check_selector(selector)
 
     def _check_switch(self, switch: int | None) -> None:
         if switch is not None and switch not in self._neighbours:
@@ -269,6 +335,16 @@ class _Checker:
             raise _flaw(
                 f'there is no message type "{selector.type}"', suggestion(selector.type, TYPE_NAMES)
             )
+        subtypes = SUBTYPES.get(selector.type or "", ())
+        if selector.subtype is not None and selector.subtype not in subtypes:
+            raise _flaw(
+                f'{selector.type or "a message with no type"} has no subtype "{selector.subtype}"',
+                suggestion(selector.subtype, subtypes) if subtypes else "remove it",
+            )
+        if not re.fullmatch("([0-9a-fA-F]{2})*", selector.hex or ""):
+            raise _flaw(f'"hex" is "{selector.hex}"', 'give two digits a byte, as in "0a01"')
+        if selector.nth is not None and selector.nth < 1:
+            raise _flaw(f'"nth" is {selector.nth}', "the first is 1")
         state = selector.state
         if state is not None and self._states is not None and state not in self._states:
             raise _flaw(f'the target has no [[state]] "{state}"', suggestion(state, self._states))

@@ -5,8 +5,8 @@ from collections.abc import Callable
 from msgspec.structs import astuple, replace
 
 from winnow.trace.events import Message, Node, Record, Route, StateChange
-from winnow.trace.lines import Line, ReplicaName, Selector
-from winnow.trace.openflow_types import type_of
+from winnow.trace.lines import Line, Ordering, ReplicaName, Selector
+from winnow.trace.openflow_types import subtype_of, type_of
 
 Renaming = Callable[[ReplicaName], ReplicaName]
 
@@ -36,10 +36,20 @@ def selects_message(
             and selector.replica in (None, replica)
             and selector.direction in (None, "to-switch" if is_to_switch else "to-controller")
             and (selector.type is None or selector.type == type_of(data))
+            and (selector.subtype is None or selector.subtype == subtype_of(data))
             and not names_peers(selector)
         )
+    return is_named and _has_content(selector, data, label)
+
+
+def _has_content(selector: Selector, data: bytes, label: str) -> bool:
     text = selector.contains
-    return is_named and (text is None or text.encode() in data or text in label)
+    if not (text is None or text.encode() in data or text in label):
+        return False
+    if selector.hex is None:
+        return True
+    wanted = bytes.fromhex(selector.hex)
+    return wanted in data if selector.offset is None else data.startswith(wanted, selector.offset)
 
 
 def selects(selector: Selector, record: Record) -> bool:
@@ -92,4 +102,13 @@ def renamed_line(line: Line, rename: Renaming) -> Line:
         peer=None if line.peer is None else rename(line.peer),
         selector=line.selector and renamed_selector(line.selector, rename),
         after=line.after and renamed_selector(line.after, rename),
+        orderings=tuple(renamed_ordering(each, rename) for each in line.orderings),
+    )
+
+
+def renamed_ordering(ordering: Ordering, rename: Renaming) -> Ordering:
+    return replace(
+        ordering,
+        first=ordering.first and renamed_selector(ordering.first, rename),
+        then=ordering.then and renamed_selector(ordering.then, rename),
     )

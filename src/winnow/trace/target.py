@@ -46,11 +46,9 @@ class Switches(Struct, frozen=True, forbid_unknown_fields=True):
     table_size: int = 4096
 
 
-class Fingerprints(Struct, frozen=True, forbid_unknown_fields=True):
+class Fingerprints(Struct, frozen=True):
     """Overrides for what replay learns. See docs/replay.md."""
 
-    volatile: tuple[str, ...] = ()
-    stable: tuple[str, ...] = ()
     periodic: tuple[str, ...] = ()
     not_periodic: tuple[str, ...] = ()
 

@@ -55,6 +55,10 @@ class _Fuzz(Struct, forbid_unknown_fields=True):
     commands: tuple[tuple[str, ...], ...] = ()
 
 
+class _WrittenFingerprints(Fingerprints, frozen=True, forbid_unknown_fields=True):
+    """A file may have no other keys. An older trace has two that are no longer read."""
+
+
 class _Document(Struct, forbid_unknown_fields=True):
     command: tuple[str, ...] = ()
     name: str = ""
@@ -76,7 +80,7 @@ class _Document(Struct, forbid_unknown_fields=True):
     invariant: tuple[DeclaredInvariant, ...] = ()
     check: Check = Check()
     switches: Switches = Switches()
-    fingerprints: Fingerprints = Fingerprints()
+    fingerprints: _WrittenFingerprints = _WrittenFingerprints()
     fuzz: _Fuzz = field(default_factory=_Fuzz)
 
 
@@ -185,7 +189,9 @@ def _target_of(document: _Document, path: Path) -> Target:
             document.check, declared=document.check.declared + document.invariant
         ),
         switches=document.switches,
-        fingerprints=document.fingerprints,
+        fingerprints=Fingerprints(
+            document.fingerprints.periodic, document.fingerprints.not_periodic
+        ),
         fuzz_weights=document.fuzz.weights,
         fuzz_drops_per_burst=document.fuzz.drops_per_burst,
         fuzz_lasting_partial_partitions=document.fuzz.lasting_partial_partitions,

@@ -75,6 +75,7 @@ def describe_selector(selector: Selector) -> str:
             ("containing", selector.contains and _quoted(selector.contains)),
         )
     noun = selector.type or "message"
+    noun += f" ({selector.subtype})" if selector.subtype else ""
     switch = None if selector.switch is None else f"switch {selector.switch}"
     if selector.direction == "to-switch":
         return _phrase(noun, ("from", replica), ("to", switch or "a switch"))
@@ -88,7 +89,8 @@ def describe_selector(selector: Selector) -> str:
 def describe_replica(replica: ReplicaName) -> str:
     if isinstance(replica, int):
         return f"replica {replica}"
-    return {"master": "the master", "backup": "a backup"}.get(replica, f'replica "{replica}"')
+    roles = {"master": "the master", "backup": "a backup", "other": "the other backup"}
+    return roles.get(replica, f'replica "{replica}"')
 
 
 def describe_node(node: Node) -> str:

@@ -209,13 +209,10 @@ class MinimizeRun(LoggedRun):
             if not is_barred and ledger.may_start(ask.subsequence, ask.in_batch):
                 number = ledger.next_number
                 self._record(Started(number, ask.subsequence, ask.in_batch))
-                ample_s = self._search.waits.ample_s(ask.subsequence, ask.in_batch)
                 if not (ask.in_batch or self._audits.is_trusted(place)):
                     self._spot_checks.add(number)
                 keep_log = ask.in_batch or number in self._spot_checks
-                replay = Replay(
-                    self._trace, number, ask.subsequence, keep_log, self._study, ample_s
-                )
+                replay = Replay(self._trace, number, ask.subsequence, keep_log, self._study)
                 return replay, 120 + 10 * max(self._original_s, ask.cost_s)
         return None
 

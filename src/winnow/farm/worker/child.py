@@ -128,7 +128,7 @@ class Child:
             if time.monotonic() > chore.start_by_s:
                 return Answer(was_cut_short=True)
             attempt = self._replayer.attempt(
-                chore.subsequence, self._file if chore.keep_log else None, chore.ample_s
+                chore.subsequence, self._file if chore.keep_log else None
             )
         finally:
             self._is_abortable = False

@@ -46,7 +46,6 @@ class Survey(_Tagged, frozen=True):
 class RunAttempt(_Tagged, frozen=True):
     subsequence: Subsequence | None  # None for the whole trace
     keep_log: bool
-    ample_s: dict[int, float]
     start_by_s: float  # on the monotonic clock
 
 

@@ -147,7 +147,7 @@ class SandboxedPerformer:
         ending = "lost"
         try:
             subsequence = None if replay.is_whole else replay.subsequence
-            chore = chores.RunAttempt(subsequence, replay.keep_log, replay.ample_s, start_by_s)
+            chore = chores.RunAttempt(subsequence, replay.keep_log, start_by_s)
             answer = await self._ask(task, chore)
             attempt = answer.attempt
             if attempt is None:

@@ -1,8 +1,7 @@
 import struct
 
 from tests.replay.stage import TOPOLOGY, plan_of
-from winnow.replay.parts import Parts
-from winnow.replay.shares import home_master
+from winnow.replay.learn.leadership import home_master
 from winnow.report.scenario import scenario_of
 from winnow.trace.events import Fate, Header, Input, Message, Record, Settle, Summary, Trace
 from winnow.trace.lines import SETTLE, Line, Selector
@@ -33,13 +32,6 @@ def test_shares_are_fixed_if_the_first_master_comes_back() -> None:
     assert home_master(trace_of(LED, (CRASH, 0), (START, 1), (CUT, 0))) is None
 
 
-def test_with_fixed_shares_a_pruned_crash_does_not_swap_the_parts() -> None:
-    parts = Parts(3, lambda: 0)
-    parts.fix(0)
-    parts.follow_master(1)
-    assert parts.take(Line("partition", replica=1)).replica == 1
-
-
 def test_with_shares_a_new_master_of_the_most_switches_does_not_spoil_a_replay() -> None:
     assert not plan_of(trace_of(SHARED, (CUT, 0))).has_steady_master
     assert plan_of(trace_of(LED, (CUT, 0))).has_steady_master
@@ -51,6 +43,8 @@ def test_a_backup_with_a_share_of_its_own_is_exported_by_number() -> None:
     assert scenario_of(trace_of(LED, (line, 0)))[0].replica == "backup"
 
 
-def test_a_message_between_two_backups_is_not_exported_as_one_from_a_replica_to_itself() -> None:
+def test_a_message_between_two_backups_is_exported_with_both_ends() -> None:
     line = Line("drop", selector=Selector(sender=2, receiver=1))
-    assert scenario_of(trace_of(LED, (line, 0)))[0].selector == Selector(sender="backup")
+    assert scenario_of(trace_of(LED, (line, 0)))[0].selector == Selector(
+        sender="backup", receiver="other"
+    )

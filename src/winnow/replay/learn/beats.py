@@ -15,9 +15,7 @@ from itertools import islice, pairwise
 from statistics import median
 
 from winnow.trace.events import Input, Message, Node, Record, StateChange
-
-# Events of one type that follow each other as closely as this are one wave.
-WAVE_US = 1500
+from winnow.trace.lines import WAVE_S
 
 _STEADY = 1.6
 _STEADY_SHARE = 0.8
@@ -40,40 +38,37 @@ def periodic_labels(
         together[label].append(event.time_us)
         apart[label][ends].append(event.time_us)
     inputs_us = [record.time_us for record in records if type(record) is Input]
-    span_us = events[0][1].time_us, events[-1][1].time_us
+    span_us = events[0][1].time_us, records[-1].time_us
 
-    def has_a_beat(label: str, times_us: list[int]) -> bool:
+    def has_a_beat(times_us: list[int]) -> bool:
         waves_us = _wave_starts(times_us)
-        beat_us = _beat_us(label, waves_us, inputs_us)
+        beat_us = _beat_us(waves_us, inputs_us)
         return beat_us is not None and _never_rests(waves_us, beat_us, inputs_us, span_us)
 
     return frozenset(
         label
         for label, times_us in together.items()
-        if has_a_beat(label, times_us)
+        if has_a_beat(times_us)
         or any(
-            has_a_beat(label, each) and _keeps_its_own_time(_wave_starts(each), inputs_us)
+            has_a_beat(each) and _keeps_its_own_time(_wave_starts(each), inputs_us)
             for each in islice(apart[label].values(), _CHANNELS_TRIED)
         )
     )
 
 
 def _wave_starts(times_us: list[int]) -> list[int]:
-    starts = (later for earlier, later in pairwise(times_us) if later - earlier > WAVE_US)
+    starts = (later for earlier, later in pairwise(times_us) if later - earlier > 1e6 * WAVE_S)
     return [times_us[0], *starts]
 
 
-def _beat_us(label: str, times_us: list[int], inputs_us: list[int]) -> float | None:
+def _beat_us(times_us: list[int], inputs_us: list[int]) -> float | None:
     beats_us = [
         (third - first) / 2
         for first, second, third in zip(times_us, times_us[1:], times_us[2:], strict=False)
         if 1 / _STEADY < (third - second) / (second - first) < _STEADY
         and bisect(inputs_us, first) == bisect(inputs_us, third)
     ]
-    intervals = sorted(later - earlier for earlier, later in pairwise(times_us))
-    if label.startswith("MULTIPART") and len(intervals) >= _SLOW_BEATS:
-        # Reading changes nothing, so it takes less proof; and polls mix with reads that are asked.
-        return intervals[int(0.9 * len(intervals))]
+    intervals = [later - earlier for earlier, later in pairwise(times_us)]
     if beats_us:
         return max(median(beats_us), beats_us[-1])
     return median(intervals) if _keeps_its_own_time(times_us, inputs_us) else None

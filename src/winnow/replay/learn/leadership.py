@@ -1,15 +1,16 @@
-"""Recognizes a controller whose replicas share the switches out among them.
+"""Whether a controller has one leader, or its replicas share the switches out among them.
 
-There, the master of the most switches is no leader, and two backups are not alike: a replica's
-part is its share.
+With shares, the master of the most switches is no leader, and two backups are not alike: a
+replica's role is its share.
 """
 
 from collections import Counter
+from itertools import pairwise
 
-from winnow.replay.fields import openflow_type
 from winnow.trace.events import Input, Message, Node, Settle, Trace
-from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF
+from winnow.trace.kinds import FAILURE_OF, KINDS, RECOVERY_OF
 from winnow.trace.lines import Action, ReplicaName
+from winnow.trace.openflow_types import full_type_of
 
 _LIONS_SHARE = 0.75
 
@@ -26,7 +27,7 @@ def is_shared(trace: Trace) -> bool:
 
 
 def _grants_mastership(message: Message) -> bool:
-    return message.source >= 0 and openflow_type(message.data) == "ROLE_REPLY master"
+    return message.source >= 0 and full_type_of(message.data) == "ROLE_REPLY master"
 
 
 def home_master(trace: Trace) -> int | None:
@@ -47,3 +48,23 @@ def home_master(trace: Trace) -> int | None:
             failures.discard((FAILURE_OF[line.do], line.replica, line.switch))
             upset_us = step.time_us
     return first.master
+
+
+def is_unsettling(action: Action) -> bool:
+    """After such an input, a new master is no surprise."""
+    return any(
+        KINDS[each].upsets or KINDS[each].delays
+        for each in (action, FAILURE_OF.get(action, action))
+    )
+
+
+def has_steady_master(lines: list[Input | Settle], grace_s: float) -> bool:
+    """Whether the master only ever changed when an input had disturbed it."""
+    disturbed_us = 0
+    for before, after in pairwise(lines):
+        if is_unsettling(before.line.do):
+            disturbed_us = before.time_us
+        is_calm = before.time_us - disturbed_us > 1e6 * grace_s or not disturbed_us
+        if is_calm and before.master != after.master:
+            return False
+    return True

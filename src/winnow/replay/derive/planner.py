@@ -1,0 +1,141 @@
+"""Makes the plan for a replay: prunes the recording, derives its edges, and writes a scenario.
+
+    records --reading--> history --pruning--> windows --rules--> edges --writing--> scenario
+
+The scenario is played by the gate, just as one that a person wrote. So nothing is enforced that
+is not an edge, and an export is the very thing that was replayed.
+"""
+
+from collections.abc import Callable, Container, Iterable, Iterator
+
+from msgspec.structs import replace
+
+from winnow.replay.attempt import Subsequence
+from winnow.replay.derive import cuts, races, timers
+from winnow.replay.derive.pruning import Window, windows_of
+from winnow.replay.derive.reading import BurstReader, switches_named_by
+from winnow.replay.derive.writing import cues_of, with_edges
+from winnow.replay.graph import END, Edge
+from winnow.replay.history import Burst, Habits
+from winnow.replay.learn.fingerprints import Fingerprinter
+from winnow.replay.plan import Plan
+from winnow.replay.study import Study
+from winnow.trace.events import Trace
+from winnow.trace.lines import Line
+from winnow.trace.topology import Topology
+
+BurstRule = Callable[[list[Window], Habits], Iterable[Edge]]
+
+# The rules that look at one burst. journal/one-causal-graph.md has the worth of each.
+BURST_RULES: list[BurstRule] = [
+    cuts.aim,
+    cuts.after,
+    cuts.before,
+    races.at_replicas,
+    races.at_switches,
+    races.among_reports,
+    timers.wait,
+]
+
+
+def edges_in(burst: Burst, kept: Container[int], habits: Habits) -> Iterator[Edge]:
+    windows = windows_of(burst, kept, habits)
+    for rule in BURST_RULES:
+        yield from rule(windows, habits)
+
+
+class Planner:
+    """Keep one for as long as the same trace is replayed: it remembers the bursts it has read."""
+
+    def __init__(self, trace: Trace, study: Study) -> None:
+        self._trace = trace
+        self._study = study
+        self.fingerprinter = Fingerprinter(study.profile)
+        self._read: dict[int, Burst] = {}
+        self._burst_of: dict[int, int] = {}
+        self.lines: dict[int, Line] = {}
+        for index, burst in enumerate(study.bursts):
+            for mark in burst:
+                if mark.number is not None:
+                    self._burst_of[mark.number] = index
+                    self.lines[mark.number] = mark.record.line
+        self.numbers = tuple(self.lines)
+
+    def topology_of(self, subsequence: Subsequence) -> Topology:
+        topology = self._trace.header.topology
+        if subsequence.switches is None:
+            return topology
+        return topology.restricted_to(frozenset(subsequence.switches))
+
+    def plan(self, subsequence: Subsequence) -> Plan:
+        study, topology = self._study, self.topology_of(subsequence)
+        rewrites = dict(subsequence.rewrites)
+        switches, hosts = set(topology.switches), {None, *(host.name for host in topology.hosts)}
+
+        def fits(line: Line) -> bool:
+            is_on_it = switches_named_by(replace(line, after=None)) <= switches
+            return is_on_it and {line.host, line.to} <= hosts
+
+        kept = [
+            number
+            for number in subsequence.inputs
+            if number in self.lines and fits(rewrites.get(number, self.lines[number]))
+        ]
+        bursts = [self._burst(index) for index in sorted({self._burst_of[each] for each in kept})]
+        edges = list(
+            self._derive(bursts, kept) if subsequence.orderings is None else subsequence.orderings
+        )
+        edges = _with_short_ending(edges, kept, subsequence.longest_ending_s)
+        edges += subsequence.added
+        edges += _gap_edges(subsequence, kept)
+        edges = [edge for edge in edges if _can_happen(edge, switches)]
+        cues = cues_of(bursts, set(kept), rewrites, switches, study.habits)
+        cues, placed = with_edges(cues, edges, self._burst_of)
+        return Plan(
+            tuple(cues),
+            tuple(placed),
+            study.habits,
+            self._trace.summary.violation,
+            study.profile,
+            study.has_steady_master,
+            study.home_master,
+        )
+
+    def _derive(self, bursts: list[Burst], kept: list[int]) -> Iterator[Edge]:
+        study, is_kept = self._study, set(kept)
+        for burst in bursts:
+            yield from edges_in(burst, is_kept, study.habits)
+        yield from timers.between_bursts(study.bursts[1:], is_kept, study.habits)
+        yield from timers.ending(study.onset, kept, study.habits)
+
+    def _burst(self, index: int) -> Burst:
+        if index not in self._read:
+            study = self._study
+            self._read[index] = BurstReader(
+                self._trace.records,
+                study.bursts[index - 1][-1],
+                study.bursts[index],
+                self.fingerprinter,
+                study.habits.quiet_s,
+            ).read()
+        return self._read[index]
+
+
+def _can_happen(edge: Edge, switches: set[int]) -> bool:
+    named = (each.switch for each in (edge.first, edge.then) if each)
+    return all(switch is None or switch in switches for switch in named)
+
+
+def _gap_edges(subsequence: Subsequence, kept: list[int]) -> Iterator[Edge]:
+    previous = dict(zip([*kept, END], [None, *kept], strict=True))
+    for gap in subsequence.gaps:
+        if gap.before in previous:
+            yield Edge("gap", gap.before, previous[gap.before], seconds=gap.seconds)
+
+
+def _with_short_ending(edges: list[Edge], kept: list[int], longest_s: float | None) -> list[Edge]:
+    at_the_end = [edge for edge in edges if edge.line == END and edge.rule != "gap"]
+    if longest_s is None or not kept or all(edge.seconds <= longest_s for edge in at_the_end):
+        return edges
+    shortened = [Edge("ending", END, kept[-1], seconds=longest_s)] if longest_s else []
+    return [edge for edge in edges if edge not in at_the_end] + shortened

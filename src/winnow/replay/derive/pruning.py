@@ -1,0 +1,136 @@
+"""What is left of a burst once some of its inputs are gone.
+
+A black box does not say what caused an event, so each is put down to all the inputs before it in
+its burst. Say the burst was
+
+    link 1-5 down,  update,  link 2-7 down,  update,  flow-mods,  host moves
+
+and the first input is pruned. The first update had no kept cause, so it is not expected, and costs
+no wait. The second is expected, but not *sure*, since it may have been the pruned input's.
+"""
+
+from collections.abc import Container, Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from winnow.replay.derive.reading import switches_named_by
+from winnow.replay.history import Burst, Habits, Step, Wave
+from winnow.trace.kinds import KINDS
+from winnow.trace.lines import ReplicaName, Selector
+
+# Which switches get these, and whether any does, depends on the paths that the controller chose.
+WRITES = ("FLOW_MOD", "GROUP_MOD", "METER_MOD", "BARRIER_REQUEST")
+
+
+class Expected(NamedTuple):
+    """A wave that the replay is likely to see again."""
+
+    wave: Wave
+    fingerprint: Selector  # with no more detail than will be the same next time
+    is_sure: bool  # no pruned input can have caused it
+    sent_in: int  # the indices of two windows
+    delivered_in: int
+
+
+@dataclass
+class Window:
+    """From a kept line to the next, or to the end of the settle."""
+
+    opener: Step
+    is_sure: bool  # no input that did anything has been pruned from the burst before the opener
+    has_cause: bool  # a kept input of the burst has done something, the opener included
+    # Those that were pruned from just before the opener, and the opener itself.
+    merged: list[Step]
+    # No election is under way, so every replica's role is known. And who has been cut off.
+    is_led: bool
+    failed: frozenset[ReplicaName | None]
+    expected: list[Expected] = field(default_factory=list)
+    due_only: list[Expected] = field(default_factory=list)  # to be held, but never waited for
+
+
+def windows_of(burst: Burst, kept: Container[int], habits: Habits) -> list[Window]:
+    """The settle opens a window only if it has to wait, or has holds to end."""
+    holds = {step.number for step in burst if step.line.do == "hold" and step.had_effect}
+    holds = {number for number in holds if number in kept}
+    is_kept = [step.number is not None and step.number in kept for step in burst]
+    is_kept[-1] = bool(holds or burst[-1].line.wait_s or burst[-1].line.after)
+    named = _named_by(step for step, stays in zip(burst, is_kept, strict=True) if stays)
+    # What is said to a switch that only pruned inputs named was their doing.
+    unnamed = _named_by(step for step in burst if step.line.do == "switch-up") - named
+    window_of_step = [sum(is_kept[: index + 1]) - 1 for index in range(len(burst))]
+
+    windows: list[Window] = []
+    merged: list[Step] = []
+    is_sure, has_cause = True, False
+    failed: frozenset[ReplicaName | None] = frozenset()
+    for index, step in enumerate(burst):
+        merged.append(step)
+        if KINDS[step.line.do].cuts_off:
+            failed |= {step.line.replica}
+        following = burst[min(index + 1, len(burst) - 1)]
+        is_led = not habits.has_leader or (
+            step.master not in {None, *failed} and following.master == step.master
+        )
+        does_work = step.number is not None and step.had_effect
+        if is_kept[index]:
+            has_cause |= does_work and step.line.do not in ("drop", "hold")
+            windows.append(Window(step, is_sure, has_cause, merged, is_led, failed))
+            merged = []
+        else:
+            is_sure &= not does_work
+        if not has_cause:
+            continue
+        window = windows[-1]
+        window.is_led &= is_led
+        for wave in step.waves:
+            if wave.fingerprint.switch in unnamed:
+                continue
+            # The delay that a pruned hold caused goes with it.
+            is_delayed = wave.held_by is None or wave.held_by in holds
+            delivered_in = window_of_step[wave.delivered_after if is_delayed else index]
+            fingerprint = wave.fingerprint
+            if fingerprint.switch not in named:
+                fingerprint = replace(fingerprint, switch=None)
+            if fingerprint.type in WRITES:
+                fingerprint = replace(fingerprint, subtype=None)
+            if not is_delayed:
+                wave = replace(wave, delivered_us=wave.sent_us)
+            expected = Expected(wave, fingerprint, is_sure, len(windows) - 1, delivered_in)
+            (window.due_only if wave.is_due_only else window.expected).append(expected)
+    for window in windows:
+        for waves in (window.expected, window.due_only):
+            waves[:] = [
+                each._replace(fingerprint=by_role(each.fingerprint, window, habits))
+                for each in waves
+            ]
+    return windows
+
+
+def _named_by(steps: Iterable[Step]) -> set[int]:
+    return set().union(*(switches_named_by(step.line) for step in steps))
+
+
+def at_any_switch(fingerprint: Selector) -> Selector:
+    """To wait for a write at one switch is to bet on the path."""
+    return replace(fingerprint, switch=None) if fingerprint.type in WRITES else fingerprint
+
+
+def by_role(fingerprint: Selector, window: Window, habits: Habits) -> Selector:
+    """Leaves out the replicas that will be others next time.
+
+    Which backup answers the leader first is chance, and so is who speaks up in an election.
+    """
+    if not habits.has_leader:
+        return fingerprint
+    ends = {name: getattr(fingerprint, name) for name in ("replica", "sender", "receiver")}
+    if not window.is_led:
+        known = window.failed
+    elif window.opener.master in (ends["sender"], ends["receiver"]):
+        known = frozenset((window.opener.master,))
+    else:
+        return fingerprint
+    loose = replace(fingerprint, **{name: None for name in ends if ends[name] not in known})
+    # With no end and no content, it would name OpenFlow too.
+    return replace(loose, contains="") if loose == Selector() else loose

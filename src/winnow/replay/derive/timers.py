@@ -1,0 +1,187 @@
+"""The rules that give a controller's timers their time.
+
+A timer leaves no mark in a recording but the time that passed. Keeping all of it would make every
+replay as long as the recording, so time is kept only where there is a sign that it mattered:
+
+    wait     a line came after a silence
+    pace     nothing was pruned between two bursts, so they stay as far apart as they were
+    ending   the violation came well after the last input that touched what its witness names
+
+Timers that none of this reveals are left to the search, which can ask for a gap.
+"""
+
+import struct
+from collections.abc import Container, Iterator, Sequence
+
+from msgspec import Struct
+
+from winnow.replay.derive import limits
+from winnow.replay.derive.cuts import edge_to
+from winnow.replay.derive.pruning import Window
+from winnow.replay.derive.reading import Mark
+from winnow.replay.graph import END, Edge
+from winnow.replay.history import Habits, Step
+from winnow.trace.events import Message, Trace
+from winnow.trace.kinds import touched_by
+from winnow.trace.openflow_types import TYPE_NUMBERS, type_of
+
+# Enough to keep a line from going in with the one before, so that the controller reads that first.
+_A_MOMENT_S = 0.0001
+# Where all the long waits of a trace come to this many graces or less, pruning drops none.
+_WAITS_KEPT_IN_GRACES = 2
+# Timers that are longer than this are left to the search.
+_LONGEST_IN_GRACES = 3
+# A timer may have been started by an input this long before the one that the witness names.
+_EARLIER_IN_GRACES = 0.5
+_MARGIN = 1.2
+_CRASH_MARGIN = 1.5
+_EXPIRY_MARGIN = 2  # controllers jitter their timeouts
+_JUST_BEFORE_IN_GRACES = 0.25
+_PAUSE_IN_DELAYS = 2  # a delay is measured on the idle clock, which is slow
+_WRITES = ("FLOW_MOD", "GROUP_MOD")
+_FLOW_REMOVED = struct.Struct("!xB16xBxI")  # the type, the reason and the flow's age in seconds
+_TIMEOUT_REASONS = (0, 1)
+
+
+def wait(windows: list[Window], habits: Habits) -> Iterator[Edge]:
+    """A line that came after a silence waits as long again."""
+    for index, window in enumerate(windows):
+        step = window.opener
+        before = windows[index - 1] if index and windows[index - 1].has_cause else None
+        seconds = sum(_meant_wait_s(each, habits) for each in (window.merged if before else [step]))
+        if before and not step.aim:
+            last_us = max([before.opener.time_us, *(each.wave.sent_us for each in before.expected)])
+            has_waited = any(each.line.wait_s or each.line.after for each in window.merged)
+            if seconds or limits.is_timers_work((step.time_us - last_us) / 1e6, habits):
+                seconds = (step.time_us - before.opener.time_us) / 1e6
+            elif has_waited and not before.expected:
+                seconds = _A_MOMENT_S
+        if seconds:
+            yield edge_to("wait", windows, index, None, seconds)
+
+
+def _meant_wait_s(step: Step, habits: Habits) -> float:
+    """An `after` that never came was only time passing."""
+    seconds = step.line.wait_s if step.aim else step.waited_us / 1e6
+    is_meant = limits.is_long_wait(seconds, habits) or (habits.is_scripted and step.line.wait_s)
+    return seconds if is_meant else 0.0
+
+
+def between_bursts(
+    bursts: Sequence[list[Mark]], kept: Container[int], habits: Habits
+) -> Iterator[Edge]:
+    """The `pace` edges, and the `wait` edges that pruned and empty bursts leave behind."""
+    long_s = [_long_waits_s(burst, habits) for burst in bursts]
+    keeps_all_waits = sum(long_s) <= _WAITS_KEPT_IN_GRACES * habits.grace_s
+    last: Mark | None = None  # the first kept input of the last burst that had one
+    is_unpruned = False  # since then
+    left_s = 0.0
+    for burst, waits_s in zip(bursts, long_s, strict=True):
+        inputs = burst[:-1]
+        first = next((mark for mark in inputs if mark.number in kept), None)
+        if first is None or first.number is None:
+            is_meant = not inputs and (is_unpruned or burst[-1].record.line.id is not None)
+            left_s += waits_s if (last or not inputs) and (keeps_all_waits or is_meant) else 0.0
+            is_unpruned &= not inputs
+            continue
+        if last and is_unpruned and first is inputs[0] and not first.record.line.after:
+            seconds = (first.time_us - last.time_us) / 1e6
+            yield Edge("pace", first.number, last.number, seconds=seconds)
+        elif left_s:
+            yield Edge("wait", first.number, seconds=left_s + first.record.line.wait_s)
+        last, left_s = first, 0.0
+        is_unpruned = all(mark.number in kept for mark in inputs)
+    if left_s:
+        yield Edge("wait", END, seconds=left_s)
+
+
+def _long_waits_s(burst: list[Mark], habits: Habits) -> float:
+    waits_s = (mark.record.line.wait_s for mark in burst)
+    return sum(seconds for seconds in waits_s if limits.is_long_wait(seconds, habits))
+
+
+class Onset(Struct, frozen=True):
+    """When the violation came, as seen from the inputs."""
+
+    ago_s: dict[int, float] = {}  # from each input to the violation, the latest first
+    named: frozenset[int] = frozenset()  # the last inputs that touched what the witness names
+    # A crash, or a flow that timed out, came this long after the last input, with a margin.
+    after_last_input_s: float = 0.0
+
+
+def ending(onset: Onset, kept: Sequence[int], habits: Habits) -> Iterator[Edge]:
+    """A hit pays nothing for these, since the wait ends with the violation."""
+    grace_s, is_kept = habits.grace_s, set(kept)
+    named_s = [onset.ago_s[number] for number in onset.named & is_kept]
+    reach_s = max((each for each in named_s if each <= _LONGEST_IN_GRACES * grace_s), default=0.0)
+    if reach_s > _EARLIER_IN_GRACES * grace_s / 4:
+        reach_s += _EARLIER_IN_GRACES * grace_s
+    earliest, is_unpruned = None, True
+    for number, ago_s in onset.ago_s.items():
+        # Where nothing was pruned since, the replay may simply have been the quicker run.
+        is_unpruned = is_unpruned and number in is_kept
+        if number in is_kept and (ago_s <= reach_s or (is_unpruned and ago_s <= grace_s)):
+            earliest = number
+    if earliest is not None and limits.is_long_wait(onset.ago_s[earliest], habits):
+        yield Edge("ending", END, earliest, seconds=_MARGIN * onset.ago_s[earliest])
+    if kept and limits.is_long_wait(onset.after_last_input_s, habits):
+        yield Edge("ending", END, kept[-1], seconds=onset.after_last_input_s)
+
+
+def find_onset(trace: Trace, marks: list[Mark]) -> Onset:
+    """`marks` are all the lines of the trace, from the start-up on."""
+    grace_s, violation = trace.header.target.check.grace_s, trace.summary.violation
+    if not (violation and marks[1:]):
+        return Onset()
+    is_crash = violation.invariant == "crash"
+    end_s = trace.summary.seconds if is_crash else _onset_s(trace, *marks[-2:])
+    inputs = {mark.number: mark for mark in reversed(marks) if mark.number is not None}
+    ago_s = {number: end_s - mark.time_us / 1e6 for number, mark in inputs.items()}
+    crashed_after_s = min(ago_s.values(), default=0.0) if is_crash else 0.0
+    lifetime_s = _expired_lifetime_s(trace, end_s - _JUST_BEFORE_IN_GRACES * grace_s, end_s)
+    for_expiry_s = min(_EXPIRY_MARGIN * lifetime_s, _LONGEST_IN_GRACES * grace_s)
+
+    places = {witness.place for witness in violation.witnesses}
+    hosts = {f"host {host}" for witness in violation.witnesses for host in witness.hosts}
+    latest: dict[str, int] = {}
+    for number, mark in inputs.items():
+        line = mark.record.line
+        for name in () if line.selector or line.replica is not None else touched_by(line):
+            if name in places or name in hosts:
+                latest.setdefault(name, number)
+    # A dead link is the fault itself. A switch may only be where the path happened to end.
+    at_the_fault = [number for name, number in latest.items() if name.startswith("link")]
+    named = frozenset(at_the_fault or latest.values())
+    return Onset(ago_s, named, max(_CRASH_MARGIN * crashed_after_s, for_expiry_s))
+
+
+def _onset_s(trace: Trace, since: Mark, last: Mark) -> float:
+    """The violation may have come with any write that kept the last settle from ending."""
+    onset_us = last.time_us
+    longest_pause_us = 1e6 * _PAUSE_IN_DELAYS * trace.summary.quiet_s
+    latest_us = onset_us + 1e6 * _JUST_BEFORE_IN_GRACES * trace.header.target.check.grace_s
+    for record in trace.records[since.position : last.position]:
+        if record.time_us > min(onset_us + longest_pause_us, latest_us):
+            break
+        if isinstance(record, Message) and record.dest >= 0 and type_of(record.data) in _WRITES:
+            onset_us = max(onset_us, record.time_us)
+    return onset_us / 1e6
+
+
+def _expired_lifetime_s(trace: Trace, since_s: float, until_s: float) -> float:
+    """Of the oldest flow that timed out in this while, in real seconds."""
+    longest_s = 0
+    for record in reversed(trace.records):
+        if record.time_us < 1e6 * since_s:
+            break
+        if isinstance(record, Message) and record.source >= 0 and record.time_us <= 1e6 * until_s:
+            longest_s = max(longest_s, _age_at_timeout_s(record))
+    return longest_s / trace.header.target.speed
+
+
+def _age_at_timeout_s(message: Message) -> int:
+    if len(message.data) < _FLOW_REMOVED.size:
+        return 0
+    kind, reason, age_s = _FLOW_REMOVED.unpack_from(message.data)
+    has_timed_out = kind == TYPE_NUMBERS["FLOW_REMOVED"] and reason in _TIMEOUT_REASONS
+    return int(age_s) if has_timed_out else 0

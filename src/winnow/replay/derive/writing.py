@@ -1,0 +1,149 @@
+"""Writes the kept inputs and the edges among them as a scenario."""
+
+from bisect import bisect_right
+from collections.abc import Container, Iterable, Mapping
+
+from msgspec.structs import replace
+
+from winnow.replay.derive.pruning import Window, by_role, windows_of
+from winnow.replay.graph import END, Edge
+from winnow.replay.history import Burst, Habits, Step
+from winnow.replay.plan import PlacedEdge
+from winnow.testbed.gate.player import Cue
+from winnow.trace.lines import SETTLE, Line, Ordering, Selector
+from winnow.trace.selecting import contradict
+
+
+def cues_of(
+    bursts: list[Burst],
+    kept: Container[int],
+    rewrites: Mapping[int, Line],
+    switches: Container[int],
+    habits: Habits,
+) -> list[Cue]:
+    cues = []
+    for burst in bursts:
+        for window in windows_of(burst, kept, habits):
+            step = window.opener
+            if step.number is None:
+                continue
+            line = rewrites.get(step.number, step.line)
+            if step.victim and line.selector == step.line.selector:
+                line = replace(line, selector=_trap_for(window, burst, switches, habits))
+            is_armed = step.had_effect or step.number in rewrites or line.selector is None
+            cues.append(Cue(line, step.number, master=step.master, is_armed=is_armed))
+        cues.append(Cue(replace(SETTLE, id=burst[-1].line.id), master=burst[-1].master))
+    return [*cues, Cue(SETTLE, is_last=True)]
+
+
+def _trap_for(window: Window, burst: Burst, switches: Container[int], habits: Habits) -> Selector:
+    """Catches what the drop or hold caught before, and not just the first thing that fits."""
+    step = window.opener
+    written, victim = step.line.selector or Selector(), step.victim or Selector()
+    if not window.is_led:
+        victim = replace(by_role(victim, window, habits), **_replicas_in(written))
+    if victim.switch is not None and victim.switch not in switches:
+        victim = replace(victim, switch=None, hex=written.hex)
+    # The same `release` must still end it.
+    releases = [each.line.selector or Selector() for each in burst if _is_release_of(each, step)]
+    if any(contradict(victim, each) and not contradict(written, each) for each in releases):
+        return written
+    return victim
+
+
+def _replicas_in(selector: Selector) -> dict[str, object]:
+    ends = {name: getattr(selector, name) for name in ("replica", "sender", "receiver")}
+    return {name: replica for name, replica in ends.items() if replica is not None}
+
+
+def _is_release_of(other: Step, hold: Step) -> bool:
+    return hold.line.do == "hold" and other.line.do == "release" and other.time_us >= hold.time_us
+
+
+def with_edges(
+    cues: list[Cue], edges: Iterable[Edge], burst_of: Mapping[int, int]
+) -> tuple[list[Cue], list[PlacedEdge]]:
+    """An edge whose line is gone is left out, and so is one that has nothing left to order."""
+    layout = _Layout(cues, burst_of)
+    # A line does no waiting of its own: all of that is edges.
+    lines = [
+        replace(cue.line, wait_s=0.0, after=None, within_s=None, orderings=(), alias=None)
+        for cue in cues
+    ]
+    placed = []
+    for edge in sorted(dict.fromkeys(edges), key=_longest_waits_first):
+        index = layout.carrier_of(edge)
+        since = None if index is None else layout.start_of(edge, index)
+        if index is None or since is None:
+            continue
+        line = lines[index]
+        # The gate begins to look for events only once the line's wait is over.
+        within_s = edge.seconds if edge.then else max(edge.seconds - line.wait_s, 0.0)
+        if not (edge.first or edge.then) and edge.since is None:
+            if line.wait_s < edge.seconds:
+                lines[index] = replace(line, wait_s=edge.seconds)
+                placed.append(PlacedEdge(edge, index, "wait"))
+        elif edge.rule == "aim" and line.after is None:
+            lines[index] = replace(line, after=edge.first, within_s=edge.seconds)
+            placed.append(PlacedEdge(edge, index, "after"))
+        else:
+            ordering = Ordering(
+                edge.first, edge.then, since=index - since, within_s=round(within_s, 4)
+            )
+            if not (edge.first or edge.then):
+                ordering = Ordering(wait_s=edge.seconds, since=index - since)
+            lines[index] = replace(line, orderings=(*line.orderings, ordering))
+            placed.append(PlacedEdge(edge, index, len(line.orderings)))
+    placed.sort(key=lambda each: each.cue)
+    return [replace(cue, line=line) for cue, line in zip(cues, lines, strict=True)], placed
+
+
+def _longest_waits_first(edge: Edge) -> float:
+    """A line has one `wait`. The others are then needless, and the limits are counted from it."""
+    return 0.0 if edge.first or edge.then else -edge.seconds
+
+
+class _Layout:
+    """Finds the cues that an edge's input numbers stand for."""
+
+    def __init__(self, cues: list[Cue], burst_of: Mapping[int, int]) -> None:
+        self._burst_of = burst_of
+        self._index_of = {cue.number: at for at, cue in enumerate(cues) if cue.number is not None}
+        self._kept = list(self._index_of)
+        self._last = len(cues) - 1
+        self._settle_of: dict[int, int] = {}  # by burst
+        self._first_of: dict[int, int] = {}  # by cue: the first line of its burst
+        first = 0
+        for index, cue in enumerate(cues):
+            self._first_of[index] = first
+            if cue.number is None:
+                first = index + 1
+            else:
+                self._settle_of[burst_of[cue.number]] = index + 1
+
+    def carrier_of(self, edge: Edge) -> int | None:
+        if edge.line == END:
+            return self._last
+        if edge.is_at_settle:
+            return self._settle_of.get(self._burst_of.get(edge.line, -1))
+        if edge.first and edge.then:
+            return self._at_or_before(edge.line)  # a race goes on if the line before it is pruned
+        return self._index_of.get(edge.line)
+
+    def start_of(self, edge: Edge, carrier: int) -> int | None:
+        """Events can be counted from an earlier input of the burst, but time cannot."""
+        if edge.first and edge.then:
+            return carrier
+        if edge.since is None:
+            return carrier - 1 if not edge.then or carrier > self._first_of[carrier] else None
+        if not (edge.first or edge.then):
+            return self._index_of.get(edge.since)
+        start = self._at_or_before(edge.since)
+        start = self._first_of[carrier] if start is None else start
+        return start if self._first_of[carrier] <= start < carrier else None
+
+    def _at_or_before(self, number: int) -> int | None:
+        """The last kept input up to this one, if it is of the same burst."""
+        at = bisect_right(self._kept, number) - 1
+        is_same_burst = at >= 0 and self._burst_of[self._kept[at]] == self._burst_of.get(number)
+        return self._index_of[self._kept[at]] if is_same_burst else None

@@ -1,0 +1,1 @@
+"""What a recording tells of its controller: kinds of message, heartbeats, and who leads."""

@@ -1,0 +1,162 @@
+"""Gives each event of a recording its fingerprint, and tells work from chatter.
+
+A fingerprint is a selector that the same event would fit in any other run:
+
+    a FLOW_MOD, xid 0x5e1f, cookie 0x91    switch 7, to-switch, FLOW_MOD, add, replica 0
+    {"type":"update","term":8,...}         from 0, to 1, contains "update"
+    a binary message whose byte 2 is 05    from 0, to 1, hex 05 at offset 2
+    the log line "leader is 2"             state "leader", replica 1
+
+*Chatter* is what a controller says all the time, with no input to drive it: heartbeats, echoes,
+polls and LLDP. It is never waited for, unless a line was aimed at it.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+from zlib import crc32
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from winnow.trace.events import Connection, Input, Message, Node, Record, StateChange
+from winnow.trace.lines import Selector
+from winnow.trace.openflow_types import full_type_of
+from winnow.trace.shapes import SAMPLE_BYTES, body_of, words_of
+
+_MAX_CACHED = 20_000
+
+
+class Sequel(Struct, frozen=True, array_like=True):
+    """What nearly always comes next in a conversation: an ack after an update."""
+
+    kind: str
+    content: Selector
+    is_reply: bool  # it goes the other way
+
+
+class ControllerProfile(Struct, frozen=True):
+    """What was learned about a controller from one recording. See profile.py."""
+
+    # Words that nearly every message between replicas has, and that so tell nothing.
+    common_words: frozenset[bytes] = frozenset()
+    # In binary messages between replicas, the byte that seems to say which kind each is.
+    tag_offset: int | None = None
+    periodic: frozenset[str] = frozenset()  # the forms that are chatter
+    sequels: dict[str, Sequel] = {}  # by the kind that they follow
+
+
+class Form(NamedTuple):
+    """A heartbeat is often an empty form of a busier kind, so a form is finer than a kind."""
+
+    name: str  # "FLOW_MOD add", "state leader", or a kind with its size and words: "ack/4/9c1e"
+    kind: str  # "FLOW_MOD add", "state leader", "peer ack"
+    content: Selector  # names the kind, whoever sends it
+
+
+class Fingerprinter:
+    def __init__(self, profile: ControllerProfile) -> None:
+        self.profile = profile
+        self._forms: dict[object, Form] = {}
+        self._periodic_kinds = {name.partition("/")[0] for name in profile.periodic}
+
+    def form_of(self, event: Message | StateChange) -> Form:
+        key: object
+        if isinstance(event, StateChange):
+            key = (event.name,)
+        elif event.source >= 0 or event.dest >= 0:
+            key = full_type_of(event.data)
+        else:
+            key = event.data[:SAMPLE_BYTES], event.label, event.route and event.route.channel
+        if key not in self._forms:
+            if len(self._forms) > _MAX_CACHED:
+                self._forms.clear()
+            self._forms[key] = self._work_out_form(event)
+        return self._forms[key]
+
+    def _work_out_form(self, event: Message | StateChange) -> Form:
+        if isinstance(event, StateChange):
+            return Form(f"state {event.name}", f"state {event.name}", Selector(state=event.name))
+        if event.source >= 0 or event.dest >= 0:
+            name = full_type_of(event.data)
+            plain, _, subtype = name.partition(" ")
+            return Form(name, name, Selector(type=plain, subtype=subtype or None))
+        words, size = words_of(body_of(event.data))
+        kind, content = self._kind_of(event, words)
+        channel = event.route.channel if event.route else None
+        wording = f"/{crc32(b' '.join(sorted(set(words)))):08x}" if words else ""
+        return Form(f"{kind}/{size}{wording}", f"peer {kind}", replace(content, channel=channel))
+
+    def _kind_of(self, message: Message, words: list[bytes]) -> tuple[str, Selector]:
+        """By what its framing says of it, or else by its tag, or else by its first telling word."""
+        if message.label:
+            return message.label.replace("/", "."), Selector(contains=message.label)
+        body, offset = body_of(message.data), self.profile.tag_offset
+        if offset is not None and offset < len(body):
+            tag = body[offset : offset + 1].hex()
+            return f"0x{tag}", Selector(hex=tag, offset=offset + message.data.index(body))
+        word = next((each for each in words if each not in self.profile.common_words), None)
+        if word is None:
+            return (message.route.channel if message.route else "message"), Selector()
+        # In quotes, "vote" does not name "voted" as well.
+        quoted = b'"' + word + b'"'
+        return word.decode(), Selector(contains=(quoted if quoted in body else word).decode())
+
+    def is_like_chatter(self, kind: str) -> bool:
+        """Whether the fingerprints of this kind fit some chatter too."""
+        return kind.removeprefix("peer ") in self._periodic_kinds
+
+    def fingerprint_of(self, event: Message | StateChange) -> Selector:
+        content = self.form_of(event).content
+        if isinstance(event, StateChange):
+            return replace(content, replica=event.replica)
+        return with_ends(content, event.source, event.dest)
+
+
+def with_ends(content: Selector, source: Node, dest: Node) -> Selector:
+    if dest >= 0:
+        return replace(content, switch=dest, direction="to-switch", replica=~source)
+    if source >= 0:
+        return replace(content, switch=source, direction="to-controller", replica=~dest)
+    return replace(content, sender=~source, receiver=~dest)
+
+
+class ChatterFilter:
+    """Is shown the events of one run in their order, and says which are chatter.
+
+    Work often looks just like chatter: the ack of an update like that of a heartbeat, a handshake's
+    question like a poll, a host's frame like a probe. So whatever its form, a message is work if
+
+    - it is the usual sequel of the last work between the same two nodes; or
+    - a switch sent it because of an input, or of work; or
+    - it passes on a frame that was work.
+    """
+
+    def __init__(
+        self, records: Sequence[Record], profile: ControllerProfile, quiet_s: float
+    ) -> None:
+        self._records = records
+        self._profile = profile
+        self._quiet_us = 1e6 * quiet_s
+        self._due: dict[tuple[Node, Node], tuple[str, float]] = {}  # a kind, and until when
+        self._work: set[int] = set()
+
+    def is_chatter(self, position: int, form: Form) -> bool:
+        event = self._records[position]
+        is_chatter = form.name in self._profile.periodic
+        if not isinstance(event, Message):
+            return is_chatter
+        way, back = (event.source, event.dest), (event.dest, event.source)
+        if event.source >= 0:
+            is_prompted = isinstance(self._records[event.cause], Input | Connection)
+            is_chatter &= not (is_prompted or event.cause in self._work)
+        elif self._due.get(way, ("",))[0] == form.kind:
+            is_chatter &= event.time_us > self._due.pop(way)[1]
+        if is_chatter:
+            return True
+        self._work.add(position)
+        until_us = event.time_us + self._quiet_us
+        if form.content.type == "PACKET_IN":
+            self._due[back] = form.kind.replace("PACKET_IN", "PACKET_OUT"), until_us
+        elif sequel := self._profile.sequels.get(form.kind):
+            self._due[back if sequel.is_reply else way] = sequel.kind, until_us
+        return False

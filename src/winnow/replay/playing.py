@@ -1,0 +1,112 @@
+"""One replay in progress: plays its plan, and judges the outcome."""
+
+from msgspec.structs import replace
+
+from winnow.replay.attempt import MAX_LISTED_EDGES, Attempt, Tally
+from winnow.replay.departures import explain_miss
+from winnow.replay.learn.leadership import is_unsettling
+from winnow.replay.plan import Plan
+from winnow.replay.roles import Roles
+from winnow.testbed.gate.gate import Gate
+from winnow.testbed.gate.player import Cue, Player
+from winnow.testbed.run import Run
+from winnow.testbed.settling import is_violated
+from winnow.testbed.strain import Strain
+from winnow.trace.lines import SETTLE, Line
+from winnow.trace.sameness import same_violation
+
+
+class ReplayPlayer(Player):
+    def __init__(self, run: Run, gate: Gate, roles: Roles, plan: Plan) -> None:
+        super().__init__(run, gate, roles)
+        self._roles = roles
+        self._plan = plan
+        self.keeps_records = False  # in memory, for a history
+        self.casts: dict[int, tuple[int, ...]] = {}  # as each input went in
+        self.last_input_s = 0.0
+        self._began_to_wait_s = 0.0
+        self._disturbed_s: float | None = None
+        self._last_master: int | None = None
+        self._drift = ""
+
+    def play_plan(self) -> None:
+        run = self._run
+        run.sought = self._plan.violation
+        run.start()
+        self.last_input_s = run.startup_s
+        self._last_master = self._testbed.network.leading_replica()
+        if self._plan.home_master is not None:
+            self._roles.fix(self._plan.home_master)
+        if not run.is_over:
+            self.play(self._plan.cues)
+
+    def _wait_for(self, cue: Cue) -> None:
+        self._began_to_wait_s = self._testbed.now_s
+        super()._wait_for(cue)
+
+    def _pass_time(self, cue: Cue, longest_s: float) -> None:
+        """The last wait is for a timer to bring the violation, so it ends when that has come."""
+        super()._pass_time(cue, longest_s)
+        if cue.is_last and not self._run.is_over and is_violated(self._testbed):
+            self._run.settle(self._with_its_wait(SETTLE))
+            self._began_to_wait_s = self._testbed.now_s
+
+    def _with_its_wait(self, settle: Line) -> Line:
+        return replace(settle, wait_s=round(self._testbed.now_s - self._began_to_wait_s, 3))
+
+    def _put_in(self, cue: Cue) -> None:
+        self._watch_master(cue.line)
+        super()._put_in(cue)
+        if cue.number is not None:
+            self.last_input_s = self._testbed.now_s
+            self.casts[cue.number] = self._roles.cast
+
+    def _settle(self, cue: Cue, line: Line) -> None:
+        super()._settle(cue, self._with_its_wait(line) if cue.is_last else line)
+
+    def _write_out(self) -> None:
+        if not self.keeps_records:
+            super()._write_out()
+
+    def _watch_master(self, line: Line) -> None:
+        """An election that no input provoked makes a miss prove nothing."""
+        testbed = self._testbed
+        master, is_calm = testbed.network.leading_replica(), self._disturbed_s is None
+        if is_calm and master != self._last_master and self._plan.has_steady_master:
+            self._drift = self._drift or f"the master changed at {testbed.now_s:.1f} s, unprovoked"
+        self._last_master = master
+        if is_unsettling(line.do):
+            self._disturbed_s = testbed.now_s
+        elif self._disturbed_s and testbed.now_s - self._disturbed_s > testbed.target.check.grace_s:
+            self._disturbed_s = None if testbed.is_whole() else self._disturbed_s
+
+    def judge(self, attempt: Attempt, strain: Strain) -> Attempt:
+        recorded, seen, gate = self._plan.violation, self._run.violation, self._gate
+        attempt = replace(attempt, violation=seen, tally=Tally(gate.matched, len(gate.lapsed)))
+        is_unprovoked = seen is not None and seen.after_input is None
+        if doubt := strain.doubt(was_odd=bool(self._drift) or is_unprovoked):
+            return replace(attempt, violation=None, reason=doubt)
+        if recorded and seen and same_violation(recorded, seen):
+            return self._as_a_hit(attempt)
+        doubt = strain.shortage or self._drift
+        if is_unprovoked:
+            doubt = "an invariant was violated before any input"
+        if doubt:
+            return replace(attempt, reason=doubt)
+        return replace(attempt, outcome="missed", reason=explain_miss(self._plan, gate, seen))
+
+    def _as_a_hit(self, attempt: Attempt) -> Attempt:
+        seen_s = self._run.violation_seen_s or self._testbed.now_s
+        late_s = round(max(seen_s - self.last_input_s, 0.0), 3)
+        attempt = replace(attempt, outcome="reproduced", late_s=late_s)
+        listed = [each for each in self._plan.edges if each.edge.rule != "gap"]
+        if len(listed) > MAX_LISTED_EDGES:
+            return attempt
+        binding = self._gate.binding
+        return replace(
+            attempt,
+            edges=tuple(each.edge for each in listed),
+            binding=tuple(
+                at for at, each in enumerate(listed) if (each.cue, each.place) in binding
+            ),
+        )

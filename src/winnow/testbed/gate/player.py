@@ -1,0 +1,100 @@
+"""Plays a scenario on a run: puts each line in when the gate lets it go."""
+
+from collections.abc import Iterable, Iterator
+from typing import Protocol
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from winnow.testbed.gate.gate import Gate
+from winnow.testbed.run import Run
+from winnow.trace.lines import Line, ReplicaName
+from winnow.trace.words import describe_selector
+
+
+class Cue(Struct, frozen=True, omit_defaults=True):
+    """A line, with what a player must know besides."""
+
+    line: Line
+    number: int | None = None  # of an input
+    is_last: bool = False  # the settle that ends the run
+    # Only a replay has these two.
+    master: int | None = None  # the replica that was master at this point of the recording
+    is_armed: bool = True  # False for a drop or a hold that caught nothing then
+
+
+class Cast(Protocol):
+    """Says which live replica each name in the lines stands for."""
+
+    def number_of(self, name: ReplicaName) -> int: ...
+
+    def look_around(self, cue: Cue) -> None:
+        """The cue is next."""
+
+    def take(self, cue: Cue) -> Line:
+        """The cue goes in now, as this line, whose replicas are numbers."""
+
+
+class Player:
+    def __init__(self, run: Run, gate: Gate, cast: Cast) -> None:
+        self._run = run
+        self._testbed = run.testbed
+        self._gate = gate
+        self._cast = cast
+        self._burst_began_at = 0
+
+    def play(self, cues: Iterable[Cue]) -> None:
+        """Takes each burst only when the one before is done, and stops at the first violation."""
+        for burst in _bursts_of(cues):
+            self._gate.load((cue.line for cue in burst), self._testbed.poller.tick())
+            for cue in burst:
+                self._cast.look_around(cue)
+                self._wait_for(cue)
+                if not self._run.is_over:
+                    self._put_in(cue)
+                if self._run.is_over:
+                    return
+
+    def _wait_for(self, cue: Cue) -> None:
+        testbed, gate = self._testbed, self._gate
+        while not (self._run.is_over or gate.is_due(testbed.moment)):
+            self._pass_time(cue, gate.wake_at_s - testbed.now_s)
+        # What the gate has just freed comes before the line.
+        if gate.orders.outcomes:
+            testbed.tend()
+
+    def _pass_time(self, cue: Cue, longest_s: float) -> None:
+        self._testbed.turn(longest_s)
+
+    def _put_in(self, cue: Cue) -> None:
+        line = self._cast.take(cue)
+        # The record must say whom the line waited for, and "master" may be another by now.
+        line = replace(line, after=self._gate.after)
+        if line.after and line.within_s is None and not self._gate.was_triggered:
+            awaited = describe_selector(line.after)
+            self._testbed.recording.warn(f"a line waited in vain for {awaited}")
+        self._gate.put_in(cue.number, line, is_armed=cue.is_armed)
+        if cue.number is None:
+            self._settle(cue, line)
+        else:
+            self._run.apply(cue.number, line)
+        self._gate.went(self._testbed.poller.tick())
+
+    def _settle(self, cue: Cue, line: Line) -> None:
+        self._run.settle(line, is_last=cue.is_last)
+        self._write_out()
+
+    def _write_out(self) -> None:
+        """The burst that has just ended stays at hand, for the fuzzer to learn from."""
+        recording = self._testbed.recording
+        recording.write_before(self._burst_began_at)
+        self._burst_began_at = recording.next_position
+
+
+def _bursts_of(cues: Iterable[Cue]) -> Iterator[list[Cue]]:
+    burst: list[Cue] = []
+    for cue in cues:
+        burst.append(cue)
+        if cue.number is None:
+            yield burst
+            burst = []

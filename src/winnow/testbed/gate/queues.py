@@ -1,0 +1,90 @@
+"""Keeps each channel in order while some of its messages wait. No I/O."""
+
+from collections import deque
+from collections.abc import Callable, Hashable, Iterable
+from dataclasses import dataclass
+
+from winnow.testbed.gate.watching import Sent
+from winnow.testbed.policy import Channel, Orders
+from winnow.trace.events import Fate
+
+
+@dataclass(slots=True, eq=False)
+class _Waiting:
+    message: Sent
+    reasons: set[Hashable]  # empty if it only waits for those in front of it
+    is_doomed: bool = False
+
+
+class Queues:
+    """A message waits until all its reasons are lifted, and those behind it wait too."""
+
+    def __init__(self, on_delivery: Callable[[Sent], None]) -> None:
+        self.orders = Orders()
+        self._on_delivery = on_delivery
+        self._queues: dict[Channel, deque[_Waiting]] = {}
+        self._by_position: dict[int, _Waiting] = {}
+        self._by_reason: dict[Hashable, list[_Waiting]] = {}
+
+    def admit(self, message: Sent, reasons: Iterable[Hashable]) -> Fate:
+        """`reasons` is empty, and so false, for nearly every message."""
+        if not reasons and message.channel not in self._queues:
+            self._on_delivery(message)
+            if not self.orders.outcomes:
+                return Fate.DELIVERED
+            # Messages that were freed earlier have not gone yet, and must not be overtaken.
+            self.orders.outcomes.append((message.position, Fate.DELIVERED))
+            return Fate.HELD
+        waiting = self._by_position[message.position] = _Waiting(message, set())
+        self._queues.setdefault(message.channel, deque()).append(waiting)
+        for reason in reasons:
+            self.add_reason(message, reason)
+        return Fate.HELD
+
+    def add_reason(self, message: Sent, reason: Hashable) -> None:
+        """For a message that is still waiting."""
+        waiting = self._by_position[message.position]
+        waiting.reasons.add(reason)
+        self._by_reason.setdefault(reason, []).append(waiting)
+
+    def doom(self, message: Sent) -> None:
+        """For a message that is still waiting: it is lost when its turn comes."""
+        self._by_position[message.position].is_doomed = True
+
+    def waiting_but_for(self, kind: type) -> list[Sent]:
+        """The waiting messages, oldest first, less those kept back by a reason of this class."""
+        messages = []
+        for queue in self._queues.values():
+            for waiting in queue:
+                if any(isinstance(each, kind) for each in waiting.reasons):
+                    break
+                messages.append(waiting.message)
+        return sorted(messages, key=lambda each: each.position)
+
+    def lift(self, reasons: Iterable[Hashable]) -> None:
+        """What waited for these reasons alone goes on, in the order in which it was sent."""
+        freed: list[Sent] = []
+        for reason in reasons:
+            for waiting in self._by_reason.pop(reason, ()):
+                waiting.reasons.discard(reason)
+                freed += self._take_front(waiting.message.channel)
+        for message in sorted(freed, key=lambda each: each.position):
+            is_doomed = self._by_position.pop(message.position).is_doomed
+            self.orders.outcomes.append(
+                (message.position, Fate.LOST if is_doomed else Fate.DELIVERED)
+            )
+            if not is_doomed:
+                self._on_delivery(message)
+
+    def _take_front(self, channel: Channel) -> list[Sent]:
+        queue = self._queues.get(channel)
+        front = []
+        while queue and not queue[0].reasons:
+            front.append(queue.popleft().message)
+        if not queue:
+            self._queues.pop(channel, None)
+        return front
+
+    def closed(self, channel: Channel) -> None:
+        for waiting in self._queues.pop(channel, ()):
+            del self._by_position[waiting.message.position]

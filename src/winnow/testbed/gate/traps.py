@@ -1,0 +1,49 @@
+"""A scenario's drops and holds. Each catches the next message that its selector names. No I/O."""
+
+from dataclasses import dataclass
+
+from winnow.testbed.gate.watching import Sent
+from winnow.trace.lines import Selector
+from winnow.trace.selecting import contradict
+
+
+@dataclass(eq=False)
+class Trap:
+    number: int  # of its input
+    selector: Selector
+    is_drop: bool
+
+
+class Traps:
+    def __init__(self) -> None:
+        self.armed: list[Trap] = []
+        self._holding: list[Trap] = []
+        self.missed: list[int] = []  # the numbers of those that ended without a catch
+
+    def spring(self, message: Sent) -> Trap | None:
+        for trap in self.armed:
+            if message.fits(trap.selector):
+                self.catch(trap)
+                return trap
+        return None
+
+    def catch(self, trap: Trap) -> None:
+        self.armed.remove(trap)
+        if not trap.is_drop:
+            self._holding.append(trap)
+
+    def release(self, selector: Selector) -> list[Trap]:
+        """Ends the holds that do not contradict it, and gives those that had caught something."""
+
+        def is_ended(trap: Trap) -> bool:
+            return not (trap.is_drop or contradict(trap.selector, selector))
+
+        self.missed += [trap.number for trap in self.armed if is_ended(trap)]
+        self.armed = [trap for trap in self.armed if not is_ended(trap)]
+        ended = [trap for trap in self._holding if is_ended(trap)]
+        self._holding = [trap for trap in self._holding if not is_ended(trap)]
+        return ended
+
+    def disarm(self) -> None:
+        self.missed += [trap.number for trap in self.armed]
+        self.armed = []

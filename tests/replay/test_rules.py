@@ -1,0 +1,235 @@
+"""One claim for each rule that makes edges. Each fails if its rule is taken out."""
+
+import random
+from itertools import pairwise
+
+from msgspec.structs import replace
+
+from tests.replay.stage import (
+    ACK,
+    BACKUP,
+    MASTER,
+    OTHER,
+    TICK_S,
+    TO_SWITCH,
+    UPDATE,
+    Controller,
+    Send,
+    answers,
+    flow_mod,
+    link_down,
+    openflow,
+    plan_of,
+    played,
+    recording,
+    replayed,
+    trace_of,
+)
+from winnow.replay.attempt import Subsequence
+from winnow.trace.events import Fate, Input, Message, Settle
+from winnow.trace.lines import SETTLE, Line, Selector
+
+UPDATES = Selector(contains="update")
+
+
+def two_timers(reroute_s: float, update_s: float) -> Controller:
+    return answers(Send(reroute_s, MASTER, 1, flow_mod(1)), Send(update_s, MASTER, BACKUP, UPDATE))
+
+
+def test_aim_puts_an_input_in_on_the_very_event_that_it_was_aimed_at() -> None:
+    """It is aimed at a poll, which no other rule would wait for."""
+    poll = openflow("MULTIPART_REQUEST")
+    scenario = [link_down(1), link_down(2, after=Selector(type="MULTIPART_REQUEST"))]
+    trace = recording(scenario, answers(Send(0.005, MASTER, 3, poll)))
+    assert replayed(plan_of(trace), answers(Send(0.3, MASTER, 4, poll))).heard == [0, poll, 1]
+
+
+def test_after_makes_an_input_wait_for_what_had_happened() -> None:
+    trace = recording([link_down(1), link_down(2, wait_s=0.008)], two_timers(0.05, 0.005))
+    assert replayed(plan_of(trace), two_timers(0.05, 0.02)).heard == [0, UPDATE, 1, flow_mod(1)]
+
+
+def test_before_holds_what_had_not_happened_yet() -> None:
+    trace = recording([link_down(1), link_down(2, after=TO_SWITCH)], two_timers(0.005, 0.015))
+    assert replayed(plan_of(trace), two_timers(0.015, 0.005)).heard == [0, flow_mod(1), 1, UPDATE]
+
+
+def test_before_holds_the_second_wave_and_lets_the_first_through() -> None:
+    def controller(second_s: float) -> Controller:
+        updates = [Send(at_s, MASTER, BACKUP, UPDATE) for at_s in (0.002, second_s)]
+        return answers(*updates, Send(0.01, MASTER, 1, flow_mod(1)))
+
+    trace = recording([link_down(1), link_down(2, after=TO_SWITCH)], controller(0.02))
+    heard = replayed(plan_of(trace), controller(0.006)).heard
+    assert heard == [0, UPDATE, flow_mod(1), 1, UPDATE]
+
+
+def test_before_holds_what_was_due_though_the_recording_ended_without_it() -> None:
+    """The second input ends the handshake, so its next step is nowhere in that burst."""
+    greeting, question = openflow("FEATURES_REQUEST"), openflow("GET_CONFIG_REQUEST")
+
+    def controller(question_s: float | None) -> Controller:
+        def react(line: Line, rng: random.Random) -> list[Send]:
+            delay_s = question_s if line.a == 1 else 0.003
+            sequel = (Send(delay_s, MASTER, line.a or 0, question),) if delay_s else ()
+            handshake = [Send(0.002, MASTER, line.a or 0, greeting, sequel)]
+            return {1: [*handshake, Send(0.008, MASTER, BACKUP, UPDATE)], 2: []}.get(
+                line.a or 0, handshake
+            )
+
+        return react
+
+    scenario = [
+        link_down(3),
+        SETTLE,
+        link_down(4),
+        SETTLE,
+        link_down(1),
+        link_down(2, after=UPDATES),
+    ]
+    trace = recording(scenario, controller(None))
+    heard = replayed(plan_of(trace, [2, 3]), controller(0.002)).heard
+    assert heard == [2, greeting, UPDATE, 3, question]
+
+
+def test_an_aimed_input_is_not_made_late_by_a_write_that_depends_on_the_path() -> None:
+    trace = recording([link_down(1), link_down(2, after=UPDATES)], two_timers(0.002, 0.005))
+    stage = replayed(plan_of(trace), answers(Send(0.005, MASTER, BACKUP, UPDATE)))
+    assert stage.input_s(1) < 0.005 + 4 * TICK_S
+
+
+def test_races_at_a_replica_go_as_they_went() -> None:
+    def controller(update_s: float, answer_s: float) -> Controller:
+        request = Send(answer_s, MASTER, 1, openflow("BARRIER_REQUEST"))
+        return answers(Send(update_s, BACKUP, MASTER, UPDATE), request)
+
+    for recorded_s in ((0.004, 0.012), (0.012, 0.004)):
+        heard = played([link_down(1)], controller(*recorded_s)).heard
+        plan = plan_of(recording([link_down(1)], controller(*recorded_s)))
+        assert replayed(plan, controller(*reversed(recorded_s))).heard == heard
+
+
+def test_the_last_writer_to_a_switch_is_last_again() -> None:
+    def controller(*writers: int) -> Controller:
+        return answers(
+            *(Send(0.0015 * at**2, each, 3, flow_mod(-each)) for at, each in enumerate(writers, 1))
+        )
+
+    scenario = [link_down(1), SETTLE, link_down(2, wait_s=0.2)]
+    trace = recording(scenario, controller(BACKUP, OTHER, MASTER, BACKUP))
+    assert replayed(plan_of(trace, [0]), controller(BACKUP, MASTER, OTHER)).heard[-1] == flow_mod(
+        -BACKUP
+    )
+
+
+def test_the_reports_of_one_frame_are_read_as_they_were_answered() -> None:
+    def controller(line: Line, rng: random.Random) -> list[Send]:
+        reports = [Send(0, switch, MASTER, openflow("PACKET_IN")) for switch in (1, 2, 3)]
+        return reports + [Send(0.002, MASTER, switch, flow_mod(1)) for switch in (3, 1, 2)]
+
+    trace = recording([Line("host-send", host="h1", to="h2")], controller)
+    stage = replayed(plan_of(trace), controller)
+    assert [node for at in stage.delivered if (node := stage.message(at).source) >= 0] == [3, 1, 2]
+
+
+def test_wait_keeps_a_silence() -> None:
+    trace = recording([link_down(1), link_down(2, wait_s=0.07)], answers())
+    assert replayed(plan_of(trace), answers()).input_s(1) >= 0.07
+
+
+def test_wait_cuts_a_short_wait_down_to_the_time_that_the_controller_takes_to_read() -> None:
+    trace = recording([link_down(1), link_down(2, wait_s=0.009)], two_timers(0.05, 0.012))
+    stage = replayed(plan_of(trace), two_timers(0.05, 0.004))
+    assert stage.input_s(1) > 0
+    assert stage.input_at(1) < stage.sent_at(UPDATE)
+
+
+def test_wait_keeps_a_short_wait_that_a_person_wrote() -> None:
+    trace = trace_of(played([link_down(1), link_down(2, wait_s=0.007)], answers()), "record")
+    assert replayed(plan_of(trace), answers()).input_s(1) >= 0.007
+
+
+def test_a_long_wait_outlives_the_inputs_beside_it() -> None:
+    scenario = [link_down(1), SETTLE, link_down(2), replace(SETTLE, wait_s=1.0), link_down(3)]
+    stage = replayed(plan_of(recording(scenario, answers()), [0, 2]), answers())
+    assert stage.input_s(2) - stage.input_s(0) >= 1
+
+
+def test_pace_keeps_bursts_as_far_apart_as_they_were_unless_something_between_is_pruned() -> None:
+    scenario = [link_down(1), SETTLE, link_down(2), SETTLE, link_down(3)]
+    trace = recording(scenario, answers(Send(0.2, MASTER, BACKUP, UPDATE)))
+    assert replayed(plan_of(trace), answers()).input_s(1) > 0.2
+    assert replayed(plan_of(trace, [0, 2]), answers()).input_s(2) < 0.05
+
+
+def test_a_pruned_link_failure_costs_no_timeout() -> None:
+    trace = recording([link_down(1), link_down(2, after=UPDATES)], two_timers(0.002, 0.005))
+    assert not plan_of(trace, [1]).edges
+
+
+def test_a_settle_stays_between_two_kept_inputs_and_no_more_than_one() -> None:
+    scenario = [each for switch in range(1, 6) for each in (link_down(switch), SETTLE)]
+    stage = replayed(plan_of(recording(scenario, answers()), [0, 4]), answers())
+    steps = [type(each) for each in stage.records[:-1] if isinstance(each, Input | Settle)]
+    assert all(one is not other for one, other in pairwise(steps))
+
+
+def test_a_drop_finds_its_message_in_a_shuffled_batch_with_other_cookies() -> None:
+    def shuffling(line: Line, rng: random.Random) -> list[Send]:
+        matches = rng.sample(range(8), 8) if line.a else []
+        return [Send(0.005, MASTER, 1, flow_mod(each, rng.getrandbits(64))) for each in matches]
+
+    trace = recording([Line("drop", selector=TO_SWITCH), link_down(1)], shuffling)
+    (lost,) = [
+        each for each in trace.records if isinstance(each, Message) and each.fate is Fate.LOST
+    ]
+    for seed in range(1, 10):
+        stage = replayed(plan_of(trace), shuffling, seed)
+        matches = {stage.message(position).data[-1] for position in stage.delivered}
+        assert set(range(8)) - matches == {lost.data[-1]}
+
+
+def test_a_drop_that_caught_nothing_catches_nothing() -> None:
+    trace = recording([Line("drop", selector=TO_SWITCH), link_down(1)], answers())
+    assert flow_mod(1) in replayed(plan_of(trace), two_timers(0.002, 0.005)).heard
+
+
+def test_the_order_that_a_pruned_hold_made_is_pruned_with_it() -> None:
+    sends = [Send(at_s, MASTER, BACKUP, data) for at_s, data in ((0.002, ACK), (0.004, UPDATE))]
+    hold = Line("hold", selector=Selector(sender=0))
+    trace = recording([hold, link_down(1), link_down(2, wait_s=0.05)], answers(*sends))
+    assert replayed(plan_of(trace), answers(*sends)).heard == [0, 1, 2, ACK, UPDATE]
+    assert replayed(plan_of(trace, [1, 2]), answers(*sends)).heard == [1, ACK, UPDATE, 2]
+
+
+def test_an_input_waits_for_a_frame_that_the_controller_passes_on_hop_by_hop() -> None:
+    def passing_on(hops: int) -> Controller:
+        sends = [Send(hop * TICK_S, MASTER, hop % 4 + 2, flow_mod(1)) for hop in range(1, hops + 1)]
+        return answers(*sends)
+
+    trace = recording([link_down(1), link_down(2, wait_s=0.005)], passing_on(4))
+    stage = replayed(plan_of(trace), passing_on(8))
+    assert all(position < stage.input_at(1) for position in range(2, 10))
+
+
+def test_a_rewritten_input_keeps_its_number_and_its_edges() -> None:
+    trace = recording([link_down(1), link_down(2, after=UPDATES)], two_timers(0.015, 0.005))
+    reboot = Line("switch-down", switch=2)
+    stage = replayed(plan_of(trace, rewrites=((1, reboot),)), two_timers(0.002, 0.009))
+    assert stage.heard == [0, UPDATE, 1, flow_mod(1)]
+    assert [each.line.do for each in stage.records if isinstance(each, Input)][-1] == "switch-down"
+
+
+def test_all_that_changes_a_replay_is_in_its_identity() -> None:
+    edge = plan_of(recording([link_down(1), link_down(2, wait_s=0.07)], answers())).edges[0].edge
+    changes: dict[str, object] = {
+        "inputs": (0,),
+        "orderings": (),
+        "switches": (1, 2),
+        "added": (edge,),
+    }
+    changes |= {"gaps": ((1, 1.0),), "rewrites": ((1, link_down(3)),), "longest_ending_s": 1.0}
+    assert set(changes) == set(Subsequence.__struct_fields__)
+    plain = Subsequence((0, 1))
+    others = {replace(plain, **{name: value}).identity() for name, value in changes.items()}
+    assert len(others - {plain.identity()}) == len(changes)
