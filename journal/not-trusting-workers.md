@@ -12,6 +12,8 @@ worker that does no work is always free, so it got nearly every task.
 | another worker checks the finished result only | one task more. But by then the verdict is sealed and a result may never grow, so the job could only fail. Not built |
 | **another machine checks each log of a batch before it counts, and then the result** | six short tasks for each certificate, and a bad log costs one replay. Chosen |
 
+At 400 switches, the check of one log takes 22 to 71 ms where the replay took 1.0 s, not counting the fetch, or the new sandbox on a worker that was serving another job.
+
 No check can tell a well forged log from a true one, so one machine gets two of the five at most. Waiting some time for another machine and then
 giving up would hand the batch to the liar just when the others are busy. The rule therefore goes by a count of the machines, and has no time limit.
 
