@@ -13,7 +13,7 @@ from winnow.replay.playing import ReplayPlayer
 from winnow.replay.roles import Roles
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.run import Run
-from winnow.testbed.strain import Strain
+from winnow.testbed.settling.strain import Strain
 from winnow.trace.sameness import same_violation
 
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from winnow.fixes.comparable import comparable_build
-from winnow.testbed.workspace import Workspace
+from winnow.testbed.processes.workspace import Workspace
 from winnow.trace.declarations import DeclaredInput, DeclaredInvariant
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import Check, Fingerprints, Switches, Target, TargetFile

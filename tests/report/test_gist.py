@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from tests.report.examples import trace_of
 from winnow.report.gist import MOST_STEPS, Gist, gist_of
-from winnow.testbed.crash import crash_violation
+from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.events import NO_CAUSE, Caught, Fate, Input, Message, Record, Settle, Trace
 from winnow.trace.lines import SETTLE, Line, Selector
 from winnow.trace.violation import Violation, Witness

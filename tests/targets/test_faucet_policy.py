@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from winnow.fabric.view import NetworkView
-from winnow.testbed.clock import find_libfaketime
+from winnow.testbed.processes.clock import find_libfaketime
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.lines import SETTLE, Line

@@ -11,7 +11,7 @@ from bench.farm.rig import local_farm, wait_until
 from tests.cli.test_commands import as_json, winnow
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.minimize.certificate import verify
-from winnow.testbed.clock import find_libfaketime
+from winnow.testbed.processes.clock import find_libfaketime
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.bundles import INSTALLS_VARIABLE

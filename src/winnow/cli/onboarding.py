@@ -66,7 +66,7 @@ def install(
 
     Use it on a worker that may not install by itself, or before going offline.
     """
-    from winnow.testbed.installs import installed_folder
+    from winnow.testbed.processes.installs import installed_folder
     from winnow.trace.bundles import unpacked_folder
     from winnow.trace.file import parse_cover, read_trace_bytes
 

@@ -240,7 +240,7 @@ def _ending_cleanly() -> Iterator[None]:
 
 def install_aloud(target: Target) -> None:
     """A run would do it too, but in silence."""
-    from winnow.testbed.installs import install, is_installed
+    from winnow.testbed.processes.installs import install, is_installed
 
     if not is_installed(target):
         note(f"Installing {target.name}. This is done once on each machine.")

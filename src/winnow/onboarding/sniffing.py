@@ -14,8 +14,8 @@ from itertools import product
 
 import msgspec
 
-from winnow.testbed.channels.framing import FRAMINGS
-from winnow.testbed.channels.pieces import FramingError
+from winnow.testbed.framing.pieces import FramingError
+from winnow.testbed.framing.splitters import FRAMINGS
 from winnow.trace.events import Message
 from winnow.trace.processes import ChannelSpec
 from winnow.trace.shapes import is_text

@@ -18,7 +18,7 @@ from winnow.testbed.errors import ControllerError
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run, new_header, open_run
-from winnow.testbed.strain import Usage
+from winnow.testbed.settling.strain import Usage
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.target import Target

@@ -10,8 +10,8 @@ from winnow.replay.roles import Roles
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.player import Cue, Player
 from winnow.testbed.run import Run
-from winnow.testbed.settling import is_violated
-from winnow.testbed.strain import Strain
+from winnow.testbed.settling.settle import is_violated
+from winnow.testbed.settling.strain import Strain
 from winnow.trace.lines import SETTLE, Line
 from winnow.trace.sameness import same_violation
 

@@ -21,7 +21,7 @@ from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.player import Cue
 from winnow.testbed.options import Options
 from winnow.testbed.run import Run
-from winnow.testbed.strain import Strain
+from winnow.testbed.settling.strain import Strain
 from winnow.trace.events import Trace
 from winnow.trace.target import Target
 

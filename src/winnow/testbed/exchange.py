@@ -1,11 +1,11 @@
 """Every message passes through here: it is recorded, and the policy says what becomes of it."""
 
 from winnow.fabric.network import Network
-from winnow.testbed.conditions import Conditions, InTransit
+from winnow.testbed.channels.conditions import Conditions, InTransit
+from winnow.testbed.channels.poller import Poller
 from winnow.testbed.policy import Channel, Policy
-from winnow.testbed.poller import Poller
-from winnow.testbed.quiet import Quiet
 from winnow.testbed.recording import Recording
+from winnow.testbed.settling.quiet import Quiet
 from winnow.trace.events import NO_CAUSE, Caught, Fate, Message, Node, Outcome, StateChange
 
 _DELIVERED, _HELD, _LOST = Fate.DELIVERED, Fate.HELD, Fate.LOST

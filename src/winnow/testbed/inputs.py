@@ -4,8 +4,8 @@ from pathlib import Path
 from typing import TypeVar
 
 from winnow.testbed.processes.machine import Machine
+from winnow.testbed.processes.workspace import empty_folder
 from winnow.testbed.testbed import Testbed
-from winnow.testbed.workspace import empty_folder
 from winnow.trace.lines import Line
 
 Member = TypeVar("Member")

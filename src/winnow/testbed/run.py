@@ -14,12 +14,12 @@ from msgspec.structs import replace
 from winnow.testbed import inputs
 from winnow.testbed.declared.inputs import DeclaredInputs
 from winnow.testbed.errors import FloodError, StartError
-from winnow.testbed.installs import install
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
+from winnow.testbed.processes.installs import install
 from winnow.testbed.recording import Recording
-from winnow.testbed.settling import LONGEST_IN_GRACES, Settled, is_judged, settle, start_up
-from winnow.testbed.strain import Strain, Usage
+from winnow.testbed.settling.settle import LONGEST_IN_GRACES, Settled, is_judged, settle, start_up
+from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Input, Settle, Summary

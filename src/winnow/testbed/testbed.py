@@ -9,26 +9,26 @@ from math import inf
 from winnow.fabric.invariants import Checker
 from winnow.fabric.network import Network
 from winnow.testbed.channels.addresses import Addresses, ProcessId
+from winnow.testbed.channels.control import ControlPort
+from winnow.testbed.channels.poller import OpenWire, Poller, Stalls, Wire
+from winnow.testbed.channels.ports import Ports
 from winnow.testbed.channels.proxy import Proxy
-from winnow.testbed.control import ControlPort
-from winnow.testbed.crash import crash_violation
 from winnow.testbed.declared.states import Groups, StateInvariant
 from winnow.testbed.errors import StartError
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Moment, Policy
-from winnow.testbed.poller import OpenWire, Poller, Stalls, Wire
-from winnow.testbed.ports import Ports
-from winnow.testbed.process import Process
 from winnow.testbed.processes import diverting
+from winnow.testbed.processes.crash import crash_violation
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member, Surroundings
+from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.supervisor import Supervisor
-from winnow.testbed.quiet import Quiet
+from winnow.testbed.processes.workspace import Workspace
 from winnow.testbed.recording import Recording
-from winnow.testbed.spinning import SpinWatch
+from winnow.testbed.settling.quiet import Quiet
+from winnow.testbed.settling.spinning import SpinWatch
 from winnow.testbed.switch_processes import make_network
-from winnow.testbed.workspace import Workspace
 from winnow.trace.declarations import DeclaredInvariant
 from winnow.trace.errors import BadInputError
 from winnow.trace.layout import Layout

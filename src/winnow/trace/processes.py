@@ -15,7 +15,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-# To add one, see testbed/channels/framing.py.
+# To add one, see testbed/framing/splitters.py.
 Framing = Literal["lines", "u32", "length", "json", "http1", "http2", "opaque"]
 # A gap in one of these would be read as garbage, and not as a lost message.
 _NEVER_LOSSY: tuple[Framing, ...] = ("http1", "http2", "opaque")

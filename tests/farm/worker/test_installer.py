@@ -9,7 +9,7 @@ from winnow.farm.store.memory import MemoryStorage
 from winnow.farm.worker.booth import ChildFailedError
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.sandbox import Sandbox
-from winnow.testbed.installs import installed_folder
+from winnow.testbed.processes.installs import installed_folder
 from winnow.trace.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.target import Target
 

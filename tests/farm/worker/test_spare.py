@@ -8,7 +8,7 @@ import pytest
 
 from winnow.farm.worker import chores, spare
 from winnow.farm.worker.sandbox import Sandbox
-from winnow.testbed.keeper import descendants
+from winnow.testbed.processes.keeper import descendants
 
 
 async def _prepared(folder: Path) -> tuple[spare.Spare, int]:

@@ -12,7 +12,7 @@ from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.booth import ChildFailedError
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.testbed.errors import StartError
-from winnow.testbed.installs import install, is_installed
+from winnow.testbed.processes.installs import install, is_installed
 from winnow.trace import bundles
 from winnow.trace.bundles import installs_folder
 from winnow.trace.target import Bundle, Target

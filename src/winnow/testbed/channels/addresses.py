@@ -8,7 +8,7 @@ are diverted (processes/diverting.py). Where the system forbids that, they are t
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from winnow.testbed.ports import LOOPBACK, Ports
+from winnow.testbed.channels.ports import LOOPBACK, Ports
 from winnow.testbed.processes import diverting
 from winnow.trace.layout import Layout
 from winnow.trace.placeholders import expand

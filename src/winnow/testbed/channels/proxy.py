@@ -10,12 +10,12 @@ from functools import cache, partial
 from itertools import count
 
 from winnow.testbed.channels.addresses import Addresses, Endpoint, ProcessId
+from winnow.testbed.channels.conditions import affects
 from winnow.testbed.channels.owners import far_inode, holds_socket
+from winnow.testbed.channels.poller import OpenWire, Poller, Wire
+from winnow.testbed.channels.ports import LOOPBACK
 from winnow.testbed.channels.relay import Relay
-from winnow.testbed.conditions import affects
 from winnow.testbed.exchange import Exchange
-from winnow.testbed.poller import OpenWire, Poller, Wire
-from winnow.testbed.ports import LOOPBACK
 from winnow.testbed.processes.machine import Machine
 from winnow.trace.layout import Layout
 from winnow.trace.lines import Line

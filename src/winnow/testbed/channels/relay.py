@@ -10,12 +10,12 @@ import socket
 from collections.abc import Callable, Collection
 
 from winnow.testbed.channels.addresses import Endpoint, ProcessId
-from winnow.testbed.channels.framing import FRAMINGS, split_opaque
-from winnow.testbed.channels.pieces import FramingError, Splitter
-from winnow.testbed.dialing import Dial
+from winnow.testbed.channels.dialing import Dial
+from winnow.testbed.channels.poller import OpenWire, Wire
 from winnow.testbed.exchange import Exchange
+from winnow.testbed.framing.pieces import FramingError, Splitter
+from winnow.testbed.framing.splitters import FRAMINGS, split_opaque
 from winnow.testbed.policy import Channel
-from winnow.testbed.poller import OpenWire, Wire
 from winnow.trace.events import Route
 from winnow.trace.processes import ChannelSpec
 

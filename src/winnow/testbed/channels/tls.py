@@ -12,9 +12,9 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
+from winnow.testbed.channels.poller import OpenWire, Poller, Wire
+from winnow.testbed.channels.ports import LOOPBACK
 from winnow.testbed.errors import StartError
-from winnow.testbed.poller import OpenWire, Poller, Wire
-from winnow.testbed.ports import LOOPBACK
 from winnow.trace.placeholders import expand
 from winnow.trace.processes import TlsKeys
 

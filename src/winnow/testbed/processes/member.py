@@ -8,11 +8,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from winnow.testbed.channels.addresses import ProcessId
-from winnow.testbed.clock import FastClock
-from winnow.testbed.log_files import LogFile
+from winnow.testbed.channels.poller import Poller
 from winnow.testbed.options import Options
-from winnow.testbed.poller import Poller
-from winnow.testbed.process import Process
+from winnow.testbed.processes.clock import FastClock
+from winnow.testbed.processes.log_files import LogFile
+from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
 from winnow.trace.placeholders import expand
 from winnow.trace.processes import ProcessSpec

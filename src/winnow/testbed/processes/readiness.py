@@ -4,8 +4,8 @@ import re
 import shlex
 from collections.abc import Callable, Mapping, Sequence
 
-from winnow.testbed.dialing import Dial
-from winnow.testbed.process import Process
+from winnow.testbed.channels.dialing import Dial
+from winnow.testbed.processes.process import Process
 from winnow.trace.processes import Readiness
 
 _DIAL_EVERY_S = 0.005

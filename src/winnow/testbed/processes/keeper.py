@@ -72,7 +72,7 @@ def _make_diverter() -> "Diverter | None":
     if not os.environ.get("WINNOW_ROUTES"):
         return None
     # By its path, since this Python sees no installed package.
-    sys.path.append(f"{__file__.rpartition('/')[0]}/processes")
+    sys.path.append(__file__.rpartition("/")[0])
     diverter: Diverter = __import__("diverting").Diverter(os.environ.pop("WINNOW_ROUTES"))
     return diverter
 

@@ -1,4 +1,4 @@
-from winnow.testbed.crash import crash_violation
+from winnow.testbed.processes.crash import crash_violation
 
 
 def place(*log: str) -> str:

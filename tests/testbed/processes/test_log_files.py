@@ -3,7 +3,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, all_of, run, toy
-from winnow.testbed.log_files import LogFile
+from winnow.testbed.processes.log_files import LogFile
 from winnow.trace.events import StateChange
 from winnow.trace.target import Target
 

@@ -11,9 +11,9 @@ from pathlib import Path
 import pytest
 
 from tests.testbed.toys import run, toy
-from winnow.testbed.ports import Ports
+from winnow.testbed.channels.ports import Ports
 
-_ROOT = Path(__file__).parents[2]
+_ROOT = Path(__file__).parents[3]
 _ENDLESS_RUN = """
 import sys
 from pathlib import Path

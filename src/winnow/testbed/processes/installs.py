@@ -17,8 +17,8 @@ from pathlib import Path
 
 import msgspec
 
-from winnow.testbed import keeper
 from winnow.testbed.errors import StartError
+from winnow.testbed.processes import keeper
 from winnow.trace import bundles
 from winnow.trace.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.placeholders import expand

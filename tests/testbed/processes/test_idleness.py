@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 
-from winnow.testbed.idleness import IdleProbe
+from winnow.testbed.processes.idleness import IdleProbe
 
 # A thread for each of 400 switches, a quick ticker, and one thread that spins when told to.
 CROWD = """

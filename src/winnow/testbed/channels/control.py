@@ -5,13 +5,13 @@ from socket import socket
 
 from winnow.fabric.network import Network
 from winnow.fabric.wire import VERSION
-from winnow.testbed.channels.framing import split_openflow
-from winnow.testbed.dialing import Dial
+from winnow.testbed.channels.dialing import Dial
+from winnow.testbed.channels.poller import OpenWire, Poller
 from winnow.testbed.exchange import Exchange
+from winnow.testbed.framing.splitters import split_openflow
 from winnow.testbed.policy import Channel
-from winnow.testbed.poller import OpenWire, Poller
-from winnow.testbed.quiet import Quiet
 from winnow.testbed.recording import Recording
+from winnow.testbed.settling.quiet import Quiet
 from winnow.trace.events import Connection
 
 _RETRY_S = 0.003

@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from winnow.testbed.installs import installed_folder
+from winnow.testbed.processes.installs import installed_folder
 from winnow.trace import bundles
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import INVARIANTS, RECORDED_FILES, Target

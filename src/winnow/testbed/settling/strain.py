@@ -9,8 +9,8 @@ import resource
 import time
 from dataclasses import dataclass
 
-from winnow.testbed.idleness import own_cpu_wait_s
-from winnow.testbed.poller import Stalls
+from winnow.testbed.channels.poller import Stalls
+from winnow.testbed.processes.idleness import own_cpu_wait_s
 
 # A run in which Winnow waited for a core this much longer than it used one proves no miss.
 _OVERLOADED_RATIO = 4.0

@@ -12,7 +12,7 @@ from collections import deque
 
 import h11
 
-from winnow.testbed.channels.pieces import FramingError, Piece, Split, Splitter
+from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter
 
 _CHUNK_END_BYTES = len(b"\r\n")
 _MAX_LABEL_CHARS = 120

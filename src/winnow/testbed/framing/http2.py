@@ -10,7 +10,7 @@ from hpack import Decoder, HPACKError
 from hyperframe.exceptions import HyperframeError
 from hyperframe.frame import ContinuationFrame, Frame, HeadersFrame, RstStreamFrame
 
-from winnow.testbed.channels.pieces import FramingError, Piece, Split, Splitter
+from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter
 
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 _HEAD_BYTES = 9

@@ -1,4 +1,4 @@
-"""What every framing has in common. framing.py explains it."""
+"""What every framing has in common. splitters.py explains it."""
 
 from collections.abc import Callable
 from typing import NamedTuple

@@ -17,7 +17,7 @@ import re
 from collections.abc import Callable
 from functools import partial
 
-from winnow.testbed.channels.pieces import FramingError, Piece, Split, Splitter
+from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter
 from winnow.trace.processes import ChannelSpec, Framing
 
 _OPENFLOW_HEADER_BYTES = 8
@@ -91,13 +91,13 @@ def _skip_space(text: str, start: int) -> int:
 
 def _http1(_: ChannelSpec) -> tuple[Splitter, Splitter]:
     # Imported here, since most runs have no use for the libraries, and every replay starts cold.
-    from winnow.testbed.channels.http1 import http1_splitters
+    from winnow.testbed.framing.http1 import http1_splitters
 
     return http1_splitters()
 
 
 def _http2(_: ChannelSpec) -> tuple[Splitter, Splitter]:
-    from winnow.testbed.channels.http2 import http2_splitters
+    from winnow.testbed.framing.http2 import http2_splitters
 
     return http2_splitters()
 

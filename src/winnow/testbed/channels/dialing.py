@@ -3,7 +3,7 @@
 import errno
 import socket
 
-from winnow.testbed.ports import LOOPBACK
+from winnow.testbed.channels.ports import LOOPBACK
 
 # Past this, the kernel would sit out a second before it tried again.
 _GIVE_UP_S = 0.02

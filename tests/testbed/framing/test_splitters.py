@@ -6,9 +6,9 @@ from hyperframe.frame import ContinuationFrame, DataFrame, HeadersFrame, PingFra
 from hypothesis import given
 from hypothesis import strategies as st
 
-from winnow.testbed.channels.framing import FRAMINGS
-from winnow.testbed.channels.http2 import PREFACE
-from winnow.testbed.channels.pieces import FramingError, Piece, Splitter
+from winnow.testbed.framing.http2 import PREFACE
+from winnow.testbed.framing.pieces import FramingError, Piece, Splitter
+from winnow.testbed.framing.splitters import FRAMINGS
 from winnow.trace.processes import ChannelSpec
 
 Talk = tuple[ChannelSpec, list[Piece], list[Piece]]  # what the caller sends, and the replies

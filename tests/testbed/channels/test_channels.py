@@ -29,7 +29,7 @@ def counting(channel: ChannelSpec, **env: str) -> Target:
         StatePattern("gap", "gap from"),
         StatePattern("peers", "peers are (?P<peers>.*)"),
     )
-    program = TargetFile("counter.py", Path(__file__).with_name("counter.py").read_bytes())
+    program = TargetFile("counter.py", (Path(__file__).parents[1] / "counter.py").read_bytes())
     return replace(target, processes=(counter,), states=states, files=(*target.files, program))
 
 

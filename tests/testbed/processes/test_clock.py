@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, flow_mods, run, toy
-from winnow.testbed.clock import FastClock, find_libfaketime
+from winnow.testbed.processes.clock import FastClock, find_libfaketime
 
 pytestmark = pytest.mark.skipif(not find_libfaketime(), reason="faketime is not installed")
 

@@ -8,9 +8,9 @@ import pytest
 
 from tests.testbed.toys import RING, toy
 from winnow.cli.summary import doubt_lines
-from winnow.testbed.poller import Stalls
+from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.recorder import record
-from winnow.testbed.strain import Strain, Usage
+from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.file import read_trace
 from winnow.trace.lines import Line
 

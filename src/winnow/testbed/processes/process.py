@@ -10,9 +10,9 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from winnow.testbed import keeper
-from winnow.testbed.idleness import IdleProbe
-from winnow.testbed.poller import Poller
+from winnow.testbed.channels.poller import Poller
+from winnow.testbed.processes import keeper
+from winnow.testbed.processes.idleness import IdleProbe
 
 _TAIL_LINES = 40
 _MAX_LINE_BYTES = 4096

@@ -52,7 +52,7 @@ state = [{ name = "history", pattern = "history (?P<history>.*)" }]
 
 
 def target_of(folder: Path, *tables: str, replicas: int = 1) -> Target:
-    shutil.copy(Path(__file__).with_name("toy.py"), folder)
+    shutil.copy((Path(__file__).parents[1] / "toy.py"), folder)
     (folder / "target.toml").write_text("\n".join((f"replicas = {replicas}", TOY, *tables)))
     return load_target(folder)
 

@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from winnow.testbed.poller import Poller, Wire
+from winnow.testbed.channels.poller import Poller, Wire
 
 
 class Bench:

@@ -17,7 +17,7 @@ from math import inf
 from winnow.fabric.wiring import Place
 from winnow.testbed.declared.commands import check_commands
 from winnow.testbed.errors import StartError
-from winnow.testbed.idleness import cpu_waits_s
+from winnow.testbed.processes.idleness import cpu_waits_s
 from winnow.testbed.testbed import Testbed
 from winnow.trace.violation import Violation
 

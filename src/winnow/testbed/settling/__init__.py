@@ -1,0 +1,1 @@
+"""When the controller has finished, and whether a verdict can be trusted. Start at settle.py."""
