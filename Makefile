@@ -3,37 +3,57 @@ BIN := .venv/bin
 # A test may run three controller replicas beside Winnow, so each gets four cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: chaos install lint test lock demo
+.PHONY: chaos demo dev dist install lint lock quick test
 
+# The command, and only what it needs to run.
 install: .venv/installed
 
-.venv/installed: requirements.txt pyproject.toml
+.venv/installed: requirements.txt pyproject.toml $(wildcard targets/kestrel/*.* targets/kestrel/*/*.py)
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --quiet --require-hashes --no-deps -r requirements.txt
 	$(BIN)/pip install --quiet --no-deps --no-build-isolation --editable .
 	$(BIN)/python -m compileall -q src
 	touch $@
 
-lint: install
+# The tools for changing Winnow as well.
+dev: .venv/dev-installed
+
+.venv/dev-installed: requirements-dev.txt | .venv/installed
+	$(BIN)/pip install --quiet --quiet --require-hashes --no-deps -r requirements-dev.txt
+	touch $@
+
+# A wheel, and the versions and hashes of all that it needs.
+dist: install
+	rm -rf dist build
+	$(BIN)/pip wheel --quiet --no-deps --no-build-isolation --wheel-dir dist .
+	cp requirements.txt dist/
+
+lint: dev
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+# The tests that start no controller and no farm: under a minute, on two cores too.
+quick: dev
+	$(BIN)/pytest --quiet --numprocesses 2 tests/trace tests/farm/coordinator tests/farm/triage \
+		tests/chaos/test_checks.py tests/chaos/test_edits.py
 
 test: lint
 	$(BIN)/pytest --numprocesses $(TEST_JOBS) $(PYTEST_FLAGS)
 
 # The main job from start to finish, on a farm on this machine, in under three minutes.
 demo: install
-	scripts/demo.sh
+	$(BIN)/winnow demo --output out/demo
 
 # Breaks a farm under load, and checks every promise. Run it as root to get every fault.
 SEED ?= 1
 MINUTES ?= 20
-chaos: install
+chaos: dev
 	$(BIN)/python -m chaos --seed $(SEED) --minutes $(MINUTES)
 
 # After a change to the dependencies in pyproject.toml. Needs uv.
+LOCK := uv pip compile --quiet --generate-hashes --no-header --no-annotate --python-version 3.11
 lock:
-	uv pip compile --quiet --extra dev --generate-hashes --no-header --no-annotate \
-		--python-version 3.11 pyproject.toml -o requirements.txt
+	$(LOCK) --extra dev pyproject.toml -o requirements-dev.txt
+	$(LOCK) --extra checkout --constraint requirements-dev.txt pyproject.toml -o requirements.txt

@@ -83,6 +83,10 @@ name. Passing blobs through a store costs one more hop, which the table shows to
   just ends short, and the first chunk of the next one is read before its status is sent.
 - With two frozen stores, the first version asked one more store after each second of silence, and
   sometimes chose the other frozen one: 3.1 s for the slowest put. It now asks two more at once.
+- Under load, `winnow stores --wait` did not return within 200 s, so a rolling restart hung. Repair compared 256 lists with five
+  calls each, and then rested for twenty times the CPU that the whole process had used meanwhile. So its state was always old, and
+  often from the middle of a pass, where a put in flight looks like a lost copy. It now compares 16 lists, counts only that work, and
+  says what it lacks once it has seen them all. The test of a rolling upgrade found this.
 - A first draft said "not found" when all five stores had said no, in the order of preference. Repair can
   move a copy from a store that is still to be asked to one that has been. That was found by reading, not
   by a run. A second search, from the back, closes it.

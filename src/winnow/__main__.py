@@ -1,4 +1,4 @@
-"""`python -m winnow` is the `winnow` command."""
+"""`python -m winnow`, where the command is not on the path."""
 
 from winnow.cli.main import main
 

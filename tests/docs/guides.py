@@ -80,7 +80,10 @@ def mistakes_in(shell_text: str) -> Iterator[str]:
         if name not in commands:
             yield f"winnow {name}"
             continue
-        known = {flag for each in commands[name].params for flag in each.opts + each.secondary_opts}
+        command = commands[name]
+        if words and words[0] in getattr(command, "commands", {}):
+            command = command.commands[words.pop(0)]
+        known = {flag for each in command.params for flag in each.opts + each.secondary_opts}
         own = takewhile(lambda word: word != "--", words)
         flags = (word.partition("=")[0] for word in own if word.startswith("-"))
         yield from (f"winnow {name} {flag}" for flag in flags if flag not in {*known, "--help"})

@@ -13,9 +13,12 @@ from typing import Annotated, Any, NoReturn
 import typer
 from typer.core import TyperGroup
 
+from winnow import __version__
 from winnow.cli import (
+    admin,
     backup,
     bugs,
+    demo,
     export,
     fixes,
     jobs,
@@ -96,9 +99,7 @@ app = typer.Typer(
 
 def _print_version(wanted: bool) -> None:
     if wanted:
-        from importlib.metadata import version
-
-        print(f"winnow {version('winnow-farm')}")
+        print(f"winnow {__version__}")
         raise typer.Exit
 
 
@@ -116,6 +117,7 @@ def _winnow(
     """
 
 
+app.add_typer(demo.app)
 app.add_typer(onboarding.app)
 app.add_typer(runs.app)
 app.add_typer(replay.app)
@@ -130,6 +132,7 @@ app.add_typer(night.app)
 app.add_typer(bugs.app)
 app.add_typer(operate.app)
 app.add_typer(backup.app)
+app.add_typer(admin.app)
 app.add_typer(nodes.app)
 
 

@@ -33,17 +33,25 @@ def coordinator(
     run_node(serve, config, name, folder)
 
 
-@app.command(epilog=example("winnow worker --config worker.json --dir /var/lib/winnow/worker-0"))
+@app.command(epilog=example("winnow worker --each-core --config worker.json --dir /var/lib/winnow"))
 def worker(
     config: ConfigOption,
     folder: FolderOption,
     name: Annotated[str | None, typer.Option(help="By default, the machine's name.")] = None,
+    each_core: Annotated[
+        bool,
+        typer.Option("--each-core", help="Run one on each core, as NAME-0, NAME-1 and so on."),
+    ] = False,
 ) -> None:
-    """Run one worker, until it is stopped. It does one replay at a time; run one for each core.
+    """Run one worker, until it is stopped. It does one replay at a time.
 
     A worker runs the code of whoever submits a trace or a campaign.
     """
     from winnow.farm.service import run_node
-    from winnow.farm.worker.__main__ import serve
+
+    if each_core:
+        from winnow.farm.worker.each_core import serve
+    else:
+        from winnow.farm.worker.__main__ import serve
 
     run_node(serve, config, name or socket.gethostname(), folder)

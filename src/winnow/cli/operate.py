@@ -135,17 +135,38 @@ def configure(
         str | None,
         typer.Option(metavar="HOSTS", help="Add stores to the farm that is in DIR."),
     ] = None,
+    rotate_secrets: Annotated[
+        bool,
+        typer.Option(
+            "--rotate-secrets", help="Give the farm in DIR new passwords, and a new authority."
+        ),
+    ] = False,
+    certificate: Annotated[
+        Path | None,
+        typer.Option(metavar="PEM", help="Your own key and chain, for the coordinators."),
+    ] = None,
+    store_certificate: Annotated[
+        Path | None,
+        typer.Option(metavar="PEM", help="Likewise for the stores. It needs --authority."),
+    ] = None,
+    authority: Annotated[
+        Path | None, typer.Option(metavar="PEM", help="Whoever signed --store-certificate.")
+    ] = None,
     bucket: BucketUrl = None,
     bucket_endpoint: BucketEndpoint = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Make the configuration of a farm on many machines: a file for each role, with new secrets."""
+    from winnow.farm.operate import certificates
     from winnow.farm.operate import configure as files
 
-    if add_stores is not None:
-        farm = files.with_more_stores(files.load_farm(out), _hosts(add_stores))
-    elif (out / files.STORE_FILE).exists():
-        raise BadInputError(f"{out} holds a farm's secrets already: choose another folder")
+    is_new = not (out / files.STORE_FILE).exists()
+    if add_stores is not None or rotate_secrets or not is_new:
+        if not (add_stores or rotate_secrets or certificate or store_certificate):
+            raise BadInputError(f"{out} holds a farm's secrets already: choose another folder")
+        farm = files.load_farm(out)
+        farm = files.with_more_stores(farm, _hosts(add_stores)) if add_stores else farm
+        farm = files.with_new_secrets(farm) if rotate_secrets else farm
     else:
         farm = files.new_farm(
             _hosts(stores),
@@ -157,6 +178,14 @@ def configure(
         )
         if bucket is not None:
             farm = files.with_bucket(farm, _bucket(bucket, bucket_endpoint))
+    if (store_certificate is None) != (authority is None):
+        raise BadInputError("--store-certificate and --authority go together")
+    if store_certificate is not None and authority is not None:
+        identity = certificates.read_identity(store_certificate)
+        farm = files.with_stores_certificate(farm, identity, certificates.read_pem(authority))
+    if certificate is not None:
+        farm = files.with_coordinators_certificate(farm, certificates.read_identity(certificate))
+    files.check_certificates(farm)
     try:
         files.save_farm(farm, out)
     except OSError as error:
@@ -168,11 +197,15 @@ def configure(
         f"  on {host}: winnow {role} --config {role}.json --name {name} --dir DIR"
         for role, name, host in places
     ]
-    if add_stores is None:
+    if rotate_secrets:
+        lines = [f"Stop every node, give it its new file from {out}, and start them all again."]
+    elif not is_new and add_stores is None:
+        lines = [f"Restart every node, in turn, with its new file from {out}."]
+    elif add_stores is None:
         lines = [
             f"Copy each role's file from {out} to its machines, and run:",
             *commands,
-            "  on each worker: winnow worker --config worker.json --dir DIR",
+            "  on each worker: winnow worker --each-core --config worker.json --dir DIR",
             f"Clients need WINNOW_URL={url}, and a WINNOW_TOKEN from {files.COORDINATOR_FILE}.",
         ]
     else:

@@ -92,7 +92,7 @@ def record(
     topology = load_topology(topology_spec)
     states = [state.name for state in target.states]
     lines = load_scenario(scenario, topology, target.replicas, states, target)
-    with _ending_cleanly():
+    with interrupted_by_sigterm():
         install_aloud(target)
     summary = recorder.record(target, topology, lines, out, Options(switch_processes))
     _finish_run(summary, out, as_json)
@@ -229,7 +229,7 @@ def load_target_with(path: Path, settings: list[str] | None, build: str | None =
 
 
 @contextmanager
-def _ending_cleanly() -> Iterator[None]:
+def interrupted_by_sigterm() -> Iterator[None]:
     """Takes SIGTERM, as from `timeout`, like Ctrl-C, so that no half-written trace is left."""
     earlier = signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:

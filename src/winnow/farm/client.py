@@ -25,12 +25,19 @@ from winnow.farm.api.shapes import (
     FarmView,
     FileName,
     JobPage,
+    Named,
+    NewToken,
     NightReport,
     NightRequest,
     Problem,
+    TokenInfo,
+    TokenListing,
+    WorkerListing,
 )
+from winnow.farm.config import Right
 from winnow.farm.history import History
 from winnow.farm.jobs import Job, Receipt
+from winnow.farm.roster import WorkerState
 from winnow.farm.triage.records import (
     Bug,
     BugDetail,
@@ -152,6 +159,21 @@ class Client:
         self.send_bundle(target.bundle)
         query, body = {"key": key or uuid.uuid4().hex, "use": use}, msgspec.json.encode(target)
         return _decode(self._request("POST", "/v1/builds", query, body), StoredBuild)
+
+    def make_token(self, name: str, right: Right, secret: str) -> None:
+        self._request("POST", "/v1/tokens", body=msgspec.json.encode(NewToken(name, right, secret)))
+
+    def revoke_token(self, name: str) -> None:
+        self._request("POST", "/v1/tokens/revoke", body=msgspec.json.encode(Named(name)))
+
+    def tokens(self) -> list[TokenInfo]:
+        return _decode(self._request("GET", "/v1/tokens"), TokenListing).tokens
+
+    def workers(self) -> list[WorkerState]:
+        return _decode(self._request("GET", "/v1/workers"), WorkerListing).workers
+
+    def forget_missing_workers(self) -> list[WorkerState]:
+        return _decode(self._request("POST", "/v1/workers/forget-missing"), WorkerListing).workers
 
     def send_bundle(self, bundle: Bundle | None) -> None:
         """Unless the farm has it."""

@@ -10,7 +10,7 @@ from fastapi.exceptions import RequestValidationError
 from fastapi.openapi.utils import get_openapi
 from starlette.exceptions import HTTPException
 
-from winnow.farm.api import bugs, builds, bundles, ingest, metrics, nights, reading
+from winnow.farm.api import admin, bugs, builds, bundles, ingest, metrics, nights, reading
 from winnow.farm.api.common import (
     DESCRIBED,
     STATUS_OF,
@@ -18,7 +18,6 @@ from winnow.farm.api.common import (
     Context,
     Farm,
     answer,
-    digest_of,
     gives,
 )
 from winnow.farm.api.shapes import Problem, Ready
@@ -26,7 +25,9 @@ from winnow.farm.config import Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.desk import KeyInUseError
 from winnow.farm.jobs import NotFoundError
+from winnow.farm.roster import Roster
 from winnow.farm.store.interface import StoreError, UnknownOutcomeError
+from winnow.farm.tokens import TokenBook
 from winnow.farm.web import pages, session
 from winnow.farm.web.drawings import Drawings
 from winnow.trace.errors import BadInputError
@@ -38,6 +39,7 @@ ROUTERS = (
     builds.router,
     bundles.router,
     nights.router,
+    admin.router,
     metrics.router,
     pages.router,
     session.router,
@@ -49,7 +51,8 @@ def make_app(coordinator: Coordinator, tokens: Iterable[Token], max_trace_bytes:
     app = FastAPI(
         docs_url=None, redoc_url=None, default_response_class=Response, redirect_slashes=False
     )
-    app.state.context = Context(coordinator, {digest_of(token.secret): token for token in tokens})
+    ledger = coordinator.storage.ledger
+    app.state.context = Context(coordinator, TokenBook(ledger, tokens), Roster(ledger))
     app.state.intake = ingest.Intake(max_trace_bytes)
     # Anyone may post to the sign-in form, and must not take the room that traces need.
     app.state.form_intake = ingest.Intake(0)

@@ -1,9 +1,9 @@
 """What every route may use: the coordinator, tokens, and the way to answer or to refuse."""
 
 import asyncio
-import hashlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Annotated, Any, TypeVar, get_args
 
 import msgspec
@@ -11,9 +11,11 @@ from fastapi import Depends, Request, Response
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 
 from winnow.farm.api.shapes import Code, Problem
-from winnow.farm.config import Right, Token
+from winnow.farm.config import Right
 from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.roster import Roster
 from winnow.farm.store.interface import StoreError
+from winnow.farm.tokens import TokenBook, TokenHolder
 
 STATUS_OF: dict[Code, int] = {
     "bad-input": 400,
@@ -47,7 +49,24 @@ class ApiError(Exception):
 @dataclass(frozen=True)
 class Context:
     coordinator: Coordinator
-    tokens: dict[bytes, Token]  # by digest, so that the time a look-up takes tells nothing
+    tokens: TokenBook
+    roster: Roster
+
+    async def identify(
+        self, look_up: Callable[[], TokenHolder | None], to_change: bool
+    ) -> TokenHolder | None:
+        """Reads the ledger only if it must, so that the farm's state shows without a quorum."""
+        tokens, holder = self.tokens, look_up()
+        if holder is not None and (tokens.is_fresh or (tokens.was_ever_read and not to_change)):
+            return holder
+        try:
+            await self.prove(tokens.refresh())
+        except ApiError:
+            may_be_revoked = holder is not None and to_change
+            may_be_good = holder is None and not tokens.was_ever_read
+            if may_be_revoked or may_be_good:
+                raise
+        return look_up()
 
     async def prove(self, proof: Awaitable[Result]) -> Result:
         """Waits briefly for storage, and otherwise says why not. `proof` must change nothing."""
@@ -64,10 +83,6 @@ class Context:
         return ApiError("refused", known_reason) if known_reason else ApiError("recovering", text)
 
 
-def digest_of(secret: str) -> bytes:
-    return hashlib.sha256(secret.encode()).digest()
-
-
 async def _context(request: Request) -> Context:
     context: Context = request.app.state.context
     return context
@@ -77,11 +92,14 @@ Farm = Annotated[Context, Depends(_context)]
 _Credentials = Annotated[HTTPAuthorizationCredentials | None, Depends(HTTPBearer(auto_error=False))]
 
 
-def _holder_of(right: Right) -> Callable[..., Awaitable[Token]]:
+def _holder_of(right: Right) -> Callable[..., Awaitable[TokenHolder]]:
     rights = get_args(Right)
 
-    async def check(farm: Farm, credentials: _Credentials) -> Token:
-        token = farm.tokens.get(digest_of(credentials.credentials)) if credentials else None
+    async def check(farm: Farm, credentials: _Credentials) -> TokenHolder:
+        token = None
+        if credentials is not None:
+            look_up = partial(farm.tokens.by_secret, credentials.credentials)
+            token = await farm.identify(look_up, to_change=right != "read")
         if token is None:
             raise ApiError("no-token", "the token is missing or wrong (set WINNOW_TOKEN)")
         if rights.index(token.right) < rights.index(right):
@@ -91,8 +109,9 @@ def _holder_of(right: Right) -> Callable[..., Awaitable[Token]]:
     return check
 
 
-Reader = Annotated[Token, Depends(_holder_of("read"))]
-Submitter = Annotated[Token, Depends(_holder_of("submit"))]
+Reader = Annotated[TokenHolder, Depends(_holder_of("read"))]
+Submitter = Annotated[TokenHolder, Depends(_holder_of("submit"))]
+Admin = Annotated[TokenHolder, Depends(_holder_of("admin"))]
 
 
 def answer(body: object, status: int = 200) -> Response:

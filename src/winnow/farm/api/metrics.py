@@ -22,6 +22,7 @@ from winnow.farm.api.reading import view_of
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import State
 from winnow.farm.replay_counts import REPLAYS
+from winnow.farm.roster import Roster
 from winnow.farm.triage.records import BugState
 from winnow.farm.triage.service import RECENT_S
 
@@ -34,13 +35,14 @@ async def metrics(farm: Farm, token: Reader) -> Response:
     with suppress(ApiError):
         await farm.prove(farm.coordinator.triage.refresh())
     registry = CollectorRegistry()
-    registry.register(_FarmCollector(farm.coordinator))
+    registry.register(_FarmCollector(farm.coordinator, farm.roster))
     ProcessCollector(registry=registry)
     return Response(generate_latest(registry), media_type=CONTENT_TYPE_LATEST)
 
 
 class _FarmCollector(Collector):
-    def __init__(self, coordinator: Coordinator) -> None:
+    def __init__(self, coordinator: Coordinator, roster: Roster) -> None:
+        self._roster = roster
         self._coordinator = coordinator
 
     def collect(self) -> Iterator[Metric]:
@@ -65,6 +67,16 @@ class _FarmCollector(Collector):
         yield _gauge(
             "waiting_tasks", "Tasks that want a worker.", sum(s.waiting for s in view.shares)
         )
+        present = GaugeMetricFamily(
+            "winnow_worker_present",
+            "1 if the worker has been heard lately, and 0 if it is missing.",
+            labels=("worker", "host", "version"),
+        )
+        for worker in self._roster.workers():
+            if worker.state != "unknown":
+                named = (worker.name, worker.host, worker.version)
+                present.add_metric(named, worker.state == "present")
+        yield present
         yield from _replay_metrics()
         worker_time = CounterMetricFamily(
             "winnow_worker_seconds",

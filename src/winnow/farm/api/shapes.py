@@ -4,7 +4,9 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from winnow.farm.config import Right
 from winnow.farm.jobs import Job
+from winnow.farm.roster import WorkerState
 from winnow.farm.store.interface import StoreHealth
 from winnow.farm.triage.records import Bug, StoredBuild
 from winnow.night.coverage import Coverage
@@ -123,6 +125,31 @@ class FarmView(Struct, frozen=True):
     )
     jobs: dict[str, int]  # by state
     shares: list[Share]
+
+
+class NewToken(Struct, frozen=True, forbid_unknown_fields=True):
+    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9@._-]{0,63}$")]
+    right: Right
+    secret: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{32,200}$")]
+
+
+class Named(Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+
+
+class TokenInfo(Struct, frozen=True):
+    name: str
+    right: Right
+    made_by: str  # empty for one from the coordinators' file
+    made_unix_s: float
+
+
+class TokenListing(Struct, frozen=True):
+    tokens: list[TokenInfo]
+
+
+class WorkerListing(Struct, frozen=True):
+    workers: list[WorkerState]
 
 
 class Ready(Struct, frozen=True):

@@ -249,7 +249,7 @@ class StoredBlobs:
             raise DamagedError(f"every copy of blob {blob_id} is damaged")
 
     async def _ids_under(self, prefix: str) -> Sequence[str]:
-        # A silent store is not waited for a second time, since there are 256 prefixes.
+        # A silent store is not waited for a second time, at the next prefix.
         stores = [store for store in self._stores if not store.is_distrusted]
         if self._copies == 1:
             stores = stores[:1]

@@ -21,7 +21,7 @@ from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator
 from pathlib import Path
 from typing import BinaryIO
 
-from winnow.farm.blobs.remote import PREFIXES, Listing, Stock
+from winnow.farm.blobs.remote import Listing, Stock
 from winnow.farm.blobs.sealed import (
     MAX_MANIFEST_BYTES,
     Key,
@@ -37,6 +37,8 @@ BLOBS_SHARE_OF_RESERVE = 0.5
 # After this, a disk that comes back with a deleted copy keeps it. That wastes room, and no more.
 TOMBSTONE_S = 90 * 86400
 TICK_NS = 10**9
+
+FOLDERS = tuple(f"{number:02x}" for number in range(256))
 
 _DELETED = ".deleted"
 _DAMAGED = ".damaged"
@@ -112,12 +114,13 @@ class BlobFolder:
         return await asyncio.to_thread(take_stock)
 
     def _revisions(self) -> dict[str, int]:
-        found = {}
-        for prefix in PREFIXES:
+        found: dict[str, int] = {}
+        for name in FOLDERS:
             with contextlib.suppress(FileNotFoundError):
-                changed_ns, now_ns = (self._root / prefix).stat().st_ctime_ns, time.time_ns()
+                changed_ns, now_ns = (self._root / name).stat().st_ctime_ns, time.time_ns()
                 # A second change within one tick of the disk's clock would not show.
-                found[prefix] = now_ns if 0 <= now_ns - changed_ns < TICK_NS else changed_ns
+                revision = now_ns if 0 <= now_ns - changed_ns < TICK_NS else changed_ns
+                found[name[0]] = hash((found.get(name[0], 0), name, revision))
         return found
 
     def forget_old_tombstones(self, prefix: str) -> None:
@@ -129,10 +132,11 @@ class BlobFolder:
         return self._root / key.blob_id[:2] / f"{key}{suffix}"
 
     def _names(self, prefix: str) -> list[str]:
-        try:
-            return [entry.name for entry in os.scandir(self._root / prefix)]
-        except FileNotFoundError:
-            return []
+        names = []
+        for folder in (name for name in FOLDERS if name.startswith(prefix)):
+            with contextlib.suppress(FileNotFoundError):
+                names += [entry.name for entry in os.scandir(self._root / folder)]
+        return names
 
     def _locate(self, blob_id: str) -> Key:
         """Any generation will do, since they all have the same bytes."""

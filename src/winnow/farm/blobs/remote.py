@@ -22,8 +22,8 @@ SILENCE_S = 15.0
 STOCK_S = 3.0
 # For so long after a failure, a store is asked last.
 DISTRUST_S = 10.0
-# Blobs are listed by the first two digits of their ids.
-PREFIXES = tuple(f"{number:02x}" for number in range(256))
+# Stores compare their blobs in parts, by the first digit of the ids.
+PREFIXES = tuple("0123456789abcdef")
 # Larger than a chunk, so that reading one does not stop and start the socket.
 READ_BUFFER_BYTES = 2**20
 

@@ -23,7 +23,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
-from winnow.farm.blobs.folder import BlobFolder, WasDeletedError
+from winnow.farm.blobs.folder import FOLDERS, BlobFolder, WasDeletedError
 from winnow.farm.blobs.remote import (
     PREFIXES,
     CallFailedError,
@@ -89,18 +89,17 @@ class Repairer:
         self._heard_s = dict.fromkeys(self._stores, time.monotonic())
         # For each prefix that needed nothing, all that this finding rested on.
         self._settled: dict[str, object] = {}
+        self._comparing_s = 0.0  # of CPU, in the latest pass
         self._fetching = asyncio.Semaphore(FETCHES_AT_ONCE)
 
     async def run(self) -> None:
         while True:
-            began_cpu_s = time.thread_time()
+            self._comparing_s = 0.0
             try:
-                has_worked = await self.repair_once()
-            except OSError as error:
+                await self.repair_once()
+            except (OSError, CallFailedError) as error:
                 logger.warning("repair must wait: %s", error)
-                has_worked = False
-            busy_s = 0.0 if has_worked else time.thread_time() - began_cpu_s
-            await self._rest(busy_s / COMPARING_SHARE)
+            await self._rest(self._comparing_s / COMPARING_SHARE)
 
     async def _rest(self, rest_s: float) -> None:
         """Cut short when a store returns, since it may have the only copies of some blobs."""
@@ -111,49 +110,53 @@ class Repairer:
                 return
             await asyncio.sleep(PASS_EVERY_S)
 
-    async def repair_once(self) -> bool:
-        """Whether it fetched anything."""
+    async def repair_once(self) -> None:
         stocks = await self._ask_all()
         if self._own not in stocks:
-            return False
+            return
+        plans = [plan for prefix in PREFIXES if (plan := await self._compare(prefix, stocks))]
+        # Both at once, and only now: until here, it could not have said that it lacks nothing.
+        self.unheard = tuple(name for name in self._stores if name not in stocks)
+        self.lacking = lacked = sum(len(plan.lacking) for plan in plans)
+        for plan in plans:
+            fetched = await self._carry_out(plan)
+            self.lacking -= fetched
+        if lacked:
+            logger.info("fetched %d of the %d blobs that it lacked", lacked - self.lacking, lacked)
+
+    async def _compare(self, prefix: str, stocks: Mapping[str, Stock]) -> RepairPlan | None:
+        """None if there is nothing to do."""
         takers = [
             name
             for name, heard_s in self._heard_s.items()
             if (stocks[name].has_room if name in stocks else time.monotonic() - heard_s < ABSENCE_S)
         ]
-        fetched, lacking = 0, 0
-        for prefix in PREFIXES:
-            revisions = {name: stock.revisions.get(prefix) for name, stock in stocks.items()}
-            if not any(revisions.values()) or self._settled.get(prefix) == (revisions, takers):
-                continue
-            try:
-                listings = {name: await self._stores[name].listing(prefix) for name in stocks}
-            except CallFailedError:
-                return fetched > 0  # the next pass leaves that store out
+        revisions = {name: stock.revisions.get(prefix) for name, stock in stocks.items()}
+        if not any(revisions.values()) or self._settled.get(prefix) == (revisions, takers):
+            return None
+        listings = {name: await self._stores[name].listing(prefix) for name in stocks}
+
+        def compare() -> RepairPlan:
+            began_s = time.thread_time()
             plan = plan_repair(self._own, listings, takers)
-            if plan.lacking:
-                self.lacking = lacking + len(plan.lacking)
-            successes = await self._carry_out(plan)
-            fetched += successes
-            lacking += len(plan.lacking) - successes
-            if plan == RepairPlan():
-                self._settled[prefix] = (revisions, takers)
-        if fetched:
-            logger.info("fetched %d blobs that it lacked", fetched)
-        self.lacking = lacking
-        self.unheard = tuple(name for name in self._stores if name not in stocks)
-        return fetched > 0
+            self._comparing_s += time.thread_time() - began_s
+            return plan
+
+        if (plan := await asyncio.to_thread(compare)) != RepairPlan():
+            return plan
+        self._settled[prefix] = (revisions, takers)
+        return None
 
     async def scrub(self) -> None:
         """Reading a damaged copy takes it off the listing, and repair then does the rest."""
         # In a random order, so that a store that restarts often still gets round to every prefix.
         while True:
-            for prefix in random.sample(PREFIXES, len(PREFIXES)):
+            for prefix in random.sample(FOLDERS, len(FOLDERS)):
                 began_s = time.monotonic()
                 with contextlib.suppress(OSError):
                     await self.scrub_once(prefix)
                 busy_s = time.monotonic() - began_s
-                await asyncio.sleep(max(SCRUB_EVERY_S / len(PREFIXES), busy_s / SCRUB_SHARE))
+                await asyncio.sleep(max(SCRUB_EVERY_S / len(FOLDERS), busy_s / SCRUB_SHARE))
 
     async def scrub_once(self, prefix: str) -> None:
         for name in (await self._folder.listing(prefix)).copies:

@@ -78,7 +78,7 @@ class BlobServer:
                 web.get("/{store}/blobs/{blob:[0-9a-f]{64}}", self._read),
                 web.post("/{store}/copies/{key}/confirm", self._confirm),
                 web.delete("/{store}/copies/{key}", self._delete),
-                web.get("/{store}/listings/{prefix:[0-9a-f]{2}}", self._list),
+                web.get("/{store}/listings/{prefix:[0-9a-f]{1,2}}", self._list),
                 web.get("/{store}/stock", self._stock),
             ]
         )

@@ -1,7 +1,6 @@
 """Makes a farm's configuration: addresses, fresh secrets, and certificates if wanted."""
 
 import collections
-import datetime
 import os
 import secrets
 from collections.abc import Sequence
@@ -26,6 +25,8 @@ from winnow.farm.config import (
     host_and_port,
     load_config,
 )
+from winnow.farm.operate import certificates
+from winnow.farm.operate.certificates import Authority
 from winnow.farm.service import sync_folder
 from winnow.trace.errors import BadInputError
 
@@ -95,7 +96,7 @@ def new_farm(
         CoordinatorConfig(coordinator_access, coordinators, tokens, listen=listen),
         WorkerConfig(worker_access),
     )
-    return _with_certificates(farm) if tls else farm
+    return _with_certificates(farm, Authority.new()) if tls else farm
 
 
 def with_bucket(farm: Farm, bucket: Bucket) -> Farm:
@@ -109,14 +110,61 @@ def with_more_stores(farm: Farm, hosts: Sequence[str]) -> Farm:
     before = farm.store.access.stores
     added = _store_addresses([*(store.host for store in before), *hosts], before[0].client_port)
     grown = _with_access(farm, stores=before + added[len(before) :])
-    return _with_certificates(grown) if farm.store.access.authority else grown
+    if farm.store.access.authority is None or farm.authority_key is None:
+        return grown
+    return _with_certificates(grown, Authority(farm.store.access.authority, farm.authority_key))
+
+
+def with_new_secrets(farm: Farm) -> Farm:
+    """Every password, and the authority if it is the farm's own. Tokens stay."""
+    farm = _with_access(farm, ledger_secret=_secret())
+    store_password, coordinator_password, worker_password = _secret(), _secret(), _secret()
+    farm = Farm(
+        structs.replace(
+            farm.store,
+            access=structs.replace(farm.store.access, password=store_password),
+            coordinator_password=coordinator_password,
+            worker_password=worker_password,
+        ),
+        structs.replace(
+            farm.coordinator,
+            access=structs.replace(farm.coordinator.access, password=coordinator_password),
+        ),
+        structs.replace(
+            farm.worker,
+            access=structs.replace(farm.worker.access, password=worker_password, ledger_secret=""),
+        ),
+        farm.authority_key,
+    )
+    return _with_certificates(farm, Authority.new()) if farm.authority_key else farm
+
+
+def with_coordinators_certificate(farm: Farm, identity: Identity) -> Farm:
+    return structs.replace(farm, coordinator=structs.replace(farm.coordinator, identity=identity))
+
+
+def with_stores_certificate(farm: Farm, identity: Identity, authority: str) -> Farm:
+    farm = _with_access(farm, authority=authority)
+    store = structs.replace(farm.store, identity=identity)
+    return structs.replace(farm, store=store, authority_key=None)
+
+
+def check_certificates(farm: Farm) -> None:
+    """Better now than on 600 machines."""
+    access = farm.store.access
+    if farm.store.identity is not None and access.authority is not None:
+        hosts = {store.host for store in access.stores}
+        certificates.require_fit_for_stores(farm.store.identity, access.authority, hosts)
 
 
 def save_farm(farm: Farm, folder: Path) -> None:
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if farm.store.access.authority is not None and farm.authority_key is not None:
+    if farm.store.access.authority is not None:
         write_private(folder / AUTHORITY_FILE, farm.store.access.authority.encode())
+    if farm.authority_key is not None:
         write_private(folder / AUTHORITY_KEY_FILE, farm.authority_key.encode())
+    else:
+        (folder / AUTHORITY_KEY_FILE).unlink(missing_ok=True)
     # The stores' file goes last, as the mark of a finished folder.
     for name, config in [
         (WORKER_FILE, farm.worker),
@@ -173,31 +221,15 @@ def _with_access(farm: Farm, **changes: object) -> Farm:
     )
 
 
-def _with_certificates(farm: Farm) -> Farm:
-    """One certificate for the stores and one for the coordinators, from one authority."""
-    import trustme
-
-    pem = farm.store.access.authority
-    if pem is None:
-        authority = trustme.CA(organization_name="Winnow", organization_unit_name="farm")
-    elif farm.authority_key is not None:
-        authority = trustme.CA.from_pem(pem.encode(), farm.authority_key.encode())
-    else:
-        raise BadInputError(f"new machines need certificates, so {AUTHORITY_KEY_FILE} is needed")
-
-    def identity(hosts: set[str]) -> Identity:
-        expiry = datetime.datetime.now() + datetime.timedelta(days=10 * 365)
-        leaf = authority.issue_cert(*sorted(hosts), organization_name="Winnow", not_after=expiry)
-        return Identity(
-            leaf.cert_chain_pems[0].bytes().decode(), leaf.private_key_pem.bytes().decode()
-        )
-
-    farm = _with_access(farm, authority=pem or authority.cert_pem.bytes().decode())
-    store_hosts = {store.host for store in farm.store.access.stores}
-    coordinator_hosts = {address.host for address in farm.coordinator.coordinators}
-    return Farm(
-        structs.replace(farm.store, identity=identity(store_hosts)),
-        structs.replace(farm.coordinator, identity=identity(coordinator_hosts)),
-        farm.worker,
-        authority.private_key_pem.bytes().decode(),
-    )
+def _with_certificates(farm: Farm, authority: Authority) -> Farm:
+    """From the farm's own authority, wherever the operator has not brought one."""
+    coordinator, old_authority = farm.coordinator, farm.store.access.authority
+    # The operator's own stays. One that the farm's authority signed goes with that authority.
+    if coordinator.identity is None or certificates.is_signed_by(
+        coordinator.identity, old_authority
+    ):
+        identity = authority.issue({address.host for address in coordinator.coordinators})
+        farm = with_coordinators_certificate(farm, identity)
+    identity = authority.issue({store.host for store in farm.store.access.stores})
+    farm = with_stores_certificate(farm, identity, authority.certificate)
+    return structs.replace(farm, authority_key=authority.key)

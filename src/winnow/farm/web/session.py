@@ -4,17 +4,17 @@ The cookie is derived from the token, so every coordinator knows it with nothing
 good at the API, and it ends when the token is withdrawn.
 """
 
-import hashlib
 import hmac
 import re
 from dataclasses import dataclass
+from functools import partial
 from importlib.resources import files
 from typing import Annotated
 
 from fastapi import APIRouter, Depends, Request, Response
 
-from winnow.farm.api.common import ApiError, Farm, digest_of
-from winnow.farm.config import Token
+from winnow.farm.api.common import ApiError, Farm
+from winnow.farm.tokens import derived
 from winnow.farm.web.html import HEADERS, PageRoute, form_of, page, see
 from winnow.report.page.render import stylesheet
 
@@ -43,21 +43,18 @@ class Visitor:
             raise ApiError("not-allowed", "the form is not from this farm (load the page again)")
 
 
-def _derived(token: Token, purpose: str) -> str:
-    return hmac.new(token.secret.encode(), purpose.encode(), hashlib.sha256).hexdigest()
-
-
 def _is_same(given: str, known: str) -> bool:
     return hmac.compare_digest(given.encode(errors="replace"), known.encode())
 
 
 async def _visitor(request: Request, farm: Farm) -> Visitor:
-    cookie = request.cookies.get(COOKIE, "")
-    token = farm.tokens.get(digest_of(request.headers.get("authorization", "").partition(" ")[2]))
-    for each in farm.tokens.values():
-        if each is token or (token is None and _is_same(cookie, _derived(each, "cookie"))):
-            return Visitor(each.name, each.right != "read", _derived(each, "form"))
-    raise ApiError("no-token", "sign in first")
+    secret = request.headers.get("authorization", "").partition(" ")[2]
+    cookie = derived(secret, "cookie") if secret else request.cookies.get(COOKIE, "")
+    look_up = partial(farm.tokens.by_cookie, cookie)
+    holder = await farm.identify(look_up, to_change=request.method != "GET") if cookie else None
+    if holder is None:
+        raise ApiError("no-token", "sign in first")
+    return Visitor(holder.name, holder.right != "read", derived(cookie, "form"))
 
 
 Guest = Annotated[Visitor, Depends(_visitor)]
@@ -72,13 +69,13 @@ async def login_form(then: str = "/") -> Response:
 async def login(request: Request, farm: Farm) -> Response:
     form = await form_of(request)
     then = form.get("then", ["/"])[0]
-    token = farm.tokens.get(digest_of(form.get("token", [""])[0].strip()))
-    if token is None:
+    secret = form.get("token", [""])[0].strip()
+    if await farm.identify(partial(farm.tokens.by_secret, secret), to_change=False) is None:
         return page("login.html", 401, then=then, is_wrong=True, visitor=None)
     response = see(then if _OWN_PATH.fullmatch(then) else "/")
     response.set_cookie(
         COOKIE,
-        _derived(token, "cookie"),
+        derived(secret, "cookie"),
         COOKIE_LASTS_S,
         secure=request.url.scheme == "https",
         httponly=True,

@@ -8,9 +8,11 @@ import shutil
 import socket
 from pathlib import Path
 
+from winnow import __version__
 from winnow.farm import service
 from winnow.farm.config import WorkerConfig, load_config
 from winnow.farm.messages import Place, new_session
+from winnow.farm.roster import Presence, keep_present
 from winnow.farm.store.client import connect
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
@@ -41,9 +43,11 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             performer = SandboxedPerformer(
                 sandbox, installer, storage.blobs, outbox, folder, worker.session, worker.meter
             )
+            presence = Presence(name[:100], socket.gethostname()[:64], __version__)
             try:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(outbox.deliver())
+                    tasks.create_task(keep_present(storage.bus, presence))
                     tasks.create_task(worker.serve(performer))
             finally:
                 await performer.close()

@@ -1,0 +1,137 @@
+# Installs a farm on Debian 12 or Ubuntu 24.04, or upgrades one while it works. See docs/operations.md.
+#
+#   ansible-playbook -i inventory.ini farm.yml -e winnow_dist=$PWD/dist -e winnow_config=$PWD/config
+#
+# After `winnow configure --rotate-secrets`, add `-e all_at_once=true`.
+
+- name: Install Winnow beside the version that runs
+  hosts: stores:coordinators:workers
+  become: true
+  vars:
+    wheel: "{{ lookup('fileglob', winnow_dist ~ '/winnow_farm-*.whl') }}"
+    release: "/opt/winnow-{{ (lookup('pipe', 'sha256sum ' ~ wheel | quote))[:12] }}"
+    roles_here: "{{ group_names | intersect(['stores', 'coordinators', 'workers']) | map('regex_replace', 's$', '') | list }}"
+  tasks:
+    - name: Install system packages
+      ansible.builtin.apt:
+        name: "{{ ['python3-venv'] + (['bubblewrap', 'faketime', 'iproute2', 'util-linux'] if 'worker' in roles_here else []) }}"
+        install_recommends: false
+        cache_valid_time: 86400
+
+    - name: Make the folders
+      ansible.builtin.file: { path: "{{ item }}", state: directory, mode: "0755" }
+      loop: [/etc/winnow, "{{ release }}"]
+
+    - name: Copy the wheel, and the hashes of what it needs
+      ansible.builtin.copy: { src: "{{ item }}", dest: "{{ release }}/", mode: "0644" }
+      loop: ["{{ wheel }}", "{{ winnow_dist }}/requirements.txt"]
+
+    - name: Install them
+      ansible.builtin.shell:
+        chdir: "{{ release }}"
+        creates: "{{ release }}/bin/winnow"
+        cmd: |
+          set -e
+          umask 022
+          python3 -m venv .
+          bin/pip install --quiet --require-hashes --no-deps -r requirements.txt
+          bin/pip install --quiet --no-deps winnow_farm-*.whl
+
+    # A node that runs keeps its own folder. It takes the new one at its next start.
+    - name: Make it the current version
+      ansible.builtin.file: { src: "{{ release }}", dest: /opt/winnow, state: link }
+      register: program
+
+    - name: Make a user for each role
+      ansible.builtin.user:
+        { name: "winnow-{{ item }}", system: true, create_home: false, shell: /usr/sbin/nologin }
+      loop: "{{ roles_here }}"
+
+    - name: Give each role its own secrets, and no others
+      ansible.builtin.copy:
+        src: "{{ winnow_config }}/{{ item }}.json"
+        dest: /etc/winnow/
+        owner: "winnow-{{ item }}"
+        mode: "0400"
+      loop: "{{ roles_here }}"
+      diff: false
+      register: secrets
+
+    - name: Install the units
+      ansible.builtin.copy: { src: ../systemd/, dest: /etc/systemd/system/, mode: "0644" }
+      register: units
+
+    - name: Work out the units of this machine
+      vars:
+        settings: "{{ lookup('file', winnow_config ~ '/coordinator.json') | from_json }}"
+      ansible.builtin.set_fact:
+        store_units: "{{ settings.access.stores | selectattr('host', 'eq', inventory_hostname) | map(attribute='name') | map('regex_replace', '^', 'winnow-store@') | list }}"
+        coordinator_units: "{{ settings.coordinators | selectattr('host', 'eq', inventory_hostname) | map(attribute='name') | map('regex_replace', '^', 'winnow-coordinator@') | list }}"
+        worker_units: "{{ ['winnow-workers'] if 'worker' in roles_here else [] }}"
+
+    # A file and not a fact, so that a run which stops half-way is finished by the next.
+    - name: Mark the units that must be restarted
+      ansible.builtin.copy: { content: "", dest: "/run/{{ item }}.outdated", mode: "0644" }
+      loop: "{{ store_units + coordinator_units + worker_units }}"
+      when: program is changed or secrets is changed or units is changed
+
+    - name: Stop every node, since old and new passwords do not mix
+      ansible.builtin.systemd: { name: "{{ item }}", state: stopped }
+      loop: "{{ worker_units + coordinator_units + store_units }}"
+      when: all_at_once | default(false) | bool
+
+    - name: Start whatever does not run
+      ansible.builtin.systemd: { name: "{{ item }}", state: started, enabled: true, daemon_reload: true }
+      loop: "{{ store_units + coordinator_units + worker_units }}"
+      register: started
+
+    - name: Those have the new version already
+      ansible.builtin.file: { path: "/run/{{ item.item }}.outdated", state: absent }
+      loop: "{{ started.results }}"
+      loop_control: { label: "{{ item.item }}" }
+      when: item.status.ActiveState != 'active'
+
+- name: Restart the stores, one at a time
+  hosts: stores
+  become: true
+  serial: 1
+  any_errors_fatal: true
+  tasks:
+    - name: Restart it once all are whole, and wait until they are whole again
+      ansible.builtin.shell:
+        removes: "/run/{{ item }}.outdated"
+        cmd: |
+          set -e
+          /opt/winnow/bin/winnow stores --config /etc/winnow/store.json --wait 3600
+          systemctl restart {{ item }}
+          /opt/winnow/bin/winnow stores --config /etc/winnow/store.json --wait 3600
+          rm /run/{{ item }}.outdated
+      loop: "{{ store_units }}"
+
+- name: Restart the coordinators, one at a time
+  hosts: coordinators
+  become: true
+  serial: 1
+  any_errors_fatal: true
+  tasks:
+    - name: Restart it, give the others time to take over its jobs, and see that it stays up
+      ansible.builtin.shell:
+        removes: "/run/{{ item }}.outdated"
+        cmd: |
+          set -e
+          systemctl restart {{ item }}
+          pid=$(systemctl show --value --property MainPID {{ item }})
+          sleep 15
+          kill -0 "$pid"
+          rm /run/{{ item }}.outdated
+      loop: "{{ coordinator_units }}"
+
+- name: Restart the workers, a quarter at a time
+  hosts: workers
+  become: true
+  serial: 25%
+  tasks:
+    - name: Restart them. Their replays are run again elsewhere
+      ansible.builtin.shell:
+        removes: /run/winnow-workers.outdated
+        cmd: systemctl restart winnow-workers && rm /run/winnow-workers.outdated

@@ -1,0 +1,33 @@
+# promtool test rules alerts-test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: one coordinator that is cut off raises only its own alert
+    interval: 1m
+    input_series:
+      - { series: 'winnow_accepting{instance="c1"}', values: '0x30' }
+      - { series: 'winnow_accepting{instance="c2"}', values: '1x30' }
+      - { series: 'winnow_store_serving{instance="c1", store="store1"}', values: '0x30' }
+      - { series: 'winnow_store_serving{instance="c2", store="store1"}', values: '1x30' }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="WinnowCoordinatorDown"}', value: 1 }]
+
+  - name: two stores and a machine of workers are lost, and then every coordinator
+    interval: 1m
+    input_series:
+      - { series: 'winnow_accepting{instance="c1"}', values: '1x20 stale' }
+      - { series: 'winnow_store_serving{instance="c1", store="store1"}', values: '0x20 stale' }
+      - { series: 'winnow_store_serving{instance="c1", store="store4"}', values: '0x20 stale' }
+      - { series: 'winnow_worker_present{worker="w1-0", host="w1"}', values: '0x20 stale' }
+      - { series: 'winnow_worker_present{worker="w1-1", host="w1"}', values: '0x20 stale' }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="WinnowHasNoStoreToSpare"}', value: 1 }
+          - { labels: '{alertname="WinnowStoreDown"}', value: 2 }
+          - { labels: '{alertname="WinnowWorkersMissing"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{ labels: '{alertname="WinnowRefusesWork"}', value: 1 }]

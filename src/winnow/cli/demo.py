@@ -1,0 +1,128 @@
+"""`winnow demo`: the main job from start to finish, by the commands that a user would type."""
+
+import json
+import os
+import shlex
+import subprocess
+import sys
+import sysconfig
+import tempfile
+import time
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from winnow.cli.output import CommandError, JsonFlag, Status, counted, example, finish, note
+
+# Where pyproject.toml has the sample controller installed, with its planted bugs switched on.
+SAMPLE = Path("share", "winnow", "sample", "buggy.toml")
+TOPOLOGY = "leaf-spine:8"
+EVENTS = 6000
+MOST_WORKERS = 24
+WORKERS_FOR_EACH_RUN = 6
+# After the first, it stops as soon as it has a bug to show. After the second, it gives up.
+PATIENCE_S = (120.0, 600.0)
+
+app = typer.Typer()
+
+
+@app.command(epilog=example("winnow demo"))
+def demo(
+    out: Annotated[
+        Path, typer.Option("--output", "-o", metavar="DIR", help="Where results and pages go.")
+    ] = Path("winnow-demo"),
+    as_json: JsonFlag = False,
+) -> None:
+    """Start a farm here, fuzz a sample controller, minimize what fails, and stop again.
+
+    It takes a minute or two, and ends with the list of bugs and a page for each.
+    """
+    from winnow.cli.runs import interrupted_by_sigterm
+
+    # A small replay mostly waits for the controller's timers, so a core can take two.
+    workers = min(2 * len(os.sched_getaffinity(0)), MOST_WORKERS)
+    with tempfile.TemporaryDirectory(prefix="winnow-demo-") as farm, interrupted_by_sigterm():
+        shell = _Shell()
+        try:
+            shell.step(f"Starting five stores, three coordinators and {workers} workers")
+            up = shell.run("up", "--dir", farm, "--workers", workers, "--detach")
+            shell.env |= {"WINNOW_URL": up["url"], "WINNOW_TOKEN": up["token"]}
+            shell.step("Fuzzing the sample controller, and minimizing what fails")
+            _work(shell, runs=max(workers // WORKERS_FOR_EACH_RUN, 2))
+            shell.step("Fetching the results")
+            bugs = shell.run("bugs")["bugs"]
+            pages = [_keep(shell, bug, out) for bug in bugs]
+            listing = shell.text("bugs")
+        finally:
+            shell.step("Stopping the farm")
+            shell.text("down", "--dir", farm)
+    if not bugs:
+        raise CommandError("no failure was certified in time", Status.NOT_CERTIFIED)
+    story = shell.text("show", pages[0].with_suffix(".trace"))
+    text = f"\nThe first bug:\n\n{story}\nAll of them:\n\n{listing}\nOpen in a browser:\n"
+    text += "\n".join(f"  {page.resolve()}" for page in pages)
+    finish(text, {"bugs": bugs, "pages": [str(page.resolve()) for page in pages]}, as_json)
+
+
+class _Shell:
+    def __init__(self) -> None:
+        self.env = dict(os.environ)
+        self._began_s = time.monotonic()
+
+    @property
+    def seconds(self) -> float:
+        return time.monotonic() - self._began_s
+
+    def step(self, title: str) -> None:
+        note(f"{self.seconds:3.0f} s  {title}")
+
+    def run(self, *words: object) -> Any:
+        note(f"       $ winnow {shlex.join(map(str, words))}")
+        return json.loads(self.text(*words, "--json"))
+
+    def text(self, *words: object) -> str:
+        command = [sys.executable, "-m", "winnow", *map(str, words)]
+        done = subprocess.run(command, env=self.env, capture_output=True, text=True)
+        if done.returncode not in (Status.DONE, Status.VIOLATION):
+            raise CommandError(done.stderr.strip(), Status.REFUSED)
+        return done.stdout
+
+
+def _work(shell: _Shell, runs: int) -> None:
+    """Until every failure has its result. A round of runs that gave none is followed by another."""
+    from winnow.farm.client import Client
+
+    client, said = Client(shell.env["WINNOW_URL"].split(","), shell.env["WINNOW_TOKEN"]), ""
+    while shell.seconds < PATIENCE_S[1]:
+        jobs = list(client.jobs())
+        failures = [job for job in jobs if job.kind == "minimize"]
+        done = sum(job.state == "done" for job in failures)
+        progress = (
+            f"{counted(len(jobs) - len(failures), 'run')}, {counted(len(failures), 'failure')}, "
+            f"{done} minimized"
+        )
+        if jobs and progress != said:
+            shell.step(said := progress)
+        is_idle = not any(job.is_open for job in jobs)
+        if done and (is_idle or shell.seconds > PATIENCE_S[0]):
+            return
+        if is_idle:
+            options = ("--topology", TOPOLOGY, "--events", EVENTS, "--count", runs)
+            shell.run("campaign", _sample(), *options)
+        time.sleep(1)
+
+
+def _keep(shell: _Shell, bug: dict[str, Any], out: Path) -> Path:
+    out.mkdir(parents=True, exist_ok=True)
+    result = out / f"{bug['bug']}.trace"
+    shell.run("fetch", bug["job"], "-o", result)
+    shell.run("verify", result)
+    return Path(shell.run("report", result)["path"])
+
+
+def _sample() -> Path:
+    for scheme in (sysconfig.get_default_scheme(), sysconfig.get_preferred_scheme("user")):
+        if (path := Path(sysconfig.get_path("data", scheme)) / SAMPLE).exists():
+            return path
+    raise CommandError(f"{SAMPLE} was not installed (install Winnow again)", Status.BAD_INPUT)

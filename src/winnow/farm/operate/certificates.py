@@ -1,0 +1,112 @@
+"""Certificates for a farm's servers: from an authority of its own, or the operator's."""
+
+import contextlib
+import datetime
+import re
+import ssl
+import tempfile
+from collections.abc import Collection
+from pathlib import Path
+from typing import NamedTuple
+
+from winnow.farm.config import Identity
+from winnow.trace.errors import BadInputError
+
+LASTS = datetime.timedelta(days=10 * 365)
+
+_PEM = r"-----BEGIN ({0})-----.*?-----END \1-----\n?"
+
+
+class Authority(NamedTuple):
+    """As PEM. `trustme` is imported late, since it takes a fifth of a second."""
+
+    certificate: str
+    key: str
+
+    @classmethod
+    def new(cls) -> "Authority":
+        import trustme
+
+        made = trustme.CA(organization_name="Winnow", organization_unit_name="farm")
+        return cls(made.cert_pem.bytes().decode(), made.private_key_pem.bytes().decode())
+
+    def issue(self, hosts: Collection[str]) -> Identity:
+        import trustme
+
+        authority = trustme.CA.from_pem(self.certificate.encode(), self.key.encode())
+        expiry = datetime.datetime.now() + LASTS
+        leaf = authority.issue_cert(*sorted(hosts), organization_name="Winnow", not_after=expiry)
+        return Identity(
+            leaf.cert_chain_pems[0].bytes().decode(), leaf.private_key_pem.bytes().decode()
+        )
+
+
+def read_pem(path: Path) -> str:
+    try:
+        return path.read_text(errors="replace")
+    except OSError as error:
+        raise BadInputError(f"{path}: {error.strerror}") from error
+
+
+def read_identity(path: Path) -> Identity:
+    """From one file that has a key and its chain."""
+    text = read_pem(path)
+    chain, key = (
+        "".join(found[0] for found in re.finditer(_PEM.format(kind), text, re.DOTALL))
+        for kind in ("CERTIFICATE", "[A-Z ]*PRIVATE KEY")
+    )
+    identity = Identity(chain, key)
+    try:
+        _context(ssl.Purpose.CLIENT_AUTH, identity, None)
+    except ssl.SSLError as error:
+        raise BadInputError(
+            f"{path} is not a certificate with its own key, unencrypted "
+            "(`cat key.pem fullchain.pem` makes such a file)"
+        ) from error
+    return identity
+
+
+def is_signed_by(identity: Identity, authority: str | None) -> bool:
+    with contextlib.suppress(ssl.SSLError):
+        if authority is not None:
+            _shake_hands(identity, authority, None)
+            return True
+    return False
+
+
+def require_fit_for_stores(identity: Identity, authority: str, hosts: Collection[str]) -> None:
+    """The stores show it to their callers, and also as callers to each other."""
+    for host in sorted(hosts):
+        try:
+            _shake_hands(identity, authority, host, both_ways=True)
+        except ssl.SSLError as error:
+            raise BadInputError(
+                f"the stores' certificate will not do for {host}: {error} (it must name every "
+                "store, and be good for servers and clients; give one with --store-certificate)"
+            ) from error
+
+
+def _shake_hands(
+    identity: Identity, authority: str, host: str | None, both_ways: bool = False
+) -> None:
+    server = _context(ssl.Purpose.CLIENT_AUTH, identity, authority)
+    server.verify_mode = ssl.CERT_REQUIRED if both_ways else ssl.CERT_NONE
+    client = _context(ssl.Purpose.SERVER_AUTH, identity, authority)
+    client.check_hostname = host is not None
+    there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
+    ends = (
+        client.wrap_bio(back, there, server_hostname=host),
+        server.wrap_bio(there, back, server_side=True),
+    )
+    for end in ends * 3:  # no version of TLS takes more turns
+        with contextlib.suppress(ssl.SSLWantReadError):
+            end.do_handshake()
+
+
+def _context(purpose: ssl.Purpose, identity: Identity, authority: str | None) -> ssl.SSLContext:
+    context = ssl.create_default_context(purpose, cadata=authority)
+    with tempfile.NamedTemporaryFile("w") as pem:
+        pem.write(f"{identity.key}\n{identity.certificate}")
+        pem.flush()
+        context.load_cert_chain(pem.name, password="")
+    return context

@@ -1,0 +1,73 @@
+"""What is shipped for operators, each checked by its own tool."""
+
+import json
+import re
+import shutil
+import subprocess
+import sys
+import zipfile
+from pathlib import Path
+
+from tests.docs.guides import mistakes_in
+
+TOP = Path(__file__).parents[2]
+DEPLOY = TOP / "deploy"
+
+
+def _run(*command: object, cwd: Path = DEPLOY) -> str:
+    words = [str(word) for word in command]
+    done = subprocess.run(words, cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+def test_systemd_accepts_the_units_and_their_commands_exist(tmp_path: Path) -> None:
+    for unit in (DEPLOY / "systemd").iterdir():
+        assert not list(mistakes_in(unit.read_text()))
+        here = unit.read_text().replace("/opt/winnow/bin", str(Path(sys.executable).parent))
+        (tmp_path / unit.name).write_text(here)
+    assert "winnow" not in _run("systemd-analyze", "verify", *tmp_path.iterdir())
+
+
+def test_ansible_accepts_the_playbook() -> None:
+    _run("ansible-playbook", "--syntax-check", "-i", "ansible/inventory.ini", "ansible/farm.yml")
+    assert not list(mistakes_in((DEPLOY / "ansible/farm.yml").read_text()))
+
+
+def test_the_alerts_fire_when_they_should_and_name_real_metrics() -> None:
+    _run("promtool", "check", "config", "--syntax-only", "prometheus/scrape.yml")
+    _run("promtool", "test", "rules", "prometheus/alerts-test.yml")
+    source = (TOP / "src/winnow/farm/api/metrics.py").read_text()
+    rules = (DEPLOY / "prometheus/alerts.yml").read_text()
+    for name in re.findall(r"\bwinnow_(\w+)", rules):
+        assert re.search(rf'"(winnow_)?{name.removesuffix("_total")}"', source), name
+
+
+def test_the_demo_runs_from_the_wheel_in_any_folder(tmp_path: Path) -> None:
+    source = tmp_path / "source"
+    for part in ("src", "targets/kestrel"):
+        shutil.copytree(TOP / part, source / part, ignore=shutil.ignore_patterns("*.egg-info"))
+    for name in ("pyproject.toml", "README.md", "LICENSE"):
+        shutil.copy(TOP / name, source)
+    pip = (sys.executable, "-m", "pip", "--quiet")
+    _run(*pip, "wheel", "--no-deps", "--no-build-isolation", "-w", tmp_path, source)
+    (wheel,) = tmp_path.glob("*.whl")
+    shutil.rmtree(source)
+    assert any(name.endswith("farm.html") for name in zipfile.ZipFile(wheel).namelist())
+
+    # A new environment has the wheel. Only the libraries are borrowed from this one.
+    venv = tmp_path / "venv"
+    _run(sys.executable, "-m", "venv", "--without-pip", venv)
+    _run(*pip, "--python", venv / "bin/python", "install", "--no-deps", "--no-index", wheel)
+    libraries = [path for path in sys.path if "site" in Path(path).name]
+    (next(venv.glob("lib/*/site-packages")) / "libraries.pth").write_text("\n".join(libraries))
+    shutil.copy(Path(sys.executable).with_name("nats-server"), venv / "bin")
+    where = _run(venv / "bin/python", "-c", "import winnow; print(winnow.__file__)", cwd=tmp_path)
+    assert where.startswith(str(venv))
+
+    command = [str(venv / "bin/winnow"), "demo", "--json"]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    shown = json.loads(done.stdout)
+    assert shown["bugs"]
+    assert all("<html" in Path(page).read_text() for page in shown["pages"])
