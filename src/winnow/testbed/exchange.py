@@ -28,6 +28,7 @@ class Exchange:
         self._quiet = quiet
         self._policy = policy
         self._held: dict[int, tuple[Channel, bytes]] = {}
+        self._doomed: set[int] = set()  # of those, the ones that were sent across a partition
         # The latest message to reach each node, and each of the processes of a node.
         self._latest_at: dict[Node, int] = {}
         self._latest_at_process: dict[tuple[Node, str], int] = {}
@@ -77,8 +78,11 @@ class Exchange:
         fate = self._policy.sent(position, channel, data, label, self._poller.now_s)
         if route:
             self._quiet.heard_peer(source, dest, data, self._poller.now_s)
-            if fate is _DELIVERED and self.conditions.loses(channel):
-                fate = _LOST
+            if self.conditions.loses(channel):
+                if fate is _HELD:  # the policy counts on its outcome, so it is lost only then
+                    self._doomed.add(position)
+                else:
+                    fate = _LOST
         time_us = int(self._poller.now_s * 1e6)
         recording.unwritten.append(Message(time_us, source, dest, data, cause, fate, route, label))
         recording.events += 1
@@ -151,7 +155,8 @@ class Exchange:
             return
         channel, data = self._held.pop(position)
         channel.held -= 1
-        if self.conditions.loses(channel):
+        if position in self._doomed or self.conditions.loses(channel):
+            self._doomed.discard(position)
             fate = _LOST
         self._recording.add(Outcome(self.now_us, position, fate))
         if fate is _DELIVERED:

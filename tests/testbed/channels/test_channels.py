@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
-from winnow.trace.events import Connection, Input, Message, StateChange, Trace
+from winnow.trace.events import Caught, Connection, Input, Message, StateChange, Trace
 from winnow.trace.processes import ChannelSpec, OpenFlowSpec, ProcessSpec, Readiness
 from winnow.trace.target import StatePattern, Target, TargetFile
 
@@ -91,6 +91,18 @@ def test_a_partition_stalls_a_reliable_stream_and_it_loses_no_byte(
     trace = cut_and_heal(tmp_path, counting(channel), way="out")
     assert unheard(trace) == {(0, 1), (0, 2)}
     assert not changes(trace, "gap")
+
+
+def test_what_is_sent_across_a_partition_is_lost_even_if_it_is_held_until_the_heal(
+    tmp_path: Path,
+) -> None:
+    cut = {"do": "partition", "replica": 0, "peer": 1, "wait": 0.2}
+    hold = {"do": "hold", "from": 0, "to": 1}
+    heal = {"do": "heal", "replica": 0, "wait": 0.3}
+    trace = run(tmp_path, counting(LINES), cut, hold, heal, SETTLE | {"wait": 0.3})
+    cut_us, _, healed_us = (each.time_us for each in all_of(trace, Input))
+    assert all_of(trace, Caught)
+    assert (0, 1) not in heard_pairs(trace, cut_us, healed_us)
 
 
 def test_a_drop_resets_an_opaque_stream_and_leaves_no_hole_in_it(tmp_path: Path) -> None:

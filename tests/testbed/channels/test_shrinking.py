@@ -1,0 +1,63 @@
+"""The faults on connections and processes replay, shrink and export like any other."""
+
+import json
+import shutil
+from pathlib import Path
+
+from tests.cli.test_commands import as_json, winnow
+
+# Each replica has a store, and a client that dies if it loses its connection to that store. So a
+# crash of the whole replica does no harm, and only a fault that is narrowed to the store does.
+TARGET = """
+replicas = 2
+command = ["{python}", "{here}/toy.py", "{replica}", "{openflow_port}", "{peer_port}", "{peers}"]
+check = { invariants = ["crash"], grace = 1.0 }
+
+[[process]]
+name = "store"
+command = ["{python}", "-c", '''import socket, time
+server = socket.create_server(("127.0.0.1", {store_port}))
+print("serving"); kept = server.accept(); kept[0].send(b"hello\\n"); time.sleep(3600)''']
+ports = { store = "lines" }
+ready = { log = "serving" }
+
+[[process]]
+name = "client"
+needs = ["store"]
+command = ["{python}", "-c", '''import socket
+host, port = "{store_address}".split(":")
+for line in socket.create_connection((host, int(port))).makefile(): print("connected")
+raise SystemExit("fatal: lost the store")''']
+ready = { log = "connected" }
+"""
+NOISE = [
+    {"do": "partition", "replica": 0, "peer": 1, "way": "out"},
+    {"do": "port-down", "switch": 1, "port": 3},
+    {"do": "channel-reset", "replica": 1, "switch": 2},
+    {"do": "heal", "replica": 0, "peer": 1, "way": "out"},
+    {"do": "settle"},
+    {"do": "channel-slow", "replica": 1, "channel": "store", "delay": 0.01},
+    {"do": "controller-wipe", "replica": 1},
+    {"do": "port-up", "switch": 1, "port": 3},
+    {"do": "channel-restore", "replica": 1, "channel": "store"},
+    {"do": "settle"},
+]
+CAUSE = {"do": "controller-crash", "replica": 1, "process": "store", "id": "cause"}
+
+
+def test_a_result_keeps_the_narrowing_that_its_bug_needs_and_none_of_the_noise(
+    tmp_path: Path,
+) -> None:
+    shutil.copy(Path(__file__).parents[1] / "toy.py", tmp_path)
+    (tmp_path / "target.toml").write_text(TARGET)
+    scenario, trace, result = (tmp_path / name for name in ("inputs", "run.trace", "min.trace"))
+    scenario.write_text("\n".join(map(json.dumps, [*NOISE, CAUSE])))
+    recording = ("record", tmp_path, "-t", "ring:3", "-s", scenario)
+    assert as_json(*recording, "-o", trace, status=1)["inputs"] == 9
+    assert as_json("replay", trace, status=1)["reproduced"] == 1
+
+    assert as_json("minimize", trace, "-o", result, "--jobs", "2")["inputs"] == 1
+    scenario.write_text(winnow("export", result, "--format", "scenario").stdout)
+    lines = [json.loads(line) for line in scenario.read_text().splitlines() if line[:1] == "{"]
+    assert (lines[0].get("id"), lines[0].get("process")) == ("cause", "store")
+    assert as_json(*recording, status=1)["violation"]["invariant"] == "crash"
