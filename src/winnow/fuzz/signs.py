@@ -30,8 +30,6 @@ _WORD = rb"[A-Za-z][A-Za-z_-]{2,23}"
 # In JSON the keys are the same in most messages, and the values tell a vote from a heartbeat.
 _JSON_VALUE = re.compile(rb'[:\[]\s*"(%s)\d?"(?!\s*:)' % _WORD)
 _ANY_WORD = re.compile(rb"(?<!\w)%s(?!\w)" % _WORD)
-# From the first part that has several digits, and so is no version as in "/v3".
-_ID_IN_A_PATH = re.compile(r"(?<=/)([^/\d]*\d){2}.*")
 # Further into a binary message, four letters in a row are more often chance than a name.
 _BINARY_HEAD_BYTES = 48
 _LINE_HEAD = 200
@@ -78,9 +76,7 @@ def _peer_sign(message: Message) -> Sign | None:
     if message.label:
         # A frame that belongs to no call, such as a PING, is a keepalive.
         is_of_a_call = " " in message.label
-        return (
-            f"peers on {channel}: {_ID_IN_A_PATH.sub('', message.label)}" if is_of_a_call else None
-        )
+        return f"peers on {channel}: {message.label}" if is_of_a_call else None
     words = [word.decode() for word in _first_words(body_of(message.data))]
     if channel == PEER_PORT:
         return " ".join(["peers", *words])

@@ -97,7 +97,7 @@ def _connections(checkup: Checkup, target: Target, switches: int) -> Iterator[Re
 def _messages(checkup: Checkup) -> Iterator[Remark]:
     counts = Counter(checkup.messages).most_common()
     sent = _listing([f"{count:,} {name}" for name, count in counts])
-    praise = "" if checkup.warnings else "\nThe switches supported all of them."
+    praise = "" if checkup.warnings or not counts else "\nThe switches supported all of them."
     yield Remark("ok", "messages", sent + praise)
 
 

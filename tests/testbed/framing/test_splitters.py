@@ -7,7 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from winnow.testbed.framing.http2 import PREFACE
-from winnow.testbed.framing.pieces import FramingError, Piece, Splitter
+from winnow.testbed.framing.pieces import FramingError, Piece, Splitter, path_label
 from winnow.testbed.framing.splitters import FRAMINGS
 from winnow.trace.processes import ChannelSpec
 
@@ -90,3 +90,9 @@ def test_no_byte_is_ever_lost_or_changed(spec: ChannelSpec, stream: bytes, is_re
     except FramingError:
         return
     assert b"".join(each.data for each in pieces) + rest == stream
+
+
+def test_a_label_is_the_same_in_every_run() -> None:
+    assert path_label(b"/raft/stream/msgapp/dc3ed102ae3f3fb2") == "/raft/stream/msgapp/*"
+    assert path_label(b"/v3/lease/7/keys?at=19") == "/v3/lease/*/keys"
+    assert path_label(b"/p4.v1.P4Runtime/Write") == "/p4.v1.P4Runtime/Write"

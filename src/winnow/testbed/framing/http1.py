@@ -12,10 +12,9 @@ from collections import deque
 
 import h11
 
-from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter
+from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter, path_label
 
 _CHUNK_END_BYTES = len(b"\r\n")
-_MAX_LABEL_CHARS = 120
 
 
 def http1_splitters() -> tuple[Splitter, Splitter]:
@@ -44,7 +43,7 @@ class _Reader:
         while self._ends and self._ends[0][0] <= len(stream):
             end, label = self._ends.popleft()
             if end > start:
-                pieces.append(Piece(stream[start:end], label[:_MAX_LABEL_CHARS]))
+                pieces.append(Piece(stream[start:end], label))
                 start = end
         self._ends = deque((end - start, label) for end, label in self._ends)
         self._fed_bytes = len(stream) - start
@@ -65,7 +64,7 @@ class _Reader:
             return h11.Connection(h11.SERVER)
         # Whether a response has a body depends on the request's method.
         request = self._unanswered.popleft() if self._unanswered else None
-        self._path = _path_of(request) if request else ""
+        self._path = path_label(request.target) if request else ""
         parser = h11.Connection(h11.CLIENT)
         method = request.method if request else b"GET"
         parser.send(h11.Request(method=method, target="/", headers=[("host", "winnow")]))
@@ -76,7 +75,7 @@ class _Reader:
         match event:
             case h11.Request():
                 self._unanswered.append(event)
-                self._path = _path_of(event)
+                self._path = path_label(event.target)
                 self._take_head(event.method.decode(), dict(event.headers), end)
             case h11.Response():
                 self._take_head(str(event.status_code), dict(event.headers), end)
@@ -98,7 +97,3 @@ class _Reader:
         # With "Expect: 100-continue", the body is not sent until the head has been answered.
         if self._is_chunked or not self._has_length or b"expect" in headers:
             self._ends.append((end, self._label))
-
-
-def _path_of(request: h11.Request) -> str:
-    return request.target.partition(b"?")[0].decode(errors="replace")

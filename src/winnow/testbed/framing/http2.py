@@ -10,7 +10,7 @@ from hpack import Decoder, HPACKError
 from hyperframe.exceptions import HyperframeError
 from hyperframe.frame import ContinuationFrame, Frame, HeadersFrame, RstStreamFrame
 
-from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter
+from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter, path_label
 
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 _HEAD_BYTES = 9
@@ -20,7 +20,6 @@ _NAMES = (
 )
 # The two ends enforce their own limits. A bystander only has to keep up with them.
 _MAX_HEADER_BYTES = 16 << 20
-_MAX_LABEL_CHARS = 120
 
 
 def http2_splitters() -> tuple[Splitter, Splitter]:
@@ -76,5 +75,4 @@ class _Reader:
         block, self._headers = self._headers, b""
         for name, value in self._decoder.decode(block, raw=True):
             if name == b":path":
-                path = bytes(value).partition(b"?")[0][:_MAX_LABEL_CHARS]
-                self._paths[stream_id] = path.decode(errors="replace")
+                self._paths[stream_id] = path_label(bytes(value))
