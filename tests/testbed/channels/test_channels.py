@@ -105,6 +105,14 @@ def test_what_is_sent_across_a_partition_is_lost_even_if_it_is_held_until_the_he
     assert (0, 1) not in heard_pairs(trace, cut_us, healed_us)
 
 
+def test_a_heal_finds_its_peer_though_the_role_has_passed_to_another(tmp_path: Path) -> None:
+    pair = {"replica": 0, "peer": "backup"}
+    pause = {"do": "controller-pause", "replica": "backup"}
+    trace = run(tmp_path, toy(3), {"do": "partition", **pair}, pause, {"do": "heal", **pair})
+    cut, _, heal = all_of(trace, Input)
+    assert heal.changed and heal.line.peer == cut.line.peer
+
+
 def test_a_drop_resets_an_opaque_stream_and_leaves_no_hole_in_it(tmp_path: Path) -> None:
     drop = {"do": "drop", "from": 0, "to": 1, "channel": "count"}
     trace = run(tmp_path, counting(OPAQUE), drop, SETTLE | {"wait": 0.5})

@@ -1,7 +1,12 @@
 """Which replica a scenario means by "master", "backup", "other", or a name from an `as`."""
 
+from collections.abc import Hashable
+
+from msgspec.structs import replace
+
 from winnow.testbed.gate.player import Cue
 from winnow.testbed.testbed import Testbed
+from winnow.trace.kinds import RECOVERY_OF, subject_of
 from winnow.trace.lines import Line, ReplicaName
 from winnow.trace.selecting import renamed_line, replica_of
 
@@ -12,6 +17,7 @@ class ScenarioNames:
     def __init__(self) -> None:
         self._aliases: dict[str, int] = {}
         self._last_master = 0
+        self._peers: dict[Hashable, list[ReplicaName]] = {}  # of the faults in force on one pair
 
     def look_around(self, cue: Cue) -> None:
         """Each name is looked up when it is used, so there is nothing to prepare."""
@@ -21,6 +27,15 @@ class ScenarioNames:
         replica = replica_of(line)
         if line.alias and isinstance(replica, int):
             self._aliases[line.alias] = replica
+        return line if line.peer is None else self._paired(line, line.peer, cue.line.peer)
+
+    def _paired(self, line: Line, peer: ReplicaName, written: ReplicaName | None) -> Line:
+        """`as` cannot name a peer, and by the time of the `heal`, "backup" may mean another."""
+        peers = self._peers.setdefault(subject_of(replace(line, peer=None)), [])
+        if line.do in RECOVERY_OF:
+            peers.append(peer)
+        elif peers and (peer in peers or written in ("master", "backup", "other")):
+            return replace(line, peer=peers.pop(peers.index(peer) if peer in peers else 0))
         return line
 
     def number_of(self, name: ReplicaName) -> int:
