@@ -64,7 +64,9 @@ def test_a_hold_keeps_its_channel_in_order_until_a_release_that_fits(tmp_path: P
         {"do": "release", "switch": 2, "after": TO_SWITCH_1},
         {"do": "release", "switch": 1, "wait": 0.05},
     )
-    first, second = all_of(trace, Outcome)[:2]
+    # A message to another switch may have waited too, for the instant in which a line went in.
+    held = flow_mods(trace, 1)
+    first, second = [each for each in all_of(trace, Outcome) if trace.records[each.message] in held]
     assert [trace.records[each.message] for each in (first, second)] == flow_mods(trace, 1)
     assert first.time_us >= all_of(trace, Input)[-1].time_us
 

@@ -100,3 +100,13 @@ def test_the_witness_follows_an_input_that_is_rewritten() -> None:
     recorded = showing(lost("dead-switch", "switch 4", "h8", made_by=6))
     assert same_violation(recorded, showing(DEAD_LINK))
     assert not same_violation(recorded, showing(replace(DEAD_LINK, made_by=7)))
+
+
+def test_which_switches_lose_their_master_is_chance_unless_an_input_named_one() -> None:
+    def masterless(*switches: int, named: tuple[str, ...] = (), since: int = 8) -> Violation:
+        witnesses = tuple(Witness("no-master", f"switch {each}", "") for each in switches)
+        return Violation("one-master", witnesses, since + 2, since, named)
+
+    assert same_violation(masterless(1, 4), masterless(2, 5))
+    assert not same_violation(masterless(1, 4), masterless(2, 5, since=2))
+    assert not same_violation(masterless(1, named=("switch 1",)), masterless(2))

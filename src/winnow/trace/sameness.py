@@ -94,6 +94,11 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
     is_renamed = recorded is not seen and one.made_by is not None and one.made_by == other.made_by
     if one.place == other.place or is_renamed:
         return _Likeness.SAME_PLACE
+    if recorded.invariant == "one-master":
+        # Which switches a replica was master of is the controller's choice, unless an input chose.
+        is_chosen = one.place in recorded.suspects or other.place in seen.suspects
+        is_alike = not is_chosen and _is_same_burst(recorded, seen)
+        return _Likeness.SAME_HOSTS if is_alike else _Likeness.NONE
     if one.kind in _DEAD or not one.path:
         return _Likeness.NONE
     if len(one.addressees) == 1 and one.addressees == other.addressees:

@@ -85,7 +85,10 @@ def after(windows: list[Window], habits: Habits) -> Iterator[Edge]:
             if target and (is_a_guess or _comes_with(target, last)):
                 continue
             came_after_s = (last.wave.sent_us - before.opener.time_us) / 1e6
-            seconds = limits.to_await(came_after_s, last.is_sure, habits)
+            on_the_way = (
+                each.wave for each in before.expected if each.wave.sent_us <= last.wave.sent_us
+            )
+            seconds = limits.to_await(came_after_s, last.is_sure, habits, on_the_way)
             alike = [
                 each for each in present[index - 1] if _takes_in(fingerprint, each.fingerprint)
             ]

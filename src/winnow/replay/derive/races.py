@@ -9,14 +9,14 @@ Each wave is tied to the one before it at the same place. The rest follows.
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from itertools import pairwise
 
 from winnow.replay.derive import limits
 from winnow.replay.derive.cuts import edge_to
 from winnow.replay.derive.pruning import Expected, Window, at_any_switch
 from winnow.replay.graph import Edge
-from winnow.replay.history import Habits
+from winnow.replay.history import Habits, Wave
 from winnow.trace.lines import Selector
 
 _CHANGES = ("FLOW_MOD", "GROUP_MOD")
@@ -38,8 +38,14 @@ def at_replicas(windows: list[Window], habits: Habits) -> Iterator[Edge]:
                 # What a replica says in one go, it says in that order every time.
                 is_one_go = whole.type and first.wave.sent_us == each.wave.sent_us
                 if is_new and is_incoming and first_other not in (None, other) and not is_one_go:
+                    earlier = [one.wave for one in waves if one.wave.sent_us <= first.wave.sent_us]
                     yield _race(
-                        windows, index, at_any_switch(first.fingerprint), fingerprint, habits
+                        windows,
+                        index,
+                        at_any_switch(first.fingerprint),
+                        fingerprint,
+                        habits,
+                        earlier,
                     )
 
 
@@ -99,7 +105,12 @@ def _deliveries(windows: list[Window]) -> Iterator[tuple[int, list[Expected]]]:
 
 
 def _race(
-    windows: list[Window], index: int, first: Selector, then: Selector, habits: Habits
+    windows: list[Window],
+    index: int,
+    first: Selector,
+    then: Selector,
+    habits: Habits,
+    on_the_way: Iterable[Wave] = (),
 ) -> Edge:
-    seconds = limits.to_await(0.0, False, habits)
+    seconds = limits.to_await(0.0, False, habits, on_the_way)
     return edge_to("race", windows, index, index, seconds, first=first, then=then)

@@ -102,6 +102,7 @@ class BurstReader:
         self._starts = [self._start_of(mark) for mark in marks]
         self._chatter: set[int] = set()
         self._victims: dict[int, int] = {}  # from the number of a drop or hold to a position
+        self._latest: dict[Hashable, _OpenWave] = {}  # a wave goes on even if a line cuts it
         self._held: dict[int, _OpenWave] = {}
         self._holds: dict[
             tuple[Node, Node], tuple[int, int]
@@ -158,7 +159,6 @@ class BurstReader:
 
     def _waves(self, index: int, start: int, end: int) -> list[_OpenWave]:
         waves: list[_OpenWave] = []
-        latest: dict[Hashable, _OpenWave] = {}
         hold_of = {position: number for number, position in self._victims.items()}
         for position in range(start, end):
             record = self._records[position]
@@ -178,9 +178,11 @@ class BurstReader:
                 continue
             is_named = max(ends) < 0 or max(ends) in self._named
             key = form.kind, *(None if node >= 0 and not is_named else node for node in ends)
-            wave, time_us = latest.get(key), record.time_us
+            wave, time_us = self._latest.get(key), record.time_us
             if wave is None or time_us - wave.last_us > 1e6 * WAVE_S:
-                wave = latest[key] = _OpenWave(record, form, is_named, 0, time_us, index, None)
+                wave = self._latest[key] = _OpenWave(
+                    record, form, is_named, 0, time_us, index, None
+                )
                 waves.append(wave)
                 # What a hold has caught is left to that hold. What waits behind it is not.
                 if position in hold_of or (type(record) is Message and record.fate is Fate.LOST):
@@ -201,6 +203,7 @@ class BurstReader:
 
     def _closed(self, wave: _OpenWave) -> Wave:
         fingerprint = self._fingerprinter.fingerprint_of(wave.first)
+        delay_s = self._fingerprinter.profile.delays_s.get(wave.form.kind)
         return Wave(
             fingerprint if wave.is_named else replace(fingerprint, switch=None),
             wave.first.time_us,
@@ -208,6 +211,7 @@ class BurstReader:
             wave.delivered_after,
             self._fingerprinter.is_like_chatter(wave.form.kind),
             wave.held_by,
+            usual_delay_us=None if delay_s is None else round(1e6 * delay_s),
         )
 
     def _cut_short(self, waves: list[list[_OpenWave]]) -> Iterator[tuple[int, Wave]]:

@@ -1,114 +1,92 @@
-"""Finds the types of event that are periodic in a recording.
+"""Finds the forms of event that are periodic in a recording.
 
-A type is periodic if it has kept a steady beat with no input to drive it, and hardly ever rests
-for longer than that beat. Retries and votes keep a beat too, but not for long.
+On each channel, take the intervals between one wave of a form and the next:
 
-The beat may show in all events of the type together, as a leader's does whoever leads. Or it may
-show only on a single channel, as it does where every replica, or every switch's poll, has a timer
-of its own.
+    heartbeat   50 49 51 50 310 50 50 48 ...      steady but for an election, all through the run
+    vote        1900 4200 700                      not steady
+    retry       100 101 99                         steady, but only for a moment
+    update      70 71 70 69 ...                    steady only because the inputs were
+
+Only the first is periodic. Channels are pooled, so it does not matter whether one leader keeps the
+beat or every replica its own, and a short run with few beats on each channel still shows it.
 """
 
 from bisect import bisect
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import islice, pairwise
+from itertools import pairwise
 from statistics import median
 
-from winnow.trace.events import Input, Message, Node, Record, StateChange
+from winnow.trace.events import Input, Message, Node, Record, Settle, StateChange
 from winnow.trace.lines import WAVE_S
 
-_STEADY = 1.6
-_STEADY_SHARE = 0.8
-_COVERED_SHARE = 0.6  # elections and the start-up are gaps in any beat
-_TELLING_CALM_US = 1_000_000
-_SLOW_BEATS = 4
+_STEADY_RATIO = 1.35  # to the usual interval, either way
+_STEADY_SHARE = 0.5
+_FEWEST_BEATS = 3
+_COVERED_SHARE = 0.4  # elections and crashes are gaps in any beat
+_UNDRIVEN_SHARE = 0.1
 _INPUTS_IN_A_SLOW_BEAT = 10
-_CHANNELS_TRIED = 8
+
+Span = tuple[int, int]
 
 
 def periodic_labels(
     events: list[tuple[str, Message | StateChange]], records: Sequence[Record]
 ) -> frozenset[str]:
-    if not events:
-        return frozenset()
-    together: dict[str, list[int]] = defaultdict(list)
-    apart: dict[str, dict[tuple[Node, Node], list[int]]] = defaultdict(lambda: defaultdict(list))
+    starts_us: dict[str, dict[tuple[Node, Node], list[int]]] = defaultdict(
+        lambda: defaultdict(list)
+    )
+    latest_us: dict[tuple[str, Node, Node], int] = {}
     for label, event in events:
         ends = (event.source, event.dest) if isinstance(event, Message) else (event.replica, 0)
-        together[label].append(event.time_us)
-        apart[label][ends].append(event.time_us)
+        if event.time_us - latest_us.get((label, *ends), -(10**9)) > 1e6 * WAVE_S:
+            starts_us[label][ends].append(event.time_us)
+        latest_us[label, *ends] = event.time_us
     inputs_us = [record.time_us for record in records if type(record) is Input]
-    span_us = events[0][1].time_us, records[-1].time_us
-
-    def has_a_beat(times_us: list[int]) -> bool:
-        waves_us = _wave_starts(times_us)
-        beat_us = _beat_us(waves_us, inputs_us)
-        return beat_us is not None and _never_rests(waves_us, beat_us, inputs_us, span_us)
-
+    # A controller need not beat while it starts.
+    began_us = next((each.time_us for each in records if type(each) in (Input, Settle)), 0)
+    length_us = records[-1].time_us - began_us if records else 0
     return frozenset(
         label
-        for label, times_us in together.items()
-        if has_a_beat(times_us)
-        or any(
-            has_a_beat(each) and _keeps_its_own_time(_wave_starts(each), inputs_us)
-            for each in islice(apart[label].values(), _CHANNELS_TRIED)
+        for label, channels in starts_us.items()
+        if _keeps_a_beat(
+            [span for each in channels.values() for span in pairwise(each)], inputs_us, length_us
         )
     )
 
 
-def _wave_starts(times_us: list[int]) -> list[int]:
-    starts = (later for earlier, later in pairwise(times_us) if later - earlier > 1e6 * WAVE_S)
-    return [times_us[0], *starts]
-
-
-def _beat_us(times_us: list[int], inputs_us: list[int]) -> float | None:
-    beats_us = [
-        (third - first) / 2
-        for first, second, third in zip(times_us, times_us[1:], times_us[2:], strict=False)
-        if 1 / _STEADY < (third - second) / (second - first) < _STEADY
-        and bisect(inputs_us, first) == bisect(inputs_us, third)
+def _keeps_a_beat(spans: list[Span], inputs_us: list[int], length_us: int) -> bool:
+    if len(spans) < _FEWEST_BEATS:
+        return False
+    usual_us = median(end - start for start, end in spans)
+    steady = [
+        each for each in spans if 1 / _STEADY_RATIO < (each[1] - each[0]) / usual_us < _STEADY_RATIO
     ]
-    intervals = [later - earlier for earlier, later in pairwise(times_us)]
-    if beats_us:
-        return max(median(beats_us), beats_us[-1])
-    return median(intervals) if _keeps_its_own_time(times_us, inputs_us) else None
+    if len(steady) < max(_FEWEST_BEATS, _STEADY_SHARE * len(spans)):
+        return False
+    return _covered_us(steady) >= _COVERED_SHARE * length_us and not _is_driven(steady, inputs_us)
 
 
-def _keeps_its_own_time(times_us: list[int], inputs_us: list[int]) -> bool:
-    """A slow beat never fits between two inputs, but neither does it follow them."""
-    intervals = [later - earlier for earlier, later in pairwise(times_us)]
-    if len(intervals) < _SLOW_BEATS:
+def _covered_us(spans: list[Span]) -> int:
+    total_us = reached_us = 0
+    for start, end in sorted(spans):
+        total_us += max(end - max(start, reached_us), 0)
+        reached_us = max(reached_us, end)
+    return total_us
+
+
+def _is_driven(spans: list[Span], inputs_us: list[int]) -> bool:
+    """Whether the beat is only that of the inputs."""
+    inputs_within = [bisect(inputs_us, end) - bisect(inputs_us, start) for start, end in spans]
+    if inputs_within.count(0) >= _UNDRIVEN_SHARE * len(spans):
         return False
-    usual_us = median(intervals)
-    steady = sum(1 / _STEADY < (each / usual_us) ** 2 < _STEADY for each in intervals)
-    if steady < _STEADY_SHARE * len(intervals):
+    if median(inputs_within) > _INPUTS_IN_A_SLOW_BEAT:
         return False
-    if len(inputs_us) > _INPUTS_IN_A_SLOW_BEAT * len(intervals):
-        return True
-    # What an input causes is better foretold by that input than by the one before of its own kind.
-    lags = [each - inputs_us[at - 1] for each in times_us if (at := bisect(inputs_us, each))]
-    return len(lags) >= _SLOW_BEATS and _spread(lags) > _STEADY * _spread(intervals)
+    # What an input causes is better foretold by that input than by the one before of its own form.
+    lags = [end - inputs_us[at - 1] for _, end in spans if (at := bisect(inputs_us, end))]
+    return _spread(lags) <= _spread([end - start for start, end in spans])
 
 
 def _spread(values: list[int]) -> float:
     middle = median(values)
     return median(abs(value - middle) for value in values)
-
-
-def _never_rests(
-    times_us: list[int], beat_us: float, inputs_us: list[int], span_us: tuple[int, int]
-) -> bool:
-    """Neither in the run as a whole, nor in its longest stretch with no input."""
-    start_us, end_us = span_us
-    calm_us = max(pairwise([start_us, *inputs_us, end_us]), key=lambda ends: ends[1] - ends[0])
-    is_calm_telling = calm_us[1] - calm_us[0] > max(_SLOW_BEATS * beat_us, _TELLING_CALM_US)
-    return _share_covered(times_us, beat_us, span_us) >= _COVERED_SHARE and (
-        not is_calm_telling or _share_covered(times_us, beat_us, calm_us) >= _COVERED_SHARE / 2
-    )
-
-
-def _share_covered(times_us: list[int], beat_us: float, span_us: tuple[int, int]) -> float:
-    start_us, end_us = span_us
-    inside = [start_us, *(each for each in times_us if start_us < each < end_us), end_us]
-    gaps_us = [later - earlier for earlier, later in pairwise(inside)]
-    return sum(gap for gap in gaps_us if gap <= _STEADY * beat_us) / max(end_us - start_us, 1)

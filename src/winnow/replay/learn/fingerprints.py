@@ -23,6 +23,8 @@ from winnow.trace.lines import Selector
 from winnow.trace.openflow_types import full_type_of
 from winnow.trace.shapes import SAMPLE_BYTES, body_of, words_of
 
+# What looks like chatter and comes later than this after some work is taken for the next beat.
+AT_ONCE_S = 0.01
 _MAX_CACHED = 20_000
 
 
@@ -41,8 +43,12 @@ class ControllerProfile(Struct, frozen=True):
     common_words: frozenset[bytes] = frozenset()
     # In binary messages between replicas, the byte that seems to say which kind each is.
     tag_offset: int | None = None
+    # Streams that Winnow cannot cut into messages, nor find a kind in. They are all chatter.
+    unreadable_channels: frozenset[str] = frozenset()
     periodic: frozenset[str] = frozenset()  # the forms that are chatter
     sequels: dict[str, Sequel] = {}  # by the kind that they follow
+    # For each kind of work that was seen often enough, the longest that it usually takes to come.
+    delays_s: dict[str, float] = {}
 
 
 class Form(NamedTuple):
@@ -80,9 +86,11 @@ class Fingerprinter:
             name = full_type_of(event.data)
             plain, _, subtype = name.partition(" ")
             return Form(name, name, Selector(type=plain, subtype=subtype or None))
+        channel = event.route.channel if event.route else None
+        if channel in self.profile.unreadable_channels:
+            return Form(f"{channel}", f"peer {channel}", Selector(channel=channel))
         words, size = words_of(body_of(event.data))
         kind, content = self._kind_of(event, words)
-        channel = event.route.channel if event.route else None
         wording = f"/{crc32(b' '.join(sorted(set(words)))):08x}" if words else ""
         return Form(f"{kind}/{size}{wording}", f"peer {kind}", replace(content, channel=channel))
 
@@ -128,6 +136,8 @@ class ChatterFilter:
 
     - it is the usual sequel of the last work between the same two nodes; or
     - a switch sent it because of an input, or of work; or
+    - it is a request that follows at once on a switch's answer to work (a role request, on any
+      work); or
     - it passes on a frame that was work.
     """
 
@@ -139,6 +149,7 @@ class ChatterFilter:
         self._quiet_us = 1e6 * quiet_s
         self._due: dict[tuple[Node, Node], tuple[str, float]] = {}  # a kind, and until when
         self._work: set[int] = set()
+        self._answers: dict[tuple[Node, Node], int] = {}  # the latest to work, from each switch
 
     def is_chatter(self, position: int, form: Form) -> bool:
         event = self._records[position]
@@ -151,12 +162,22 @@ class ChatterFilter:
             is_chatter &= not (is_prompted or event.cause in self._work)
         elif self._due.get(way, ("",))[0] == form.kind:
             is_chatter &= event.time_us > self._due.pop(way)[1]
+        elif is_chatter and event.dest >= 0 and "_REQUEST" in form.kind:
+            prompt = event.cause if "ROLE" in form.kind else self._answers.get(back)
+            is_chatter = not self._follows_at_once(event, prompt)
         if is_chatter:
             return True
         self._work.add(position)
+        if "_REPLY" in form.kind:
+            self._answers[way] = position
         until_us = event.time_us + self._quiet_us
         if form.content.type == "PACKET_IN":
             self._due[back] = form.kind.replace("PACKET_IN", "PACKET_OUT"), until_us
         elif sequel := self._profile.sequels.get(form.kind):
             self._due[back if sequel.is_reply else way] = sequel.kind, until_us
         return False
+
+    def _follows_at_once(self, message: Message, prompt: int | None) -> bool:
+        if prompt is None or prompt not in self._work:
+            return False
+        return message.time_us - self._records[prompt].time_us <= 1e6 * AT_ONCE_S

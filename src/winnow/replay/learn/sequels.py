@@ -9,9 +9,9 @@ cannot show that, and yet a replay must hold it back.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 
-from winnow.replay.learn.fingerprints import Form, Sequel
+from winnow.replay.learn.fingerprints import AT_ONCE_S, Form, Sequel
 from winnow.trace.events import Message, Node
 from winnow.trace.lines import WAVE_S
 
@@ -20,48 +20,28 @@ _USUAL_SHARE = 0.5
 _LEAST_PATIENCE_S = 0.03
 
 
-def learn_sequels(
-    said: list[tuple[Message, Form]], periodic: Container[str], quiet_s: float
-) -> dict[str, Sequel]:
-    """`said` has the messages that replicas sent."""
-    patience_us = 1e6 * max(quiet_s, _LEAST_PATIENCE_S)
-    sequels = _sequels(said, periodic, {}, patience_us)
-    # Once more, now that it is known which of the messages that look like chatter are work.
-    return _sequels(said, periodic, sequels, patience_us)
-
-
-def _sequels(
-    said: Iterable[tuple[Message, Form]],
-    periodic: Container[str],
-    known: dict[str, Sequel],
-    patience_us: float,
-) -> dict[str, Sequel]:
+def learn_sequels(said: Iterable[tuple[Message, Form, bool]], quiet_s: float) -> dict[str, Sequel]:
+    """`said` has the messages that replicas sent, each with whether it is known to be work."""
     totals: Counter[str] = Counter()
     followers: dict[str, Counter[Sequel]] = defaultdict(Counter)
     latest: dict[tuple[Node, Node], tuple[Message, Form]] = {}  # the work in each conversation
-    for message, form in said:
+    for message, form, is_work in said:
         ends = min(message.source, message.dest), max(message.source, message.dest)
-        is_work = form.name not in periodic
         if ends in latest:
-            last, last_form = latest.pop(ends)
-            gap_us, is_reply = message.time_us - last.time_us, message.source != last.source
-            if not is_reply and (
-                not gap_us or (form.kind == last_form.kind and gap_us <= 1e6 * WAVE_S)
-            ):
-                # They were sent in one go, and what follows them follows the last.
-                latest[ends] = (message, form) if is_work else (last, last_form)
-                continue
-            sequel = Sequel(form.kind, form.content, is_reply)
-            totals[last_form.kind] += 1
-            # Chatter that follows chatter is only the next beat.
-            if gap_us <= patience_us and (is_work or last_form.name not in periodic):
-                followers[last_form.kind][sequel] += 1
-                is_work |= known.get(last_form.kind) == sequel
+            last, last_form = latest[ends]
+            gap_s = (message.time_us - last.time_us) / 1e6
+            is_reply = message.source != last.source
+            # Of those that were sent in one go, only the last has a sequel.
+            if is_reply or gap_s > (WAVE_S if form.kind == last_form.kind else 0):
+                del latest[ends]
+                totals[last_form.kind] += 1
+                if gap_s <= (max(quiet_s, _LEAST_PATIENCE_S) if is_work else AT_ONCE_S):
+                    followers[last_form.kind][Sequel(form.kind, form.content, is_reply)] += 1
         if is_work:
             latest[ends] = message, form
     usual = {kind: counts.most_common(1)[0] for kind, counts in followers.items()}
     return {
         kind: sequel
         for kind, (sequel, count) in usual.items()
-        if count >= _USUAL_SHARE * totals[kind]
+        if count >= _USUAL_SHARE * totals[kind] and (sequel.is_reply or sequel.kind != kind)
     }

@@ -42,6 +42,7 @@ from winnow.trace.selecting import Renaming, renamed_selector
 
 # How long a line waits for a busy controller to read what it has been given.
 _TIME_TO_READ_S = 0.005
+_EARLY = "the line that is aimed at it is not ready"
 _FROZEN = "a line is about to go in"
 
 
@@ -126,10 +127,22 @@ class Gate:
         reasons: list[Hashable] = [*self._barriers.stopping(message, group)]
         if trap:
             reasons.append(trap)
+        elif self._is_early(message):
+            reasons.append(_EARLY)
         elif self._frozen is not None and channel.source < 0:
             reasons.append(_FROZEN)
             self._frozen.append(message)
         return self._queues.admit(message, reasons)
+
+    def _is_early(self, message: Sent) -> bool:
+        """Whether it is the next line's trigger, and the line has more to wait for.
+
+        Delivering it would let the moment pass that the line is aimed at.
+        """
+        if not (self._watches and self.after and message.fits(self.after)):
+            return False
+        self._watches = [each for each in self._watches if not self._is_over(each)]
+        return bool(self._watches) and self._trigger is not None
 
     def state_changed(self, position: int, change: StateChange) -> None:
         if self._loaded:
@@ -187,6 +200,8 @@ class Gate:
             self._watches, self._watching_since = self._watches_of(line), self._now
         self._watches = [each for each in self._watches if not self._is_over(each)]
         self._binding.update(each.key for each in self._watches)
+        if not self._watches:
+            self._queues.lift([_EARLY])
         return not (self._watches or self._barriers.is_releasing)
 
     def _has_its_time_come(self, line: Line) -> bool:
