@@ -5,7 +5,7 @@ in a file, and each of its tasks (a shift, a probe, a whole search) is one proce
 
     DIR/book                what the fuzzer has learned. The next night starts from it
     DIR/jobs.jsonl          each failure's job, again after every change
-    DIR/failures/JOB.trace
+    DIR/failures/JOB.trace  and beside it JOB.probe, with its probe's attempts
     DIR/results/JOB.trace   certified, for each failure that was no duplicate
 """
 
@@ -15,6 +15,7 @@ import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -243,16 +244,22 @@ def _timed(job: Job, work: Callable[..., Job], *arguments: object) -> Job:
 def _probe(job: Job, path: Path, known: list[Known]) -> Job:
     trace = read_trace(path)
     probe, replayer = Probe(outline_of(trace)), Replayer(trace)
-    tried = job.ranking.probed_for if job.ranking else ()
-    news = [each for each in known if each.identity not in tried]
-    while not isinstance(step := probe.next_step([each.cause for each in news]), Conclusion):
+    # When a new cause becomes known, what an earlier probe has tried is not replayed again.
+    log, entries = path.with_suffix(".probe"), []
+    with suppress(OSError, msgspec.DecodeError):
+        entries = msgspec.msgpack.decode(log.read_bytes(), type=list[Started | Ended])
+    for entry in entries:
+        probe.record(entry)
+    while not isinstance(step := probe.next_step([each.cause for each in known]), Conclusion):
         if _stop.is_set():
             return job
         number = probe.ledger.next_number
-        probe.record(Started(number, step))
-        probe.record(Ended(number, replayer.attempt(step)))
-    ranking = ranking_of(job, step, news)
-    job = replace(job, ranking=ranking, replays=job.replays + probe.ledger.replays)
+        entries += [Started(number, step), Ended(number, replayer.attempt(step))]
+        for entry in entries[-2:]:
+            probe.record(entry)
+        log.write_bytes(msgspec.msgpack.encode(entries))
+    ranking = ranking_of(job, step, known)
+    job = replace(job, ranking=ranking, replays=probe.ledger.replays)
     return replace(job, state="duplicate", duplicate_of=ranking.like) if ranking.like else job
 
 

@@ -23,7 +23,10 @@ from winnow.fuzz.terrain import SPOTS
 from winnow.trace.kinds import FAILURE_OF, KINDS, RECOVERY_OF
 from winnow.trace.lines import Action
 
-_FRESH_SHARE = 0.4
+_FRESH_SHARE = 0.5
+_BEHAVIOUR_SHARE = 0.6
+_TRIMMED_SHARE = 0.35
+_REPEAT_SHARES = (0.05, 0.1, 0.3)  # of the fresh sketches; each run draws one
 _CONTESTANTS = 8  # the rarest of so many is taken up
 # Faults hide each other: an election rewrites the routes that a lost message had left wrong. So
 # most sketches have only one or two kinds.
@@ -58,8 +61,9 @@ class Author:
         self._knowledge = knowledge
         self._grace_s = grace_s
         self._uses_feedback = uses_feedback
+        self._repeat_share = chance.choice(_REPEAT_SHARES)
         self._names: list[str] = []  # of the situations, as a list to draw from
-        self._by_what: dict[str, list[str]] = {}  # the same, by what happened
+        self._by_behaviour: dict[str, list[str]] = {}  # those in which the controller did a thing
         self._begin_sketch()
 
     def write(self) -> tuple[Sketch, str | None]:
@@ -72,7 +76,7 @@ class Author:
             for _ in range(self._chance.choice(_STEPS_IN_SKETCH)):
                 steps = self._append(steps)
             # Some bugs count: the tenth flap, the entry that fills a table.
-            steps = self._repeat(steps) if self._chance.random() < 0.05 else steps
+            steps = self._repeat(steps) if self._chance.random() < self._repeat_share else steps
         else:
             steps = self._vary(list(self._knowledge.situations[situation].sketch), situation)
         return tuple(steps[:MOST_STEPS]), situation
@@ -96,16 +100,26 @@ class Author:
         situations = self._knowledge.situations
         for name in islice(situations, len(self._names), None):
             self._names.append(name)
-            self._by_what.setdefault(name.partition(JOINT)[0], []).append(name)
+            what = name.partition(JOINT)[0]
+            if what.partition(" ")[0] not in KINDS:
+                self._by_behaviour.setdefault(what, []).append(name)
         if not self._names:
             return None
-        names = self._names
-        # A thing that has happened once, in any circumstances, is one situation among thousands.
-        if self._chance.random() < 0.5:
-            whats = self._chance.choices(list(self._by_what.values()), k=_CONTESTANTS // 2)
-            names = min(whats, key=lambda names: sum(_price(situations[name]) for name in names))
-        drawn = self._chance.choices(names, k=_CONTESTANTS)
-        usable = (name for name in drawn if situations[name].sketch)
+        # What the controller has done just once is one situation among thousands, and the best lead
+        # of all. Our own faults and traps are not: we can repeat those at will.
+        if self._by_behaviour and self._chance.random() < _BEHAVIOUR_SHARE:
+            some = self._chance.choices(list(self._by_behaviour.values()), k=_CONTESTANTS)
+            names = min(some, key=lambda names: sum(_price(situations[name]) for name in names))
+            drawn = self._chance.choices(names, k=_CONTESTANTS)
+        else:
+            # A reboot makes ten times the situations of a move, but must not get as many turns.
+            drawn = [
+                name
+                for name in self._chance.choices(self._names, k=8 * _CONTESTANTS)
+                for step in situations[name].sketch[-1:]
+                if FAILURE_OF.get(step.do, step.do) in self._kinds
+            ]
+        usable = [name for name in drawn if situations[name].sketch][:_CONTESTANTS]
         return min(usable, key=lambda name: _price(situations[name]), default=None)
 
     # Variations
@@ -113,6 +127,10 @@ class Author:
     def _vary(self, steps: Steps, situation: str) -> Steps:
         what = situation.partition(JOINT)[0]
         delay_s = self._knowledge.situations[situation].delay_s
+        # Sketches grow with each variation. If the situation comes without the first steps too,
+        # the shorter sketch takes this one's place.
+        if len(steps) > 3 and self._chance.random() < _TRIMMED_SHARE:
+            steps = steps[self._chance.randint(1, len(steps) - 2) :]
         if delay_s and self._chance.random() < 0.6:
             return self._extend(self._aim_at(steps, what, delay_s))
         changes: list[Callable[[Steps], Steps]] = [
@@ -183,6 +201,7 @@ class Author:
         at = self._chance.randrange(len(steps))
         step = replace(steps[at], traps=(), awaits="", pause_s=min(steps[at].pause_s, _SLOW_S))
         undoing = RECOVERY_OF.get(step.do) or FAILURE_OF.get(step.do)
+        step = replace(step, settles=step.settles and self._chance.random() < 0.5)
         once = [step, replace(step, do=undoing)] if undoing else [step]
         most = 2 if KINDS[step.do].upsets else 12
         return [*steps[:at], *once * self._chance.randint(1, most), *steps[at:]]

@@ -103,7 +103,8 @@ class Fuzzer:
             return
         learned, pay = reading.reactions, Pay(0.0, self._now_s - began_s)
         for situation, (place, delay_s) in reading.situations.items():
-            pay.gain += 1 / (self._knowledge.times(situation) + 1)
+            # The rarest, and not the sum, which would favour whatever makes the controller talk.
+            pay.gain = max(pay.gain, 1 / (self._knowledge.times(situation) + 1))
             sketch = self._sketch[: burst.played[place]]
             known = self._knowledge.situations.get(situation)
             is_longer = known and known.sketch and len(sketch) > len(known.sketch)

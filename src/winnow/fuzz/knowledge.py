@@ -51,7 +51,7 @@ class Reaction(Struct, array_like=True, gc=False):
 class Pay(Struct, array_like=True, gc=False):
     """What a choice, such as a topology or a kind of fault, has brought of late."""
 
-    gain: Amount = 0.0  # a situation that is reached for the n-th time is worth 1/n
+    gain: Amount = 0.0  # a burst whose rarest situation has come n times is worth 1/n
     seconds: Amount = 0.0
 
     def add(self, other: "Pay") -> None:

@@ -37,10 +37,12 @@ _DROPPABLE_TYPES = frozenset(
 )
 _HOLDS_PER_BURST = 8
 _LEAST_PATIENCE_S = 0.005
-_LEFT_BROKEN_SHARE = 0.2  # of the outages, so many outlast each sketch
+# Of the outages, so many outlast each sketch. Each run draws one: a tidy network makes a sketch
+# come out the same again, and a lasting outage lets the controller's slower timers run out.
+_LEFT_BROKEN_SHARES = (0.15, 0.5, 0.85)
 _LEFT_APPLIED_SHARE = 0.8  # and of the changes to the configuration, which has to build up
 _MOST_APPLIED = 32
-_SAME_SCENE_SHARE = 0.25
+_SAME_SCENE_SHARES = (0.1, 0.3, 0.7)
 
 
 @dataclass
@@ -79,6 +81,8 @@ class Stage:
             "switch-down": min(4, 2 + len(topology.switches) // 12),
             "apply": _MOST_APPLIED,
         }
+        self._left_broken_share = self._chance.choice(_LEFT_BROKEN_SHARES)
+        self._same_scene_share = self._chance.choice(_SAME_SCENE_SHARES)
         self._scene = Scene(terrain)
         self._sketch: Sketch = ()
         self._played = self._aliases = 0
@@ -99,15 +103,17 @@ class Stage:
 
     def begin_sketch(self, sketch: Sketch) -> None:
         self._sketch, self._played = sketch, 0
-        if self._chance.random() > _SAME_SCENE_SHARE:
+        if self._chance.random() > self._same_scene_share:
             self._scene = Scene(self._terrain)
 
     def tidy_up(self) -> Burst:
-        """Mends most of what the sketch has left broken, so that the next meets a whole network."""
+        """Mends some of what is broken, between two sketches."""
         self._sketch, self._played = (), 0
         for outage in self._chance.sample(self._outages, len(self._outages)):
             outage.spot = None
-            share = _LEFT_APPLIED_SHARE if outage.failure.name else _LEFT_BROKEN_SHARE
+            share = _LEFT_APPLIED_SHARE if outage.failure.name else self._left_broken_share
+            if KINDS[outage.failure.do].cuts_off:  # meanwhile no other replica could fail for long
+                share = min(share, 0.5)
             if self._chance.random() > share:
                 self._add_step([outage.recovery], SETTLE)
         return self._end_burst(SETTLE)

@@ -32,7 +32,7 @@ Settlement = Literal["new", "duplicate", "repeat", "not-certified"]
 _LEAST_FOR_FIRST, _LEAST_FOR_OTHERS = 0.15, 0.05
 # Runs are put side by side until they would use this much of their core. The rest is headroom for
 # the moments when all are busy, since a starved controller calls elections of its own.
-_CORE_SHARE = 0.8
+_CORE_SHARE = 0.9
 # Known bugs may come back this often, all together, for each hour of fuzzing. At about 10 s for
 # each, that is 3% of the workers' time.
 _CHECKS_PER_HOUR = 10

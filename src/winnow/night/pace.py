@@ -19,7 +19,7 @@ def shift_length_s(elapsed_s: float) -> float:
 def fuzzers_allowed(workers: int, unsettled: int) -> int:
     """While failures pile up, more fuzzing would mostly find them again.
 
-    It is cut back from one unsettled failure for each worker, down to a tenth at three.
+    It is cut back from two unsettled failures for each worker, down to a tenth at six.
     """
-    share = 1 - (unsettled / max(workers, 1) - 1) / 2
+    share = 1 - (unsettled / max(workers, 1) - 2) / 4
     return max(round(workers * min(max(share, _LEAST_FUZZING_SHARE), 1)), 1)
