@@ -51,7 +51,7 @@ def answers_to(line: Line, time_us: int) -> Iterator[Record]:
     yield message(~0, 1, header("ECHO_REQUEST"))
     if line.a is not None:
         yield message(line.a, ~0, header("PORT_STATUS"))
-        yield message(~0, ~1, b'{"type": "commit"}')
+        yield replace(message(~0, ~1, b'{"type": "commit"}'), time_us=time_us + 1500)
         yield message(~0, line.a, header("FLOW_MOD"))
     elif line.do == "host-move" and line.switch is not None:
         yield message(line.switch, ~0, header("PACKET_IN"))
@@ -246,6 +246,15 @@ def test_it_steers_round_a_count_that_builds_up_over_a_whole_run() -> None:
     moves = tuple(TriggerInput("host-move", tuple(range(4 - at)), (), True) for at in range(5))
     lines = lines_of(run(1, generate("ring:8"), triggers=[Trigger(moves, 0)]))
     assert set(Counter(line.host for line in lines if line.do == "host-move").values()) == {4}
+
+
+def test_it_turns_round_messages_that_usually_come_in_one_order() -> None:
+    orders = [order for line in lines_of(usual_run("ring:8")) for order in line.orderings]
+    pairs = {
+        (order.first.contains, order.then.type) for order in orders if order.first and order.then
+    }
+    assert ("commit", "PORT_STATUS") in pairs
+    assert all(order.within_s and order.within_s < 0.1 for order in orders)
 
 
 def test_a_missed_aim_costs_little_more_than_the_reaction_takes() -> None:

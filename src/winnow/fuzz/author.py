@@ -38,6 +38,7 @@ _USUAL_TRAP_WEIGHT = sum(KINDS[kind].weight or 0 for kind in TRAP_KINDS)
 _CANDIDATES = 3  # for each step
 _RECOVERY_SHARE = 0.3
 _OLD_SHARE = 0.25  # of the other steps, so many mend something that broke before the sketch began
+_REORDERED_SHARE = 0.12
 _SETTLE_SHARE = 0.2
 _LEAST_AWAITED_SHARE = 0.3  # of an input's kind, so many are followed by a sign worth waiting for
 _SLOW_S = 0.1  # a sign that takes this long is awaited half as often as one that comes at once
@@ -137,6 +138,7 @@ class Author:
             *[self._extend] * 4,
             *[self._add_trap] * 2,
             *[self._retime] * 2,
+            lambda steps: self._change_one(steps, self._reordered),
             self._insert,
             self._remove,
             self._relocate,
@@ -227,6 +229,8 @@ class Author:
         traps = self._traps_for(
             step, int(min(self._mean_traps * scale, MOST_TRAPS) + self._chance.random())
         )
+        if self._chance.random() < _REORDERED_SHARE:
+            step = self._reordered(step)
         return [*steps, self._timed(_with_traps(step, traps))]
 
     def _novelty(self, step: Step, before: Steps) -> float:
@@ -290,6 +294,23 @@ class Author:
             )
             traps.append(trap)
         return traps
+
+    def _reordered(self, step: Step) -> Step:
+        """Turns round two messages that reach the replicas soon after this kind of input.
+
+        A race that is won in this way is in the recording as an order, which a replay can keep.
+        """
+        reactions = self._knowledge.reactions.get(step.kind, {})
+        odds = {
+            sign: share * oddness
+            for sign, share, oddness in self._signs_after(step)
+            if sign.startswith(("to-controller", "peers")) and reactions[sign].delay_s < _SLOW_S
+        }
+        pair = set(self._chance.choices(list(odds), list(odds.values()), k=2)) if odds else set()
+        if len(pair) < 2:
+            return replace(step, overtakes=None)
+        sooner, later = sorted(pair, key=lambda sign: (reactions[sign].delay_s, sign))
+        return replace(step, overtakes=(later, sooner))
 
     def _timed(self, step: Step) -> Step:
         """Draws anew when the next input goes in."""

@@ -1,6 +1,6 @@
 """Names for the things that a controller can be seen to do. We call each one a *sign*.
 
-    to-switch FLOW_MOD delete      an OpenFlow message, by its direction and type
+    to-switch FLOW_MOD delete      an OpenFlow message, by its direction, type and subtype
     peers append host              a message between replicas, by its first words
     peers on store: POST /v3/put   the same on a port that the target names, or by its label
     state leader                   a line of its log that the target file names
@@ -10,21 +10,17 @@ A sign says nothing of places, numbers or replicas, and depends on nothing but t
 means the same in every run and on every topology, and workers can share what they learn about it.
 """
 
-import functools
 import re
 
 from winnow.trace.events import Message, StateChange
 from winnow.trace.lines import Direction, Selector
-from winnow.trace.openflow_types import TYPE_NUMBERS, type_name
+from winnow.trace.openflow_types import TYPE_NUMBERS, full_type_of
 from winnow.trace.processes import PEER_PORT
 from winnow.trace.shapes import body_of, is_text, words_of
 
 Sign = str
 
 _ECHOES = (TYPE_NUMBERS["ECHO_REQUEST"], TYPE_NUMBERS["ECHO_REPLY"])
-_FLOW_MOD = TYPE_NUMBERS["FLOW_MOD"]
-_COMMAND = slice(25, 26)  # where a flow-mod says what it does
-_DELETIONS = (b"\x03", b"\x04")
 
 _WORD = rb"[A-Za-z][A-Za-z_-]{2,23}"
 # In JSON the keys are the same in most messages, and the values tell a vote from a heartbeat.
@@ -45,8 +41,7 @@ def sign_of(record: Message | StateChange) -> Sign | None:
         return _peer_sign(record)
     if len(data) < 2 or data[1] in _ECHOES:
         return None
-    is_deletion = data[1] == _FLOW_MOD and data[_COMMAND] in _DELETIONS
-    return _openflow_sign(record.dest >= 0, data[1], is_deletion)
+    return f"{'to-switch' if record.dest >= 0 else 'to-controller'} {full_type_of(data)}"
 
 
 def sign_of_output(text: str) -> Sign:
@@ -55,7 +50,7 @@ def sign_of_output(text: str) -> Sign:
 
 
 def selector_for(sign: Sign) -> Selector:
-    """It may also name a few messages of other signs: a selector cannot tell flow-mods apart."""
+    """Between replicas it goes by one word, and so may also name messages of other signs."""
     where, _, rest = sign.partition(" ")
     if where == "state":
         return Selector(state=rest)
@@ -64,7 +59,8 @@ def selector_for(sign: Sign) -> Selector:
     if where == "peers":
         return Selector(contains=rest.rpartition(" ")[2])
     direction: Direction = "to-switch" if where == "to-switch" else "to-controller"
-    return Selector(direction=direction, type=rest.partition(" ")[0])
+    type_name, _, subtype = rest.partition(" ")
+    return Selector(direction=direction, type=type_name, subtype=subtype or None)
 
 
 def is_message(sign: Sign) -> bool:
@@ -89,9 +85,3 @@ def _first_words(body: bytes) -> list[bytes]:
     # The second value tells what a log entry or a request is about.
     values = list(dict.fromkeys(_JSON_VALUE.findall(body)))
     return values[:2] or _ANY_WORD.findall(body)[:1]
-
-
-@functools.cache
-def _openflow_sign(is_to_switch: bool, type_number: int, is_deletion: bool) -> Sign:
-    direction = "to-switch" if is_to_switch else "to-controller"
-    return f"{direction} {type_name(type_number)}{' delete' * is_deletion}"

@@ -49,6 +49,8 @@ class Step(Struct, frozen=True, array_like=True, gc=False):
     awaits: Name = ""
     pause_s: Annotated[float, Meta(ge=0, le=3600)] = 0.0
     settles: bool = False  # the last step always does
+    # Of two messages that the input brings to the replicas, the first overtakes the second.
+    overtakes: tuple[Name, Name] | None = None
 
     @property
     def kind(self) -> str:

@@ -24,7 +24,7 @@ from winnow.fuzz.steering import Steering
 from winnow.fuzz.terrain import Scene, Terrain
 from winnow.trace.kinds import FAILURE_OF, KINDS, subject_of, undo_of
 from winnow.trace.layout import Layout
-from winnow.trace.lines import SETTLE, Action, Line, ReplicaName, Selector
+from winnow.trace.lines import SETTLE, Action, Line, Ordering, ReplicaName, Selector
 from winnow.trace.processes import PEER_PORT
 from winnow.trace.target import Target
 from winnow.trace.topology import EdgePort, Topology
@@ -128,7 +128,7 @@ class Stage:
             if allowed is None:
                 break
             self._played += 1
-            if line and self._add_step([*self._traps_for(step, line), line], allowed, step):
+            if line and self._add_step(self._with_aim(step, line), allowed, step):
                 self._release_due()
                 timing = self._timing_after(step, line)
             if step.settles and self._burst.lines:
@@ -229,7 +229,9 @@ class Stage:
             for trap in traps
             if trap.do == "hold" and trap.selector
         ]
-        self._outages = [each for each in self._outages if each.recovery is not line]
+        mended = [each for each in self._outages if each.recovery == replace(line, orderings=())]
+        if mended:
+            self._outages.remove(mended[-1])
         if step and (recovery := undo_of(line)):
             self._outages.append(_Outage(line, recovery, step.spot))
         if step and line.do == "host-move" and line.host and line.switch and line.port:
@@ -243,6 +245,21 @@ class Stage:
         self.announcements.take(line)
 
     # Traps and timing
+
+    def _with_aim(self, step: Step, line: Line) -> list[Line]:
+        """The step's traps, and then its input."""
+        traps = self._traps_for(step, line)
+        # Nothing may delay the announcement of a move.
+        if step.overtakes and "hold" in self._weights and line.do != "host-move":
+            reaction = self._knowledge.reactions.get(step.kind, {}).get(step.overtakes[0])
+            # If the second is what causes the first, it is let go after this long.
+            within_s = min(
+                2 * (reaction.delay_s if reaction else 0), self._target.check.grace_s / 40
+            )
+            first, then = map(selector_for, step.overtakes)
+            order = Ordering(first, then, since=0, within_s=round(within_s + _LEAST_PATIENCE_S, 4))
+            line = replace(line, orderings=(order,))
+        return [*traps, line]
 
     def _traps_for(self, step: Step, line: Line) -> list[Line]:
         most = {"drop": self._target.fuzz_drops_per_burst, "hold": _HOLDS_PER_BURST}
