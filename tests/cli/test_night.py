@@ -92,7 +92,8 @@ def test_a_night_ends_with_its_bugs_listed_drawn_and_announced(
     assert any("winnow_reproduction_ratio NaN" not in text for text in metrics)
 
     failed = [job for job in as_json("status")["jobs"] if job["result"]]
-    twin = as_json("submit", failed[0]["trace"][:12], "--allow-duplicate")["job"]
+    # A result has one input. Its trace may have a second that breaks the same, and be no duplicate.
+    twin = as_json("submit", failed[0]["result"], "--allow-duplicate")["job"]
     settled = as_json("status", twin, "--wait")
     assert (settled["state"], settled["result"]) == ("duplicate", None)
     assert settled["replays"] <= 4

@@ -218,10 +218,13 @@ SIMPLE = replace(
 
 def test_feedback_climbs_a_series_that_chance_does_not_and_a_lesson_passes_it_on() -> None:
     blind, learning, taught, knowledge = Lock(), Lock(), Lock(), Knowledge()
-    run(1, generate("mesh:6"), SIMPLE, 6000, blind.answer, uses_feedback=False)
-    run(1, generate("mesh:6"), SIMPLE, 6000, learning.answer, knowledge=knowledge)
+    for seed in range(10):  # short runs, as in a night
+        run(seed, generate("mesh:6"), SIMPLE, 600, blind.answer, uses_feedback=False)
+        run(seed, generate("mesh:6"), SIMPLE, 600, learning.answer, knowledge=knowledge)
     assert learning.opened > 10 * max(blind.opened, 1)
-    run(2, generate("ring:9"), SIMPLE, 600, taught.answer, knowledge=knowledge.faded())
+    knowledge = knowledge.faded()
+    for seed in range(3):
+        run(seed, generate("ring:9"), SIMPLE, 200, taught.answer, knowledge=knowledge)
     assert taught.opened
 
 
@@ -236,10 +239,11 @@ def test_it_steers_round_a_trigger_and_still_does_its_parts() -> None:
         )
 
     inputs = (TriggerInput("switch-up", near=(0,)), TriggerInput("link-down", ends_burst=True))
-    steered = run(1, generate("ring:8"), triggers=[Trigger(inputs, share_let_through=0)])
+    target = replace(TARGET, fuzz_weights={"switch-down": 100, "link-down": 100})
+    steered = run(1, generate("ring:8"), target, triggers=[Trigger(inputs, share_let_through=0)])
     assert triggered(steered) == 0
     assert any({"switch-up", "link-down"} <= {line.do for line in burst} for burst in steered)
-    assert triggered(run(1, generate("ring:8"), triggers=[Trigger(inputs, 1)])) > 3
+    assert triggered(run(1, generate("ring:8"), target, triggers=[Trigger(inputs, 1)])) > 3
 
 
 def test_it_steers_round_a_count_that_builds_up_over_a_whole_run() -> None:

@@ -25,7 +25,7 @@ from winnow.trace.lines import Action
 
 _FRESH_SHARE = 0.5
 _BEHAVIOUR_SHARE = 0.6
-_TRIMMED_SHARE = 0.35
+_TRIMMED_SHARE = 0.15
 _REPEAT_SHARES = (0.05, 0.1, 0.3)  # of the fresh sketches; each run draws one
 _CONTESTANTS = 8  # the rarest of so many is taken up
 # Faults hide each other: an election rewrites the routes that a lost message had left wrong. So

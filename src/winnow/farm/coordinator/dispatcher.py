@@ -363,11 +363,13 @@ class Dispatcher:
         holding = self._holding_of(duty.run)
         if holding is not None and not duty.speculative:
             holding.interrupt(now_s)  # even if the task was pre-empted since: it may never have run
-        if duty.is_sent and duty.stop_reason is None:
-            if duty.run.note_lost_worker(duty.began_s, now_s):
-                self._written_off[name] = (duty.run, now_s)
-            if holding is not None and not duty.speculative:
-                holding.claim.urgent += 1
+            # To pre-empt a worker that was dead already freed none, and its job still waits.
+            holding.claim.urgent += duty.is_sent and (
+                duty.stop_reason is None or not duty.has_started
+            )
+        is_its_loss = duty.is_sent and duty.stop_reason is None
+        if is_its_loss and duty.run.note_lost_worker(duty.began_s, now_s):
+            self._written_off[name] = (duty.run, now_s)
         self._lose(duty, reason, now_s)
 
     def _refund(self, duty: Duty, earned_s: float, now_s: float) -> None:
