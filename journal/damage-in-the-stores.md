@@ -1,5 +1,7 @@
 # One flipped bit erased blobs on all five stores
 
+*This is about the storage of commit 4488833 and before. [It has been replaced](a-ledger-that-waits.md).*
+
 **The problem.** NATS reads a damaged message as "not found", and mends nothing. That much was known. The first design
 had each store read its own replica through its server, and write any piece that it lacked to all five again.
 

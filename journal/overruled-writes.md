@@ -1,5 +1,7 @@
 # Writes that were overruled, and NATS's slow way of undoing them
 
+*This is about the storage of commit 4488833 and before. [It has been replaced](a-ledger-that-waits.md).*
+
 **The problem.** In one fault run (seed 13, bug 8 of [breaking-the-farm.md](breaking-the-farm.md)), two stores came back from
 a partition and logged "Expected first catchup entry to be a snapshot" for 70 s, while `winnow stores` called them whole. Two
 other stores were then cut off, and the farm stood still until they returned. Restarting the two did nothing.

@@ -1,5 +1,7 @@
 # Reads that are never stale, and workers that cannot delete
 
+*This is about the storage of commit 4488833 and before. [It has been replaced](a-ledger-that-waits.md).*
+
 **The problem.** NATS can answer a read with old data, even at the leader, and answers "not found" for damage. A job that took
 either for "no verdict yet" would run a subsequence again.
 

@@ -1,5 +1,7 @@
 # When a store that returns may vote
 
+*This is about the storage of commit 4488833 and before. [It has been replaced](a-ledger-that-waits.md).*
+
 **The problem.** Raft assumes that a voter remembers what it acknowledged. In experiments before this project, NATS lost
 acknowledged writes in 5 of 8 aimed runs with a wiped node, and all 200 when two nodes came back with old disks. The known
 cure is to commit a write through the other stores before the server starts. That needs a quorum, and after a power cut

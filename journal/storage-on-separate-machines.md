@@ -1,5 +1,7 @@
 # The stores on separate machines
 
+*This is about the storage of commit 4488833 and before. [It has been replaced](a-ledger-that-waits.md).*
+
 Until now all stores had shared one disk, and none had held more than 5.4 GB. Here each had a VM of its own: 3 cores, 12 GiB,
 25 GB free, synced writes at 900 MB/s. Six coordinators shared an 8-core VM, and the clients had two more. The round trip
 was 3 ms. All traffic went through tunnels that use the VMs' own cores, about as much of them as NATS does, and such VMs

@@ -1,5 +1,7 @@
 # The stores under load, and under faults
 
+*This is about the storage of commit 4488833 and before. [It has been replaced](a-ledger-that-waits.md).*
+
 All five stores and their clients were on one machine and one disk, with no coordinators or workers. Each figure is one run.
 [Separate machines, and larger stores](storage-on-separate-machines.md) came later.
 "Idle" is an 8-core VM that ran nothing else. "Busy" is 32 shared cores, at a load of 60 to 105.

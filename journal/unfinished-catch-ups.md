@@ -1,5 +1,7 @@
 # A power cut in the middle of catching up
 
+*This is about the storage of commit 4488833 and before. [It has been replaced](a-ledger-that-waits.md).*
+
 **The problem.** In seed 45 of the independent check, a group of stores never recovered. Two had old disks. A third lost power just
 after a partition, and on starting said that it had dropped damaged messages, though no bit had been flipped.
 

@@ -92,11 +92,14 @@ def most_advanced(heads: Mapping[str, Head | None]) -> str | None:
     return max(held, key=rank, default=None)
 
 
-def running(reports: Mapping[str, Report]) -> list[str]:
-    """The stores whose servers run in the latest epoch that any is in."""
+def has_voting_quorum(reports: Mapping[str, Report]) -> bool:
+    """In the latest epoch. A store that is still joining does not count: it may need the others."""
     epochs = {name: report.head.epoch for name, report in reports.items() if report.head}
     latest = max(epochs.values(), default=None)
-    return [name for name in epochs if epochs[name] == latest and reports[name].state != "waiting"]
+    voting = [
+        name for name in epochs if epochs[name] == latest and reports[name].state == "serving"
+    ]
+    return len(voting) >= QUORUM
 
 
 async def decree(access: Access, backup: Copy | None = None) -> Started:

@@ -175,7 +175,7 @@ class Voter:
         await send(partial(self._caller.snapshot, source), self.copy.head, take)
 
     def _why_it_waits(self, reports: Mapping[str, Report]) -> str:
-        if len(epochs.running(reports)) >= QUORUM:
+        if epochs.has_voting_quorum(reports):
             return f"it may not vote until {QUORUM} other stores have committed a fresh write"
         heads = {name: report.head for name, report in reports.items()}
         if reason := epochs.obstacle([store.name for store in self._voters], heads):
@@ -199,10 +199,10 @@ class Voter:
             heads = {name: report.head for name, report in reports.items()}
             if len(reports) < REPLICAS or is_busy or epochs.obstacle(names, heads):
                 stalled_since_s = time.monotonic()
-            elif (
-                len(epochs.running(reports)) < QUORUM
-                or time.monotonic() - stalled_since_s > STALL_S
-            ):
+                continue
+            is_anyone_waiting = any(each.state == "waiting" for each in reports.values())
+            is_hopeless = is_anyone_waiting and not epochs.has_voting_quorum(reports)
+            if is_hopeless or time.monotonic() - stalled_since_s > STALL_S:
                 try:
                     started = await epochs.start_epoch(self._caller, self._voters, is_decreed=False)
                     logger.info("epoch %d starts from %s", started.epoch.number, started.source)
