@@ -76,4 +76,5 @@ give them other ids. So only counts of replays supersede each other. The bulk is
 - Epochs were first numbered "one more than any disk is in". Reading the code again showed a way to lose writes with a single bad disk: a start fails when one store has adopted
   epoch 5, that disk is copied and wiped, the next start is epoch 5 too, and the copy comes back. A number is now reserved on every disk before any adopts it. No run had hit this.
 - A store that had returned, and had not yet joined the stream, counted as running. When two others died just then, and came back, the farm sat out the 20 s of a stall, for 33 s in all. It no longer counts.
-- The blobs' scrub first took a week for a pass. A flipped bit would have counted as a bad disk for that long. It now takes a twentieth of the time, as the old one did.
+- **`bench.storage.faults --seed 141 --rounds 40` lost one blob of 4,321.** Round 35 flipped a bit in one copy and restarted its store, which then called itself whole. Round 36 wiped the other two.
+  That is three bad disks, but the run could not know: the scrub then took a week for a pass. Now a store that starts serves at once, and is whole only when it has read all its copies back. After that the scrub takes a twentieth of the time.

@@ -9,8 +9,10 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
-from bench.storage.rig import STORES, Rig, patiently, until
+from bench.storage.rig import STORES, Rig, flip_bit, patiently, until
 from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_things
+from winnow.farm.blobs.remote import by_preference
+from winnow.farm.config import COPIES
 from winnow.farm.operate.configure import save_farm
 from winnow.farm.store.calls import Call, Read, Reply
 from winnow.farm.store.interface import EMPTY, UnavailableError, UnknownOutcomeError
@@ -69,6 +71,21 @@ async def test_damage_under_two_running_stores_is_never_read_and_is_mended(rig: 
     await rig.whole(*STORES)
     await rig.kill(*[name for name in STORES if name not in victims][:2])
     assert await entries_of(rig) == ENTRIES
+
+
+async def test_a_store_that_restarts_with_a_damaged_blob_is_whole_only_once_that_is_mended(
+    rig: Rig,
+) -> None:
+    blob_id = await save_things(rig)
+    await rig.whole(*STORES)
+    victim, *others = by_preference(STORES, blob_id)[:COPIES]
+    await rig.kill(victim)
+    (path,) = rig.farm.folder_of(victim).glob(f"blobs/*/{blob_id}*")
+    flip_bit(path, path.stat().st_size - 1)
+    rig.start(victim)
+    await rig.whole(*STORES)
+    await rig.kill(*others)
+    await assert_saved(rig, blob_id)
 
 
 async def test_a_damaged_copy_is_never_the_most_advanced(rig: Rig) -> None:

@@ -53,6 +53,7 @@ class Stock(Struct, frozen=True):
     # As of the last pass of repair: copies that it should have and has not. None before the first.
     lacking: int | None = None
     unheard: tuple[str, ...] = ()  # in that pass. They may have copies that it should have too
+    is_checked: bool = False  # it has read all its copies since it started
 
 
 class RemoteStore:

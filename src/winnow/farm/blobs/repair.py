@@ -83,6 +83,8 @@ class Repairer:
     def __init__(self, own: str, folder: BlobFolder, stores: Sequence[RemoteStore]) -> None:
         self.lacking: int | None = None
         self.unheard: tuple[str, ...] = ()
+        self._has_scrubbed = False
+        self._damage_found = self._damage_seen_to = 0
         self._own = own
         self._folder = folder
         self._stores = {store.name: store for store in stores}
@@ -91,6 +93,11 @@ class Repairer:
         self._settled: dict[str, object] = {}
         self._comparing_s = 0.0  # of CPU, in the latest pass
         self._fetching = asyncio.Semaphore(FETCHES_AT_ONCE)
+
+    @property
+    def is_checked(self) -> bool:
+        """It has read every copy since it started, and `lacking` allows for all that were bad."""
+        return self._has_scrubbed and self._damage_seen_to == self._damage_found
 
     async def run(self) -> None:
         while True:
@@ -102,22 +109,24 @@ class Repairer:
             await self._rest(self._comparing_s / COMPARING_SHARE)
 
     async def _rest(self, rest_s: float) -> None:
-        """Cut short when a store returns, since it may have the only copies of some blobs."""
+        """Cut short by damage, or by a store that returns, perhaps with some blobs' only copies."""
         until_s = time.monotonic() + rest_s
         await asyncio.sleep(PASS_EVERY_S)
-        while time.monotonic() < until_s:
+        while time.monotonic() < until_s and self._damage_seen_to == self._damage_found:
             if self.unheard and (await self._ask_all()).keys() & self.unheard:
                 return
             await asyncio.sleep(PASS_EVERY_S)
 
     async def repair_once(self) -> None:
+        damage_found = self._damage_found
         stocks = await self._ask_all()
         if self._own not in stocks:
             return
         plans = [plan for prefix in PREFIXES if (plan := await self._compare(prefix, stocks))]
-        # Both at once, and only now: until here, it could not have said that it lacks nothing.
+        # All at once, and only now: until here, it could not have said that it lacks nothing.
         self.unheard = tuple(name for name in self._stores if name not in stocks)
         self.lacking = lacked = sum(len(plan.lacking) for plan in plans)
+        self._damage_seen_to = damage_found
         for plan in plans:
             fetched = await self._carry_out(plan)
             self.lacking -= fetched
@@ -156,13 +165,18 @@ class Repairer:
                 with contextlib.suppress(OSError):
                     await self.scrub_once(prefix)
                 busy_s = time.monotonic() - began_s
-                await asyncio.sleep(max(SCRUB_EVERY_S / len(FOLDERS), busy_s / SCRUB_SHARE))
+                rest_s = max(SCRUB_EVERY_S / len(FOLDERS), busy_s / SCRUB_SHARE)
+                # The first pass takes half of the time, since the store is not whole before it.
+                await asyncio.sleep(rest_s if self._has_scrubbed else busy_s)
+            self._has_scrubbed = True
 
     async def scrub_once(self, prefix: str) -> None:
         for name in (await self._folder.listing(prefix)).copies:
             if key := Key.parse(name):
-                with contextlib.suppress(StoreError):
+                try:
                     await self._folder.confirm(key)
+                except StoreError:
+                    self._damage_found += 1
         await asyncio.to_thread(self._folder.forget_old_tombstones, prefix)
 
     async def _ask_all(self) -> dict[str, Stock]:

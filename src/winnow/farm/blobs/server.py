@@ -147,8 +147,12 @@ class BlobServer:
     async def _stock(self, request: web.Request) -> web.Response:
         stock = await self._copies.stock("revisions" in request.query)
         if self.repairer is not None:
-            lacking, unheard = self.repairer.lacking, self.repairer.unheard
-            stock = msgspec.structs.replace(stock, lacking=lacking, unheard=unheard)
+            stock = msgspec.structs.replace(
+                stock,
+                lacking=self.repairer.lacking,
+                unheard=self.repairer.unheard,
+                is_checked=self.repairer.is_checked,
+            )
         return web.Response(body=msgspec.json.encode(stock))
 
 

@@ -36,7 +36,7 @@ class BlobKeeper:
             return f"it lacks {self.stock.lacking:,} of its blobs"
         if self.stock.unheard:
             return f"it may lack blobs that only {' or '.join(self.stock.unheard)} has"
-        return ""
+        return "" if self.stock.is_checked else "it is reading its blobs back, to check them"
 
     async def keep_running(self) -> None:
         while True:
