@@ -112,7 +112,8 @@ class ReplicatedLedger:
             async with asyncio.timeout(patience_s):
                 return await waiting.answer
         except (TimeoutError, StoreError) as error:
-            reason = str(error) or f"no storage quorum: {self._complaint}"
+            known = self._lookout.lack_of_ledger()
+            reason = str(error) or known or f"no storage quorum: {self._complaint}"
             if isinstance(request, Write) and waiting.open_tries:
                 raise UnknownOutcomeError(f"a write was not confirmed ({reason})") from None
             raise UnavailableError(reason) from None
@@ -135,8 +136,10 @@ class ReplicatedLedger:
                     try_s = min(2 * try_s, LONGEST_TRY_S)
                 await self._pause_or_give_up(batch, error)
 
-    def _doubts_about(self, store: StoreAddress) -> tuple[bool, float]:
-        return store.name not in self._lookout.serving(), self._failed_at_s[store]
+    def _doubts_about(self, store: StoreAddress) -> tuple[bool, bool, float]:
+        """One that waits is better than one that is silent: it says no at once, and for certain."""
+        report = self._lookout.reports().get(store.name)
+        return report is None, report is None or not report.is_serving, self._failed_at_s[store]
 
     def _next_batch(self) -> list[_Waiting]:
         self._waiting = [each for each in self._waiting if not each.answer.done()]
