@@ -31,6 +31,7 @@ _PERIODIC_LINES = 5
 _REACTION_US = 200_000
 # The first messages on a new connection look like polls, but they are its handshake.
 _HANDSHAKE_MESSAGES = 10
+_A_MOMENT_US = 10_000
 
 
 class Happening(Struct, gc=False):
@@ -137,7 +138,7 @@ class ToldRun:
                 )
             case Message():
                 return self._of_message(position, record)
-            case Outcome(message=sent) if sent >= self.start and self._waited_for_an_input(sent):
+            case Outcome(message=sent) if sent >= self.start and self._was_held_up(sent):
                 message = self.trace.records[sent]
                 assert isinstance(message, Message)
                 later = self._of_message(sent, message)
@@ -182,14 +183,16 @@ class ToldRun:
 
     def _ending_of(self, position: int, message: Message) -> Ending:
         outcome = self._outcomes.get(position)
-        if message.fate is Fate.HELD and (outcome is None or self._waited_for_an_input(position)):
+        if message.fate is Fate.HELD and (outcome is None or self._was_held_up(position)):
             return "held"
         fate = outcome.fate if outcome else message.fate
         return "lost" if fate is Fate.LOST else "delivered"
 
-    def _waited_for_an_input(self, position: int) -> bool:
-        """A replay holds many a message for a moment, and that is no part of the story."""
+    def _was_held_up(self, position: int) -> bool:
+        """A replay holds many a message for a moment. That counts if an input came meanwhile."""
         records, until_us = self.trace.records, self._outcomes[position].time_us
+        if until_us - records[position].time_us > _A_MOMENT_US:
+            return True
         for at in range(position + 1, len(records)):
             if records[at].time_us > until_us or records[at] is self._outcomes[position]:
                 break
