@@ -13,12 +13,16 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from bench.corpus import Case, make_case
+from bench.corpus import Case, kestrel, make_case
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
+from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.file import read_trace, skim_trace
+from winnow.trace.lines import SETTLE, Line
+from winnow.trace.scenario import load_scenario
+from winnow.trace.topology_file import load_topology
 
 KESTREL = Path(__file__).parents[2] / "targets" / "kestrel"
 
@@ -61,6 +65,31 @@ def test_the_bare_cause_reproduces_but_not_less_one_input(case: Case) -> None:
     for gone in case.cause:
         rest = tuple(number for number in case.cause if number != gone)
         assert replayer.attempt(Subsequence(rest)).outcome != "reproduced"
+
+
+def test_a_long_replay_carries_on_past_another_violation_and_never_hides_it(tmp_path: Path) -> None:
+    topology = load_topology("leaf-spine:16")
+    other, own = (
+        load_scenario(KESTREL / "triggers" / f"{bug}.jsonl", topology, 3)
+        for bug in ("assumed-master", "half-handshake")
+    )
+    mending = [Line("switch-down", switch=16), SETTLE, Line("switch-up", switch=16), SETTLE]
+    filler = [Line("host-send", host="h1", to="h3")] * 32
+    path = tmp_path / "trace"
+    record(kestrel(["half-handshake"]), topology, [*other, *mending, *filler, SETTLE, *own], path)
+    trace = read_trace(path)
+
+    both = Replayer(trace, kestrel(["assumed-master", "half-handshake"]))
+    hit = both.attempt()
+    assert hit.outcome == "reproduced"
+    assert "another violation came: one-master" in hit.reason
+    short = both.attempt(Subsequence((*range(5), *both.planner.numbers[-3:])))
+    mended = Replayer(trace, kestrel(["assumed-master"])).attempt()
+    for miss in (short, mended):
+        assert (miss.outcome, miss.violation and miss.violation.invariant) == (
+            "missed",
+            "one-master",
+        )
 
 
 def frozen_once(case: Case, is_due: Callable[[Testbed], bool]) -> Attempt:
@@ -108,8 +137,8 @@ def test_an_exported_scenario_names_parts_keeps_ids_and_triggers_the_bug(tmp_pat
     ]
     cause = (KESTREL / "triggers" / "assumed-master.jsonl").read_text()
     trigger.write_text("".join(json.dumps(line) + "\n" for line in failover) + cause)
-    record = ("record", KESTREL, "--env", "KESTREL_BUGS=assumed-master", "-t", "leaf-spine:16")
-    assert winnow(*record, "-s", trigger, "-o", tmp_path / "first.trace")[0] == 1
+    recording = ("record", KESTREL, "--env", "KESTREL_BUGS=assumed-master", "-t", "leaf-spine:16")
+    assert winnow(*recording, "-s", trigger, "-o", tmp_path / "first.trace")[0] == 1
 
     _, exported = winnow("export", tmp_path / "first.trace", "--format", "scenario")
     lines = [json.loads(line) for line in exported.splitlines()]
@@ -117,7 +146,7 @@ def test_an_exported_scenario_names_parts_keeps_ids_and_triggers_the_bug(tmp_pat
     named = [line["replica"] for line in lines if "replica" in line]
     assert named == ["master", lines[0]["as"], "master"]
     trigger.write_text(exported)
-    assert as_json(*record, "-s", trigger)[1]["violation"]["invariant"] == "one-master"
+    assert as_json(*recording, "-s", trigger)[1]["violation"]["invariant"] == "one-master"
 
     _, numbered = winnow("export", tmp_path / "first.trace", "--format", "scenario", "--numbered")
     assert json.loads(numbered.splitlines()[0])["replica"] in range(3)

@@ -14,6 +14,11 @@ from winnow.testbed.settling.settle import is_violated
 from winnow.testbed.settling.strain import Strain
 from winnow.trace.lines import SETTLE, Line
 from winnow.trace.sameness import same_violation
+from winnow.trace.violation import Violation
+from winnow.trace.words import describe_violation
+
+_MOST_INPUTS_OF_A_RESULT = 32
+_MOST_PASSED = 3  # each costs a whole `grace`
 
 
 class ReplayPlayer(Player):
@@ -28,6 +33,7 @@ class ReplayPlayer(Player):
         self._disturbed_s: float | None = None
         self._last_master: int | None = None
         self._drift = ""
+        self._passed: list[Violation] = []  # other violations, past which the run carried on
 
     def play_plan(self) -> None:
         run = self._run
@@ -39,6 +45,8 @@ class ReplayPlayer(Player):
             self._roles.fix(self._plan.home_master)
         if not run.is_over:
             self.play(self._plan.cues)
+        if self._passed and not run.is_over:
+            run.end_with(self._passed[0])  # it was no clean run
 
     def _wait_for(self, cue: Cue) -> None:
         self._began_to_wait_s = self._testbed.now_s
@@ -63,6 +71,20 @@ class ReplayPlayer(Player):
 
     def _settle(self, cue: Cue, line: Line) -> None:
         super()._settle(cue, self._with_its_wait(line) if cue.is_last else line)
+        seen, sought = self._run.violation, self._plan.violation
+        if seen and sought and self._may_carry_on(seen) and not same_violation(sought, seen):
+            self._passed.append(seen)
+            self._run.carry_on()
+
+    def _may_carry_on(self, seen: Violation) -> bool:
+        """A long trace has near misses, which a timer's jitter can turn into other violations.
+
+        Later inputs often mend those, and the recorded one may still come. A short trace may become
+        a result, and must then fail just as its export does, which stops at the first violation.
+        """
+        numbers = [cue.number for cue in self._plan.cues if cue.number is not None]
+        is_long = len(numbers) > _MOST_INPUTS_OF_A_RESULT and seen.after_input != numbers[-1]
+        return is_long and not self._testbed.crash and len(self._passed) < _MOST_PASSED
 
     def _write_out(self) -> None:
         if not self.keeps_records:
@@ -86,7 +108,7 @@ class ReplayPlayer(Player):
         is_unprovoked = seen is not None and seen.after_input is None
         if doubt := strain.doubt(was_odd=bool(self._drift) or is_unprovoked):
             return replace(attempt, violation=None, reason=doubt)
-        if recorded and seen and same_violation(recorded, seen):
+        if recorded and seen and same_violation(recorded, seen) and not self._is_left_over(seen):
             return self._as_a_hit(attempt)
         doubt = strain.shortage or self._drift
         if is_unprovoked:
@@ -95,10 +117,18 @@ class ReplayPlayer(Player):
             return replace(attempt, reason=doubt)
         return replace(attempt, outcome="missed", reason=explain_miss(self._plan, gate, seen))
 
+    def _is_left_over(self, seen: Violation) -> bool:
+        """Another violation that has lasted until the recorded one's burst is still another."""
+        passed = {(each.kind, each.place) for one in self._passed for each in one.witnesses}
+        return (seen.witnesses[0].kind, seen.witnesses[0].place) in passed
+
     def _as_a_hit(self, attempt: Attempt) -> Attempt:
         seen_s = self._run.violation_seen_s or self._testbed.now_s
         late_s = round(max(seen_s - self.last_input_s, 0.0), 3)
         attempt = replace(attempt, outcome="reproduced", late_s=late_s)
+        if self._passed:
+            reason = f"on the way, another violation came: {describe_violation(self._passed[0])}"
+            attempt = replace(attempt, reason=reason)
         listed = [each for each in self._plan.edges if each.edge.rule != "gap"]
         if len(listed) > MAX_LISTED_EDGES:
             return attempt

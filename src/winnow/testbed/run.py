@@ -56,6 +56,7 @@ class Run:
         self.startup_s = 0.0
         self.sought: Violation | None = None  # by a replay
         self._violation: Violation | None = None
+        self._earlier: Violation | None = None
         self.violation_seen_s: float | None = None
         self._was_starved = False
         self._unjudged = ""
@@ -64,6 +65,8 @@ class Run:
 
     @property
     def violation(self) -> Violation | None:
+        if self._earlier:
+            return self._earlier
         violation = self._violation or self.testbed.crash
         if violation is None or not self._last_burst:
             return violation
@@ -80,6 +83,14 @@ class Run:
     @property
     def is_over(self) -> bool:
         return self._violation is not None or self.testbed.crash is not None
+
+    def carry_on(self) -> None:
+        """Past the violation that the last settle found."""
+        self._violation = self.violation_seen_s = None
+
+    def end_with(self, earlier: Violation) -> None:
+        """Makes a violation that the run had carried on past the one that it reports."""
+        self._earlier = earlier
 
     @property
     def quiet_s(self) -> float:
