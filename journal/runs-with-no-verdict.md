@@ -34,6 +34,8 @@ each in turns, took 6.6 to 8.0 s before (median 7.0) and 6.6 to 7.8 s after (7.4
 - **On the real clock, 40 switches still said "No violation".** After 100 s Faucet's own echo timer closed all 40 connections. It wiped the tables and slept until its next LLDP, and
   that was quiet. `warmup` is time since the switches connected, so it now starts again when one does, in the first and the last settle.
 - **Busy and silent still looked like polling.** A controller that only thinks for longer than twice `grace` passed. Now only one that has spun from its start is excused.
+- **Too many runs with no verdict are a wrong answer as well.** On one core, Winnow waits long for a heavy controller of its own. That made a miss inconclusive, so it was replaced, while a hit under
+  the same conditions counted: a batch could only pass. Such a miss is now a miss, as long as Winnow waited no longer than the run itself used the core.
 
 ## The limit is Faucet's
 

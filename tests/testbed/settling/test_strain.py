@@ -53,7 +53,7 @@ def test_an_overload_without_a_stall_spoils_only_a_miss() -> None:
     [
         (Usage(own_cpu_s=10, controller_cpu_s=20, waited_s=39), False, False),
         (Usage(own_cpu_s=10, controller_cpu_s=20, waited_s=41), True, True),
-        (Usage(own_cpu_s=10, controller_cpu_s=50, waited_s=59), True, False),
+        (Usage(own_cpu_s=10, controller_cpu_s=50, waited_s=59), False, False),
         (Usage(own_cpu_s=10, controller_cpu_s=50, waited_s=61), True, True),
     ],
 )

@@ -58,8 +58,10 @@ class Strain:
 
     @property
     def _lack_of_cpu(self) -> str:
+        # Waiting for the run's own controller is how a run on one core goes. If that spoiled its
+        # misses, its hits would have to go too, or any lead would pass its batch.
         waited_s = self.usage.waited_s
-        if waited_s > _OVERLOADED_RATIO * self.usage.own_cpu_s:
+        if waited_s > _OVERLOADED_RATIO * self.usage.own_cpu_s and self.usage.is_crowded:
             return f"the machine is overloaded: Winnow waited {waited_s:.1f} s for a core"
         return self._upset
 
