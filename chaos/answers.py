@@ -20,7 +20,6 @@ class Status(Struct, frozen=True, omit_defaults=True):
     inputs: int | None = None
     orderings: int | None = None
     result: str | None = None
-    small_result: str | None = None
     replays: int = 0
     trace: str | None = None
     found_job: str | None = None
@@ -64,7 +63,6 @@ class ReportRow(Struct, frozen=True):
     inputs: int
     orderings: int
     attempts: tuple[int, ...]
-    extra: bool
     position: int
     result: str | None = None
 

@@ -84,7 +84,7 @@ class Audit:
         original = self._fetch(status.trace) if status.trace else None
         if original is None or log is None:
             return
-        results = {status.result, status.small_result, *(each.result for each in log.reports)}
+        results = {status.result, *(each.result for each in log.reports)}
         for result in filter(None, results):
             self._insist(partial(self._client().examine, status.job, original, result))
 

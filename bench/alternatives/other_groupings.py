@@ -1,8 +1,7 @@
-"""Ways to tell bugs apart that lost to shapes and their variants. Each adds to the violation."""
+"""Ways to tell bugs apart that lost to forms. Each adds to the violation."""
 
 import re
 
-from winnow.report.gist import Gist
 from winnow.report.orderings import orderings_in_words
 from winnow.report.shape import effects_of, shape_of, shape_of_effects
 from winnow.trace.events import Input, Trace
@@ -23,9 +22,4 @@ def by_shape_and_orderings(result: Trace) -> str:
 
 
 def by_shape_without_holds(result: Trace) -> str:
-    return shape_of_effects(result, [each for each in effects_of(result) if each.line.do != "hold"])
-
-
-def gist_with_no_harm(result: Trace) -> Gist:
-    """Makes a result a variant of any whose inputs it contains, whatever they were done to."""
-    return Gist("", tuple((each.line.do,) for each in effects_of(result) if each.line.do != "hold"))
+    return shape_of_effects([each for each in effects_of(result) if each.line.do != "hold"])

@@ -4,8 +4,8 @@ The wider the round, the less each cut then leaves out. See journal/wide-rounds.
 """
 
 from winnow.minimize import cutting
-from winnow.minimize.belief import Belief
-from winnow.minimize.bits import Indices
+from winnow.minimize.cutting.belief import Belief
+from winnow.minimize.cutting.bits import Indices
 
 
 class TimidBelief(Belief):

@@ -19,7 +19,7 @@ from winnow.farm.messages import Outcome, Replay, Task
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.node import Permit
 from winnow.fuzz.knowledge import Knowledge, Reached
-from winnow.minimize.agenda import Ask
+from winnow.minimize.evidence.agenda import Ask
 from winnow.minimize.outline import Outline
 from winnow.minimize.search import Plan, Search
 from winnow.night.book import pack

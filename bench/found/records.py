@@ -4,7 +4,7 @@ FOLDER/kestrel16-7.trace               the failure, if seed 7 found one
 FOLDER/kestrel16-7.json                Fuzzed
 FOLDER/LABEL/kestrel16-7.whole.json    Replayed, by the build of Winnow that LABEL stands for
 FOLDER/LABEL/kestrel16-7.result        the minimal trace
-FOLDER/LABEL/kestrel16-7.search.json   Searched
+FOLDER/LABEL/kestrel16-7.search.json   Searched, and beside it the search's log
 FOLDER/LABEL/kestrel16-7.audit.json    Audited
 
 A step that has its file is not run again, and the folders of several machines can be merged.

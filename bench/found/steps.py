@@ -1,5 +1,6 @@
 """Each step for one failure. All go through the command line, so any build can be measured."""
 
+import gzip
 import json
 import os
 import resource
@@ -73,9 +74,11 @@ class Bench:
             return done
         record.parent.mkdir(parents=True, exist_ok=True)
         result, jobs = self.path(failure, "result"), len(os.sched_getaffinity(0))
-        answer = self._ask(
-            "minimize", self._trace_of(failure), "-o", result, "--jobs", jobs, *options
-        )
+        with tempfile.TemporaryDirectory() as work:
+            places = ("-o", result, "--work", work)
+            answer = self._ask("minimize", self._trace_of(failure), *places, "-j", jobs, *options)
+            entries = (Path(work) / "entries.jsonl").read_bytes()
+        self.path(failure, "entries.jsonl.gz").write_bytes(gzip.compress(entries))
         fields = answer.fields
         searched = Searched(
             is_certified=fields["certificate"] is not None,
@@ -110,13 +113,15 @@ class Bench:
         return audited
 
     def _run_export(self, failure: Fuzzed, result: Path, scratch: Path) -> int:
-        target = SUBJECTS[failure.subject].write_target(scratch / "target", failure.seed)
+        """On the topology that was fuzzed, as one would who has only the scenario."""
+        subject = SUBJECTS[failure.subject]
+        target = subject.write_target(scratch / "target", failure.seed)
         scenario, topology = scratch / "scenario.jsonl", scratch / "topology.json"
         self._ask("export", result, "--format", "scenario", "-o", scenario)
         self._ask("export", result, "--format", "topology", "-o", topology)
         failing = 0
         for _ in range(EXPORT_RUNS):
-            run = self._ask("record", target, "--topology", topology, "--scenario", scenario)
+            run = self._ask("record", target, "-t", subject.topology, "--scenario", scenario)
             violation = run.fields["violation"]
             failing += violation is not None and violation["invariant"] == failure.invariant
         return failing

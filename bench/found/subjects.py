@@ -125,7 +125,7 @@ SUBJECTS: dict[str, Subject] = {
     ),
     "heron": Heron("sample", "heron/heron.toml", "fat-tree:16", 60_000, _HERON),
     "osprey": NotingSubject(
-        "sample", "osprey/buggy.toml", "leaf-spine:8", 100_000, _OSPREY, "OSPREY"
+        "real", "osprey/buggy.toml", "leaf-spine:8", 100_000, _OSPREY, "OSPREY"
     ),
     "faucet": Subject("real", "faucet/three-replicas.toml", "leaf-spine:6", 300_000),
 }

@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from bench.alternatives.textbook_ddmin import Units
 from bench.corpus import Case
-from winnow.minimize.driver import Driver
+from winnow.minimize.local.driver import Driver
+from winnow.minimize.local.work_folder import WorkFolder
 from winnow.minimize.outline import outline_of
 from winnow.minimize.search import Limits, Search
-from winnow.minimize.work_folder import WorkFolder
 from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.file import read_trace

@@ -28,7 +28,7 @@ class Measured(msgspec.Struct, frozen=True):
     all_bugs: bool
     replays: int
     seconds: float  # until the result was final
-    command_s: float  # until the command ended, having shrunk the topology too
+    command_s: float  # until the command ended
     is_certified: bool = False
     surplus: int = 0  # inputs above the planted minimum
     is_planted_cause: bool = False
@@ -38,7 +38,7 @@ class Measured(msgspec.Struct, frozen=True):
     violations_without_the_bug: int = 0
     by_other_bugs: int = 0  # of those, how many the controller put down to another planted bug
     triggered: int = 0  # of the runs of the exported scenario
-    switches: int | None = None  # of the extra result
+    switches: int | None = None
 
 
 def measure(case: Case, jobs: int, folder: Path) -> Measured:
@@ -77,7 +77,7 @@ def measure(case: Case, jobs: int, folder: Path) -> Measured:
         violations_without_the_bug=sum(each.result()[0] for each in fixed),
         by_other_bugs=sum(all(each.result()) for each in fixed),
         triggered=sum(each.result() for each in runs),
-        switches=answer["small_topology"] and answer["small_topology"]["switches"],
+        switches=answer["switches"],
     )
 
 

@@ -37,7 +37,7 @@ def minimize_once(trace: Path, *options: str) -> str:
     result, told = result_path(trace), trace.with_suffix(".told")
     if not told.exists():
         command = [sys.executable, "-c", "from winnow.cli.main import main; main()", "minimize"]
-        command += [str(trace), "-o", str(result), "--jobs", "2", "--no-topology", "--json"]
+        command += [str(trace), "-o", str(result), "--jobs", "2", "--json"]
         done = subprocess.run([*command, *options], capture_output=True, check=False)
         told.write_bytes(done.stdout)
     return f"{trace.name}: {told.read_text().strip()[:120]}"

@@ -74,7 +74,7 @@ def results_never_grow(history: History) -> Iterator[str]:
             if _grew(before.inputs, after.inputs) or _grew(before.orderings, after.orderings):
                 yield f"the result of job {job} grew from {before} to {after}"
     for job, log in history.final_logs().items():
-        reports = [row for row in log.reports if not row.extra]
+        reports = list(log.reports)
         reports.sort(key=lambda row: row.position)
         for first, second in itertools.pairwise(reports):
             if second.inputs > first.inputs or second.orderings > first.orderings:

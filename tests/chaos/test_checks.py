@@ -56,7 +56,7 @@ ATTEMPTS = tuple(
     for number in range(5)
 )
 VERDICT = VerdictRow("kept", "certified", position=10, unix_s=13)
-REPORT = ReportRow("kept", 2, 0, (0, 1, 2, 3, 4), extra=False, position=11, result="result")
+REPORT = ReportRow("kept", 2, 0, (0, 1, 2, 3, 4), position=11, result="result")
 LOG = JobLog(ATTEMPTS, (VERDICT,), (REPORT,))
 START = ReplayStarted("worker", "job", 0, "kept", unix_s=11)
 NO_QUORUM = Spell("no-quorum", 20, 40)

@@ -10,8 +10,9 @@ import msgspec
 from winnow.minimize.entries import Ended, Entry, Lost, Original, Started
 from winnow.minimize.outline import Outline, OutlinedInput
 from winnow.minimize.search import Limits, Search
-from winnow.replay.attempt import Attempt, Subsequence
-from winnow.replay.graph import END, Edge
+from winnow.replay.attempt import MAX_LISTED_EDGES, Attempt, Subsequence
+from winnow.replay.graph import END, Edge, sorted_edges
+from winnow.trace.lines import SETTLE, Line
 from winnow.trace.topology import Link, Topology
 from winnow.trace.violation import Violation, Witness
 
@@ -48,6 +49,13 @@ class Bug:
     derailers: frozenset[int] = frozenset()
     switches: frozenset[int] = frozenset([1, 2])
     doubt: str = ""
+    objects: int = 0  # if so many, the inputs act on them in turn, two at a time
+    unrecorded_race: Edge | None = None  # one more race, whose ordering the recording lacks
+    lines: dict[int, Line] = field(default_factory=dict)
+    simpler_fault: str = ""  # the only rewrite under which the bug still comes at its rate
+
+    def object_of(self, number: int) -> int:
+        return number // 2 % self.objects
 
     def outline(self) -> Outline:
         """It gives no hints, so the search has to find the cause by itself."""
@@ -59,6 +67,9 @@ class Bug:
                 suspicion=min(0.3, 2 / self.inputs),
                 failure=number - 1 if number % 4 == 1 else None,
                 switches=(1,),
+                touched=(f"link {self.object_of(number)}",) if self.objects else (),
+                line=self.lines.get(number, SETTLE),
+                master=0,
             )
             for number in range(self.inputs)
         )
@@ -71,7 +82,6 @@ class Bug:
             end_s=self.inputs * INPUT_S + GRACE_S,
             grace_s=GRACE_S,
             topology=Topology(switches, ring),
-            witness_switches=(1, 2),
             doubt=self.doubt,
         )
 
@@ -98,6 +108,9 @@ class Bug:
         ids = set(self.ordering_ids(subsequence))
         free_races = sum(ids.isdisjoint(race) for race in self.races)
         free_races += self.helper is not None and self.helper not in kept
+        edges = (*subsequence.added, *(subsequence.orderings or ()))
+        free_races += self.unrecorded_race is not None and self.unrecorded_race not in edges
+        free_races += any(line.do != self.simpler_fault for _, line in subsequence.rewrites[:1])
         end_gap_s = sum(gap.seconds for gap in subsequence.gaps if gap.before == END)
         free_races += end_gap_s < self.last_timer_s
         return self.rate * self.chance_of_a_free_race**free_races
@@ -115,13 +128,16 @@ class Bug:
             violation = ANOTHER if strays else None
             return Attempt("missed", identity, "", "it went quiet", violation, seconds)
         ids = self.ordering_ids(subsequence)
+        others = {*subsequence.added, *(subsequence.orderings or ())}
+        edges = (*map(planted_edge, ids), *sorted_edges(e for e in others if e.line == END))
         return Attempt(
             outcome="reproduced",
             subsequence=identity,
             violation=RECORDED,
             seconds=seconds + GRACE_S,
-            orderings=len(ids) + len(subsequence.gaps),
-            edges=tuple(map(planted_edge, ids)) if len(ids) <= 2000 else None,
+            orderings=len(edges) + len(subsequence.gaps),
+            edges=edges if len(edges) <= MAX_LISTED_EDGES else None,
+            binding=tuple(range(min(len(edges), MAX_LISTED_EDGES))),
         )
 
 
@@ -156,13 +172,13 @@ class Run:
         self._answers: list[tuple[float, int, Attempt]] = []
 
     def until(self, is_over: Callable[[Search], object] = lambda _: False) -> Search:
-        while not self.search.ledger.closed and not is_over(self.search):
+        while not self.search.ledger.finished and not is_over(self.search):
             plan = self.search.plan(self.slots)
             entries: list[Entry | None] = [*plan.entries]
             entries += [Lost(number, "overtaken") for number in plan.stop]
             first = self.search.ledger.next_number
             for number, ask in enumerate(plan.start, first):
-                entries.append(Started(number, ask.subsequence, ask.in_batch))
+                entries.append(ask.started(number))
             if not (plan.entries or plan.stop):
                 entries.append(None)
             for entry in entries:

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from winnow.minimize.bits import Bits
+from winnow.minimize.cutting.bits import Bits
 
 
 @pytest.mark.parametrize("size", [0, 1, 24, 25, 2000])

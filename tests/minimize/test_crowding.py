@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tests.minimize.logs import log_of
 from tests.minimize.test_driver import BUG, CAUSE, minimize, result_inputs
-from winnow.minimize.crowding import Crowding
+from winnow.minimize.local.crowding import Crowding
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.file import encode_trace
 
@@ -46,21 +46,16 @@ def test_a_search_on_a_machine_that_never_has_room_ends(tmp_path: Path) -> None:
     (tmp_path / "running").mkdir()
     ledger = minimize(tmp_path, partial(replay_with_room_for, -1, tmp_path / "running"))
     assert ledger.finished is not None
-    assert ledger.finished.reason == f"its replays are inconclusive: {STARVED.reason}"
+    assert ledger.finished.reason == "this machine is too busy to judge a replay"
+    assert ledger.best is None
     assert ledger.replays < 1000
 
 
 def test_starved_replays_cost_slots_and_sound_ones_bring_them_back() -> None:
     crowding = Crowding()
     for _ in range(20):
-        crowding.weigh(STARVED, crowding.slots(8), in_batch=False)
+        crowding.learn(True, crowding.slots(8))
     assert crowding.slots(8) == 1
     for _ in range(120):
-        crowding.weigh(Attempt("missed", ""), crowding.slots(8), in_batch=False)
+        crowding.learn(False, crowding.slots(8))
     assert crowding.slots(8) == 8
-
-
-def test_a_starved_hit_makes_a_lead_but_takes_no_place_in_a_batch() -> None:
-    hit = Attempt("reproduced", "", was_starved=True)
-    assert Crowding().weigh(hit, 4, in_batch=False).outcome == "reproduced"
-    assert Crowding().weigh(hit, 4, in_batch=True).outcome == "inconclusive"

@@ -15,17 +15,17 @@ import pytest
 from msgspec import json
 
 from tests.minimize.logs import replay_with_log
-from tests.minimize.planted import ANOTHER, Bug
-from winnow.minimize.certificate import verify
-from winnow.minimize.driver import Driver, finding_path, small_topology_path
-from winnow.minimize.entries import Entry, Sealed, Started
+from tests.minimize.planted import ANOTHER, RECORDED, Bug
+from winnow.minimize.certificate import read_certificate, verify
+from winnow.minimize.entries import Entry, Finished, Sealed, Started
 from winnow.minimize.ledger import Ledger
-from winnow.minimize.pool import Pool, Replay
+from winnow.minimize.local.driver import Driver, finding_path, uncertified_path
+from winnow.minimize.local.pool import Pool, Replay
+from winnow.minimize.local.work_folder import WorkFolder
 from winnow.minimize.search import Limits, Search
-from winnow.minimize.work_folder import WorkFolder
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
-from winnow.trace.file import read_trace
+from winnow.trace.file import parse_trace, read_trace
 
 CAUSE = (7, 30, 58)
 BUG = Bug(60, (frozenset(CAUSE),))
@@ -54,11 +54,37 @@ def entries_in(folder: Path) -> list[Entry]:
     return json.Decoder(Entry).decode_lines(b"\n".join(lines))
 
 
-def test_the_result_and_the_small_topology_are_written_and_verify(tmp_path: Path) -> None:
+def test_the_result_verifies_and_has_the_runs_that_nearly_failed(tmp_path: Path) -> None:
     minimize(tmp_path, limits=Limits())
-    assert result_inputs(tmp_path) == CAUSE
-    small = verify(small_topology_path(tmp_path / "out.trace").read_bytes())
-    assert small.subsequence.switches == (1, 2)
+    certificate = verify((tmp_path / "out.trace").read_bytes())
+    assert (certificate.subsequence.inputs, certificate.subsequence.switches) == (CAUSE, (1, 2))
+    assert certificate.rate.hits == certificate.rate.replays >= 12
+    passing = parse_trace(read_trace(tmp_path / "out.trace").attachments["log/passing/0"])
+    assert passing.summary.violation is None
+
+
+def test_what_cannot_be_certified_is_handed_over_under_another_name(tmp_path: Path) -> None:
+    def replay(subsequence: Subsequence, log: Path, *_: object) -> Attempt:
+        """Every fourth replay may hit, so no batch can pass."""
+        is_due = int(log.stem.removeprefix("attempt-")) % 4 == 0
+        return replay_with_log(replace(BUG, rate=float(is_due)), subsequence, log)
+
+    assert minimize(tmp_path, replay).best is None
+    assert not (tmp_path / "out.trace").exists()
+    best = read_trace(uncertified_path(tmp_path / "out.trace"))
+    assert best.summary.violation == RECORDED
+    assert read_certificate(best.attachments) is None
+
+
+def test_a_budget_of_time_ends_even_a_search_whose_replays_never_do(tmp_path: Path) -> None:
+    def hang(subsequence: Subsequence, log: Path, *_: object) -> Attempt:
+        while True:
+            time.sleep(1)
+
+    search = Search(BUG.outline())
+    with closing(WorkFolder(tmp_path / "work", "planted")) as work:
+        Driver(search, work, hang, tmp_path / "out.trace").run(2, 1.5, lambda: None)
+    assert search.ledger.finished == Finished(certified=False, reason="its time ran out")
 
 
 def test_sigkill_again_and_again_loses_no_verdict_and_repeats_no_attempt(tmp_path: Path) -> None:

@@ -4,15 +4,16 @@ import random
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 import pytest
 
-from tests.minimize.planted import ANOTHER, Bug, Run, planted_edge
-from winnow.minimize.entries import Certificate, Ended, Entry, Lost, Reported, Sealed, Started
-from winnow.minimize.input_pass import InputPass
+from tests.minimize.planted import ANOTHER, Bug, Run
+from winnow.minimize.entries import Certificate, Ended, Lost, Reported, Sealed, Started
+from winnow.minimize.passes import workbench
 from winnow.minimize.search import Limits
-from winnow.replay.attempt import Subsequence
+from winnow.replay.graph import END, Edge
+from winnow.trace.lines import Line
 
 INPUTS = 200
 
@@ -92,13 +93,20 @@ def test_a_dependable_bug_shrinks_to_its_cause_on_any_number_of_slots(
         bug = planted(seed, size)
         best = result_of(Run(bug, seed, slots))
         assert set(best.subsequence.inputs) == bug.causes[0]
-        assert best.subsequence.orderings == ()
+        assert best.orderings == 0
 
 
-@pytest.mark.parametrize(("rate", "exact"), [(0.9, 38), (0.7, 36), (0.5, 30)])
-def test_a_flaky_bug_is_certified_and_nearly_always_exact(rate: float, exact: int) -> None:
-    counts = surpluses(replace(planted(seed), rate=rate) for seed in range(40))
-    assert counts[0] >= exact
+@pytest.mark.parametrize(("rate", "exact"), [(0.9, 19), (0.7, 17), (0.5, 15)])
+def test_a_flaky_bug_is_nearly_always_exact_and_its_rate_is_stated(rate: float, exact: int) -> None:
+    runs = [Run(replace(planted(seed, 3, inputs=60), rate=rate), seed) for seed in range(20)]
+    results = [result_of(run) for run in runs if run.until().ledger.best]
+    assert sum(best.inputs == 3 for best in results) >= exact
+    hits, replays = (
+        sum(getattr(best.rate, name) for best in results) for name in ("hits", "replays")
+    )
+    assert rate - 0.1 < hits / replays < rate + 0.1
+    if rate < 0.9:
+        assert sum(best.is_random for best in results) >= 0.7 * len(results)
 
 
 def test_inconclusive_attempts_are_replaced_and_pin_nothing() -> None:
@@ -136,20 +144,6 @@ def test_whoever_reads_the_log_makes_the_same_plan() -> None:
         assert successor.plan(30) == search.plan(30)
 
 
-def test_keeping_an_input_pass_that_is_done_changes_no_decision(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    def log_of(seed: int) -> list[Entry]:
-        bug = replace(planted(seed, races=seed % 3, inputs=40), rate=(0.9, 0.6)[seed % 2])
-        run = Run(bug, seed)
-        run.until()
-        return run.log
-
-    logs = [log_of(seed) for seed in range(18)]
-    monkeypatch.setattr(InputPass, "is_still_done", False)
-    assert [seed for seed, log in enumerate(logs) if log != log_of(seed)] == []
-
-
 def test_the_orderings_shrink_to_those_that_the_race_needs() -> None:
     bugs = [planted(seed, races=2) for seed in range(30)]
     results = [result_of(Run(bug, seed)) for seed, bug in enumerate(bugs)]
@@ -178,26 +172,6 @@ def test_a_flaky_bug_keeps_the_input_without_which_it_would_seldom_come() -> Non
     results = [result_of(Run(bug, seed)) for seed, bug in enumerate(bugs)]
     rates = [bug.true_rate(best.subsequence) for bug, best in zip(bugs, results, strict=True)]
     assert rates.count(0.85) >= 9
-
-
-@pytest.mark.parametrize(("hits_with_fewer_orderings", "lead_inputs"), [(0, 8), (8, 3)])
-def test_an_unlucky_lead_is_cleared_by_its_own_inputs_with_fewer_orderings(
-    hits_with_fewer_orderings: int, lead_inputs: int
-) -> None:
-    bug = Bug(40, (frozenset([1, 2, 3]),))
-    search = Run(bug, seed=1).search
-    for subsequence, hits, misses in [
-        (Subsequence(tuple(range(8))), 14, 2),
-        (Subsequence((1, 2, 3)), 7, 9),
-        (Subsequence((1, 2, 3), orderings=(planted_edge(3),)), hits_with_fewer_orderings, 2),
-    ]:
-        for rate in [1.0] * hits + [0.0] * misses:
-            number = search.ledger.next_number
-            attempt = replace(bug, rate=rate).attempt(subsequence, random.Random(number))
-            search.record(Started(number, subsequence, in_batch=False))
-            search.record(Ended(number, attempt))
-    search.plan(15)
-    assert search.progress().lead_inputs == lead_inputs
 
 
 def test_noise_that_only_passes_time_is_traded_for_a_gap() -> None:
@@ -275,16 +249,39 @@ def test_a_bug_that_hardly_ever_comes_back_is_seldom_certified() -> None:
         assert_promises_kept(run)
 
 
-def test_a_lead_that_fails_its_batch_gives_way_to_a_near_neighbour() -> None:
-    runs = [Run(replace(planted(seed, 2, inputs=40), rate=0.55), seed) for seed in range(30)]
-    results = [result_of(run) for run in runs]
-    after_a_failure = [
-        best.inputs
-        for run, best in zip(runs, results, strict=True)
-        if any(isinstance(entry, Sealed) and entry.verdict == "flaky" for entry in run.log)
-    ]
-    assert len(after_a_failure) >= 5
-    assert sorted(after_a_failure)[len(after_a_failure) // 2] <= 3
+def test_after_a_failed_batch_the_same_inputs_get_another_only_with_an_ordering_more() -> None:
+    second_batches = 0
+    for seed in range(30):
+        run = Run(replace(planted(seed, 2, inputs=40), rate=0.55), seed)
+        standings = run.until().ledger.standings
+        batches = (each for each in run.log if isinstance(each, Started) and each.in_batch)
+        for first, second in combinations(dict.fromkeys(each.subsequence for each in batches), 2):
+            if first.inputs == second.inputs and standings[first].verdict == "flaky":
+                second_batches += 1
+                has_more = set(run.bug.ordering_ids(second)) - set(run.bug.ordering_ids(first))
+                assert has_more or sum(gap.seconds for gap in second.gaps)
+    assert second_batches >= 5
+
+
+def test_an_ordering_that_tells_hits_from_misses_is_added(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The recording lacks it, and the first proposal fits only by chance."""
+    lacking, by_chance = Edge("race", END, seconds=1), Edge("race", END, seconds=2)
+    monkeypatch.setattr(workbench, "propose_edges", lambda hits, misses: [by_chance, lacking])
+    for seed in range(10):
+        bug = replace(planted(seed, 3), unrecorded_race=lacking)
+        best = result_of(Run(bug, seed))
+        assert (best.inputs, bug.true_rate(best.subsequence)) == (3, 1.0)
+        assert not best.is_random
+
+
+def test_a_reboot_is_rewritten_only_to_a_fault_that_does_as_well() -> None:
+    reboot = {4: Line("switch-down", switch=2, id="cause"), 5: Line("switch-up", switch=2)}
+    for works, expected in (("link-down", "link-up"), ("channel-down", "channel-up"), ("", None)):
+        bug = Bug(40, (frozenset(reboot),), lines=reboot, simpler_fault=works)
+        rewrites = dict(result_of(Run(bug, seed=1)).subsequence.rewrites)
+        assert [(line.do, line.id) for line in rewrites.values()] == (
+            [(works, "cause"), (expected, None)] if works else []
+        )
 
 
 def test_a_dear_replay_is_not_stopped_and_asked_for_in_a_circle() -> None:
@@ -319,15 +316,27 @@ def test_wrapping_up_certifies_the_lead_and_tries_nothing_new() -> None:
     assert search.ledger.replays <= replays + 18
 
 
-def test_the_topology_shrinks_only_after_the_result_is_final() -> None:
+def test_the_result_is_on_a_few_switches_and_so_were_the_last_replays() -> None:
     for seed in range(10):
-        bug = replace(planted(seed), switches=frozenset([1, 2, 3, 17]))
-        run = Run(bug, seed, limits=Limits())
-        ledger = run.until(lambda search: search.ledger.finished).ledger
-        assert all(each.switches is None for each in ledger.standings)
-        assert result_of(run).subsequence.switches is None
-        assert ledger.extra is not None
-        assert ledger.extra.subsequence.switches == (1, 2, 3, 17)
+        run = Run(planted(seed), seed, limits=Limits())
+        assert result_of(run).subsequence.switches == (1, 2)
+        started = [entry.subsequence for entry in run.log if isinstance(entry, Started)]
+        assert sum(each.switches is not None for each in started) > 25
+
+
+def test_a_bug_that_needs_its_whole_network_keeps_it() -> None:
+    run = Run(replace(planted(1), switches=frozenset([1, 2, 17])), seed=1, limits=Limits())
+    assert result_of(run).subsequence.switches is None
+
+
+def test_a_cause_on_one_object_is_found_sooner_than_one_that_is_not() -> None:
+    def wait_s(objects: int) -> float:
+        causes = [frozenset(range(2 * seed, 2000, 200)) for seed in range(4)]
+        runs = [Run(Bug(2000, (cause,), objects=objects), seed=1) for cause in causes]
+        assert all(result_of(run).inputs == 10 for run in runs)
+        return sum(run.now_s for run in runs)
+
+    assert wait_s(objects=100) < 0.6 * wait_s(objects=0)
 
 
 def test_more_slots_shorten_the_wait() -> None:

@@ -47,14 +47,7 @@ def test_an_input_that_changed_nothing_is_left_out() -> None:
     assert shape_of(replace(trace, records=[])) == "start-up alone"
 
 
-def test_hosts_that_only_make_room_for_the_harmed_one_make_no_difference() -> None:
-    homes = {host.name: host for host in trace_of().header.topology.hosts}
-
-    def move(host: str, to_home_of: str | None = None) -> Line:
-        place = (homes[to_home_of].switch, homes[to_home_of].port) if to_home_of else (3, 99)
-        return Line("host-move", host=host, switch=place[0], port=place[1])
-
-    one = trace_of(move("h2"), move("h3", "h2"), move("h3"))
-    two = trace_of(move("h2"), move("h3", "h2"), move("h1"), move("h3", "h1"))
-    assert shape_of(one) == shape_of(two) == "host A moves x2, with others making room"
-    assert shape_of(trace_of(move("h3"), move("h2", "h3"))) == "host A moves, host B moves"
+def test_repetition_is_folded() -> None:
+    assert shape_of(trace_of(*flap(1, 3, 5))) == "(link A down, link A up) x5, link A down"
+    moves = (Line("host-move", host="h1", switch=3, port=port) for port in range(90, 100))
+    assert shape_of(trace_of(*moves)) == "host A moves x10"

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.report.test_gist import crash, traceback_through
+from tests.report.test_form import crash, traceback_through
 from winnow.report.stack import stack_of
 
 

@@ -115,7 +115,6 @@ def minimize_apart(trace: Path, result: Path, should_stop: Callable[[], bool]) -
         "-o",
         str(result),
         "-j1",
-        "--no-topology",
         "--json",
     ]
     with subprocess.Popen(

@@ -7,8 +7,9 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
+from msgspec.structs import replace
 
-from winnow.cli.output import CommandError, JsonFlag, Status, counted, example, finish, note, say
+from winnow.cli.output import CommandError, JsonFlag, Status, counted, example, finish, note
 from winnow.cli.runs import install_aloud
 from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
@@ -17,11 +18,13 @@ from winnow.trace.words import describe_speed, describe_violation
 if TYPE_CHECKING:
     from winnow.minimize.entries import Certificate
     from winnow.minimize.ledger import Ledger
+    from winnow.trace.events import Trace
 
 app = typer.Typer()
 
 # More replays at once than this seldom shorten the wait by much.
 _MOST_JOBS_BY_DEFAULT = 32
+_CAUSES_SHOWN = 5
 
 
 @app.command(
@@ -46,11 +49,14 @@ def minimize(
     ] = 5000,
     max_seconds: Annotated[
         float | None,
-        typer.Option(min=0, metavar="S", help="After this long, certify the best lead and stop."),
+        typer.Option(min=0, metavar="S", help="End within this long, with the best result."),
     ] = None,
     topology: Annotated[
-        bool, typer.Option(help="After the result, look for one on fewer switches too.")
+        bool, typer.Option(help="Whether the result may be on fewer switches.")
     ] = True,
+    cause: Annotated[
+        int, typer.Option(min=1, metavar="N", help="Which cause to follow, if it has several.")
+    ] = 1,
     work: Annotated[
         Path | None,
         typer.Option(
@@ -63,14 +69,15 @@ def minimize(
     """Shrink a failing trace to the few inputs and orderings that matter, and certify the result.
 
     RESULT is written again each time that a smaller one is certified. If the search is stopped in
-    any way, the same command carries on with it. It exits with 4 if nothing could be certified.
+    any way, the same command carries on with it. If nothing could be certified, it exits with 4,
+    and the best trace that it has is beside RESULT, with `.uncertified` in its name.
     """
     began_s = time.monotonic()
     from winnow.cli.search_display import SearchDisplay
-    from winnow.minimize.driver import Driver
+    from winnow.minimize.local.driver import Driver
+    from winnow.minimize.local.work_folder import WorkFolder
     from winnow.minimize.outline import outline_of
     from winnow.minimize.search import Limits, Search
-    from winnow.minimize.work_folder import WorkFolder
     from winnow.replay.driver import Replayer
     from winnow.trace.file import read_trace
 
@@ -79,31 +86,24 @@ def minimize(
         raise BadInputError(f"{trace_path}: it has no violation, so there is nothing to minimize")
     if out.is_dir() or (out.exists() and out.samefile(trace_path)):
         raise BadInputError(f"-o {out}: name a file, and another one than the trace itself")
+    trace = _following(trace, cause)
     install_aloud(trace.header.target)
     search = Search(outline_of(trace), Limits(max_replays, topology))
     ledger = search.ledger
-    folder = WorkFolder(work or out.with_name(f"{out.name}.work"), trace.header.run_id)
+    heading = trace.header.run_id if cause == 1 else f"{trace.header.run_id}, cause {cause}"
+    folder = WorkFolder(work or out.with_name(f"{out.name}.work"), heading)
     driver = Driver(search, folder, Replayer(trace).attempt, out)
     if folder.entries:
         note(f"Carrying on from {folder.path}.")
-    cost: dict[str, float] = {}
+    left_s = None if max_seconds is None else max_seconds - (time.monotonic() - began_s)
     with closing(folder), SearchDisplay(search, out, began_s) as display:
-
-        def watch() -> None:
-            display.update()
-            if ledger.finished is not None and not cost:
-                cost.update(replays=ledger.replays, seconds=round(time.monotonic() - began_s, 3))
-                with display.paused():
-                    _tell_result(ledger, out, cost, as_json)
-
         try:
-            driver.run(jobs or _default_jobs(), max_seconds, watch)
-            watch()  # a search that was stopped at its very end takes no further step
+            driver.run(jobs or _default_jobs(), left_s, display.update)
         except KeyboardInterrupt:
             raise CommandError(_when_interrupted(ledger, out), Status.INTERRUPTED) from None
         if driver.ran_to_its_end and work is None:
             folder.remove()
-    _finish_search(ledger, out, cost, driver.ran_to_its_end, as_json)
+    _finish_search(ledger, out, time.monotonic() - began_s, driver.ran_to_its_end, as_json)
 
 
 @app.command(epilog=example("winnow verify minimal.trace"))
@@ -150,35 +150,55 @@ def _default_jobs() -> int:
     return max(1, min(_MOST_JOBS_BY_DEFAULT, len(os.sched_getaffinity(0)) // 2))
 
 
-def _tell_result(ledger: "Ledger", out: Path, cost: dict[str, float], as_json: bool) -> None:
-    from winnow.report.story import story_of
-    from winnow.trace.file import read_trace
+def _following(trace: "Trace", cause: int) -> "Trace":
+    from winnow.trace.sameness import causes_of
 
-    reason = ledger.finished.reason if ledger.finished else ""
-    spent = f"{counted(int(cost['replays']), 'replay')} in {cost['seconds']:.0f} s"
-    if ledger.best is None:
-        say(f"Not certified, after {spent}: {reason}.", as_json)
-        return
-    story = story_of(read_trace(out), ledger.best, str(out))
-    lines = [f"Certified, after {spent}: {reason}."]
-    standing = ledger.standings[ledger.best.subsequence]
-    if standing.misses:
-        tries = standing.hits + standing.misses
-        lines.append(f"It does not always come back: {standing.hits} of {tries} replays in all.")
-    say("\n".join([*lines, "", *story]), as_json)
+    assert trace.summary.violation is not None
+    causes = causes_of(trace.summary.violation)
+    if cause > len(causes):
+        raise BadInputError(f"--cause {cause}: the violation has {counted(len(causes), 'cause')}")
+    if len(causes) > 1:
+        note("The violation may have several causes. The search follows one (--cause N):")
+        for number, each in enumerate(causes[:_CAUSES_SHOWN], 1):
+            note(f"{'>' if number == cause else ' '} {number}. {each.witnesses[0].text}")
+    return replace(trace, summary=replace(trace.summary, violation=causes[cause - 1]))
 
 
 def _finish_search(
-    ledger: "Ledger", out: Path, cost: dict[str, float], is_complete: bool, as_json: bool
+    ledger: "Ledger", out: Path, seconds: float, is_complete: bool, as_json: bool
 ) -> NoReturn:
-    from winnow.minimize.driver import finding_path, small_topology_path
+    from winnow.minimize.local.driver import finding_path, uncertified_path
+    from winnow.report.form import form_of
+    from winnow.report.shape import shape_of
+    from winnow.report.story import story_of
+    from winnow.trace.file import read_trace
 
-    lines = []
-    small_topology = None
-    if ledger.extra is not None:
-        path, switches = small_topology_path(out), len(ledger.extra.subsequence.switches or ())
-        lines.append(f"The same on {counted(switches, 'switch', 'switches')}: {path}")
-        small_topology = {"result": str(path), "switches": switches, **_fields_of(ledger.extra)}
+    finished, best = ledger.finished, ledger.best
+    assert finished is not None
+    spent = f"after {counted(ledger.replays, 'replay')} in {seconds:.0f} s: {finished.reason}."
+    fields: dict[str, object] = {
+        "certified": best is not None,
+        "reason": finished.reason,
+        "result": best and str(out),
+        **_fields_of(best),
+        "replays": ledger.replays,
+        "seconds": round(seconds, 3),
+        "uncertified": None,
+    }
+    if best is None:
+        lines = [f"Not certified, {spent}"]
+    else:
+        result = read_trace(out)
+        lines = [f"Certified, {spent}", "", *story_of(result, best, str(out))]
+        fields["switches"] = len(result.header.topology.switches)
+        fields |= {"shape": shape_of(result), "form": form_of(result)}
+    if (trace := finished.uncertified) is not None:
+        path = uncertified_path(out)
+        lines.append(
+            f"Its best trace is in {path}. That is uncertified: {counted(trace.inputs, 'input')}, "
+            f"which came back in {trace.rate.hits} of {counted(trace.rate.replays, 'replay')}."
+        )
+        fields["uncertified"] = {"trace": str(path), "inputs": trace.inputs, "rate": trace.rate}
     findings = []
     for finding in ledger.findings.values():
         path = finding_path(out, finding.attempt_number)
@@ -186,17 +206,8 @@ def _finish_search(
         findings.append({"trace": str(path), "invariant": finding.violation.invariant})
     if not is_complete:
         lines.append("The same command, with a larger budget, carries on from here.")
-    result = {
-        "certified": ledger.best is not None,
-        "reason": ledger.finished and ledger.finished.reason,
-        "result": ledger.best and str(out),
-        **_fields_of(ledger.best),
-        **cost,
-        "small_topology": small_topology,
-        "findings": findings,
-    }
-    status = Status.DONE if ledger.best is not None else Status.NOT_CERTIFIED
-    finish("\n".join(["", *lines]), result, as_json, status)
+    status = Status.DONE if best is not None else Status.NOT_CERTIFIED
+    finish("\n".join(lines), fields | {"findings": findings}, as_json, status)
 
 
 def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
@@ -205,6 +216,8 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
     return {
         "inputs": certificate.inputs,
         "orderings": certificate.orderings,
+        "rate": certificate.rate,
+        "is_random": certificate.is_random,
         "certificate": {
             "replays": len(certificate.attempts),
             "reproduced": certificate.reproduced,

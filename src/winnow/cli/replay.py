@@ -1,11 +1,14 @@
 """`winnow replay`."""
 
+import os
 import shutil
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, deque
+from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -13,11 +16,17 @@ from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
 from winnow.cli.runs import install_aloud
 from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import comparable_build
-from winnow.replay.attempt import Attempt
+from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
 from winnow.trace.words import describe_doubt, describe_violation
 
+if TYPE_CHECKING:
+    from winnow.replay.driver import Replayer
+
 app = typer.Typer()
+
+# A replay that takes this much longer than ten times the recording is taken to hang.
+_LEAST_LIMIT_S = 180.0
 
 
 @app.command(
@@ -30,6 +39,16 @@ app = typer.Typer()
 def replay(
     trace_path: TraceArgument,
     times: Annotated[int, typer.Option(min=1, metavar="N", help="How often to replay it.")] = 1,
+    jobs: Annotated[
+        int | None,
+        typer.Option(
+            "--jobs",
+            "-j",
+            min=1,
+            metavar="N",
+            help="Replays at a time. Default: half the idle cores.",
+        ),
+    ] = None,
     target_path: Annotated[
         Path | None,
         typer.Option("--target", metavar="TARGET", help="Another build to replay it against."),
@@ -85,13 +104,17 @@ def replay(
     attempts: list[Attempt] = []
     findings: list[dict[str, object]] = []
     with _Logs(logs, trace_path) as keeper:
-        for number in range(1, times + 1):
-            log = keeper.path_for(number)
-            attempt = replayer.attempt(None, log)
+        paths = {number: keeper.path_for(number) for number in range(1, times + 1)}
+        at_once = 1 if step else min(times, jobs or _default_jobs())
+        limit_s = _LEAST_LIMIT_S + 10 * trace.summary.seconds * trace.header.target.speed
+        for number, attempt in _replays(replayer, paths, at_once, limit_s):
+            log = paths[number]
             attempts.append(attempt)
             note(f"Replay {number} of {times}: {_describe(attempt)}")
             if attempt.violation and attempt.outcome != "reproduced":
                 findings.append({"violation": attempt.violation, "log": keeper.keep(log, attempt)})
+            if logs is None:
+                log.unlink(missing_ok=True)
     if not any(each.has_run for each in attempts):
         raise BadInputError(attempts[-1].reason)
 
@@ -110,6 +133,33 @@ def replay(
     saw_violation = any(attempt.violation for attempt in attempts)
     status = Status.NOT_CERTIFIED if outcomes["inconclusive"] == times else Status.DONE
     finish(text, result, as_json, Status.VIOLATION if saw_violation else status)
+
+
+def _default_jobs() -> int:
+    """A starved replay is inconclusive, so on a busy machine they go one at a time."""
+    cores = len(os.sched_getaffinity(0))
+    idle = min(cores, (os.cpu_count() or cores) - os.getloadavg()[0])
+    return max(1, int(idle) // 2)
+
+
+def _replays(
+    replayer: "Replayer", logs: dict[int, Path], at_once: int, limit_s: float
+) -> Iterator[tuple[int, Attempt]]:
+    """Each with its number, as it ends."""
+    from winnow.minimize.local.pool import Pool
+
+    if at_once == 1:
+        yield from ((number, replayer.attempt(None, log)) for number, log in logs.items())
+        return
+    waiting, running = deque(logs), 0
+    with closing(Pool(lambda _, log: replayer.attempt(None, log))) as pool:
+        while waiting or running:
+            while waiting and running < at_once:
+                number, running = waiting.popleft(), running + 1
+                pool.start(number, Subsequence(()), logs[number], limit_s)
+            ended = pool.collect(timeout_s=1.0)
+            running -= len(ended)
+            yield from ended.items()
 
 
 def _describe(attempt: Attempt) -> str:
@@ -148,7 +198,7 @@ class _Logs:
     def path_for(self, number: int) -> Path:
         if self._folder:
             return self._folder / f"replay-{number}.trace"
-        return Path(self._scratch.name) / "replay.trace"
+        return Path(self._scratch.name) / f"replay-{number}.trace"
 
     def keep(self, log: Path, attempt: Attempt) -> str | None:
         if not self._folder:

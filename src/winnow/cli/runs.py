@@ -92,6 +92,8 @@ def record(
     topology = load_topology(topology_spec)
     states = [state.name for state in target.states]
     lines = load_scenario(scenario, topology, target.replicas, states, target)
+    if lines and 0 < len(lines[0].only) < len(topology.switches):
+        note(f"The scenario runs on {len(lines[0].only)} of the switches, as its first line says.")
     with interrupted_by_sigterm():
         install_aloud(target)
     summary = recorder.record(target, topology, lines, out, Options(switch_processes))

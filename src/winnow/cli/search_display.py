@@ -1,8 +1,6 @@
 """Shows how a local search is getting on: one live line, or plain lines with no terminal."""
 
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import Self
 
@@ -47,12 +45,6 @@ class SearchDisplay:
     def __exit__(self, *_: object) -> None:
         self._live.stop()
 
-    @contextmanager
-    def paused(self) -> Iterator[None]:
-        self.__exit__()
-        yield
-        self.__enter__()
-
     def update(self) -> None:
         best = self._search.ledger.best
         if best is not None and best is not self._reported:
@@ -66,7 +58,7 @@ class SearchDisplay:
             pause_s = _PLAIN_LINE_AT_MOST_EVERY_S
         else:
             pause_s = _PLAIN_LINE_AT_LEAST_EVERY_S
-        if now_s - self._shown_s < pause_s or self._search.ledger.closed:
+        if now_s - self._shown_s < pause_s or self._search.ledger.finished:
             return
         self._shown, self._shown_s = progress, now_s
         if self._console.is_terminal:

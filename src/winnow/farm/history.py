@@ -10,7 +10,6 @@ from winnow.farm.messages import Place, Timing
 from winnow.minimize import entries as search
 from winnow.minimize.entries import Verdict
 from winnow.replay.attempt import Phases
-from winnow.report.gist import Gist
 
 
 class _Entry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
@@ -68,7 +67,7 @@ class Published(_Entry, frozen=True):
     shape: str = ""
     explanation: str = ""
     timing: Timing | None = None
-    gist: Gist | None = None
+    form: str | None = None
 
 
 class Archived(_Entry, frozen=True):
@@ -154,7 +153,6 @@ class ReportRow(Struct):
     orderings: int
     attempts: list[int]  # the numbers of its five
     reproduced: int
-    extra: bool
     position: int
     unix_s: float
     result: str | None = None  # once its file is saved; a smaller result may overtake it first
@@ -235,7 +233,6 @@ def _report_row(reported: search.Reported, position: int, unix_s: float) -> Repo
         orderings=certificate.orderings,
         attempts=[each.number for each in certificate.attempts],
         reproduced=certificate.reproduced,
-        extra=reported.extra,
         position=position,
         unix_s=unix_s,
     )

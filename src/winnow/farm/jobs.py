@@ -6,7 +6,6 @@ from typing import Literal
 from msgspec import Struct
 
 from winnow.minimize.causes import Cause
-from winnow.report.gist import Gist
 from winnow.trace.build import Build
 from winnow.trace.errors import BadInputError
 from winnow.trace.target import Target
@@ -116,10 +115,10 @@ class Job(Struct, frozen=True, kw_only=True):
     orderings: int | None = None
     result: str | None = None
     shape: str | None = None  # of that result: what was done, whichever switches it was done to
-    gist: Gist | None = None  # of that result, for knowing its variants
+    form: str | None = None  # of that result, by which failures are grouped
     cause: Cause | None = None  # of the final result, for probing the group's other jobs
     explanation: str | None = None  # the blob that its page is drawn from
-    small_result: str | None = None  # on a smaller topology; it may arrive after the job is done
+    uncertified: str | None = None  # the best trace of a job that is not certified; never a result
     replays: int = 0
     worker_s: float = 0.0
     campaign: Campaign | None = None

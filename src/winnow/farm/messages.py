@@ -21,7 +21,6 @@ from winnow.farm.jobs import Campaign, Receipt
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Attempt, Subsequence
-from winnow.report.gist import Gist
 
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
@@ -146,7 +145,7 @@ class Assembled(_Tagged, frozen=True):
     shape: str = ""  # these two are empty if the result could not be explained
     explanation: str = ""
     timing: Timing | None = None
-    gist: Gist | None = None
+    form: str | None = None
 
 
 class Audited(_Tagged, frozen=True):

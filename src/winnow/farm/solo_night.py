@@ -38,7 +38,7 @@ from winnow.night.book import Book, pack, unpack
 from winnow.night.pace import fuzzers_allowed, fuzzing_seconds, shift_length_s
 from winnow.night.shift import Briefing, Lesson, Shift
 from winnow.replay.driver import Replayer
-from winnow.report.gist import gist_of
+from winnow.report.form import form_of
 from winnow.report.page.explanation import explain_result
 from winnow.testbed.options import Options
 from winnow.trace.build import build_of
@@ -278,6 +278,6 @@ def _search(job: Job, path: Path, result: Path) -> Job:
         inputs=certificate.inputs,
         orderings=certificate.orderings,
         shape=explain_result(checked).shape,
-        gist=gist_of(checked.result),
+        form=form_of(checked.result),
         cause=cause_of(outline_of(read_trace(path)), certificate.subsequence),
     )

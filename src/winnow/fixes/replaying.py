@@ -10,7 +10,7 @@ from typing import NamedTuple, Protocol
 
 from winnow.fixes.checking import Finding, Side, check_fix
 from winnow.fixes.comparable import comparable_build
-from winnow.minimize.pool import Pool
+from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.errors import BadInputError

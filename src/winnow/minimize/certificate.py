@@ -38,7 +38,7 @@ def log_name(number: int) -> str:
 
 
 def build_result(certificate: Certificate, logs: Mapping[int, bytes]) -> bytes:
-    """`logs` has the batch's logs by number, and those of replaced attempts that left one."""
+    """`logs` has the batch's logs by number, and any others of `certificate.logged`."""
     return encode_trace(assemble(certificate, logs).result)
 
 
@@ -50,6 +50,8 @@ def assemble(certificate: Certificate, logs: Mapping[int, bytes]) -> Verified:
     for each in certificate.replaced:
         if each.number in logs:
             attachments[log_name(each.number)] = logs[each.number]
+    passing = [logs[number] for number in certificate.passing if number in logs]
+    attachments |= {f"log/passing/{index}": log for index, log in enumerate(passing)}
     return verified(replace(shown, attachments=attachments))
 
 

@@ -29,6 +29,22 @@ class Original(Struct, frozen=True):
     speed: float = 1.0  # of the controller's clock, in the trace and in every replay
 
 
+class Rate(Struct, frozen=True):
+    """Of a subsequence's replays but its first hit. For a random bug, of its near kin's too."""
+
+    hits: int = 0
+    replays: int = 0
+
+
+class Uncertified(Struct, frozen=True):
+    """The best that a search has to show when nothing passed. It is no result."""
+
+    attempt_number: int  # of a hit whose log was kept
+    inputs: int
+    orderings: int
+    rate: Rate
+
+
 class Certificate(Struct, frozen=True):
     """The one batch of fresh attempts that a lead got, and passed."""
 
@@ -37,10 +53,20 @@ class Certificate(Struct, frozen=True):
     attempts: tuple[NumberedAttempt, ...]  # the batch, misses included
     replaced: tuple[NumberedAttempt, ...]  # inconclusive, and so run again under a new number
     original: Original
+    rate: Rate = Rate()
+    # No ordering and no larger lead made it dependable, so the controller decides by chance.
+    is_random: bool = False
+    # Attempts at it with one ordering or input less, in which nothing went wrong.
+    passing: tuple[int, ...] = ()
 
     @property
     def inputs(self) -> int:
         return len(self.subsequence.inputs)
+
+    @property
+    def logged(self) -> list[int]:
+        """The attempts whose logs belong in its result, if they left one."""
+        return [*(each.number for each in (*self.attempts, *self.replaced)), *self.passing]
 
     @property
     def reproduced(self) -> int:
@@ -54,7 +80,8 @@ class _Entry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
 class Started(_Entry, frozen=True):
     number: int  # any that the job has never used
     subsequence: Subsequence
-    in_batch: bool = False  # if so, its log must be saved before it is recorded as ended
+    in_batch: bool = False
+    keep_log: bool = False  # if so, its log must be saved before it is recorded as ended
 
 
 class Ended(_Entry, frozen=True):
@@ -77,7 +104,6 @@ class Sealed(_Entry, frozen=True):
 
 class Reported(_Entry, frozen=True):
     certificate: Certificate
-    extra: bool = False  # on a smaller topology: it stands beside the result, not in its place
 
 
 class Finished(_Entry, frozen=True):
@@ -85,10 +111,7 @@ class Finished(_Entry, frozen=True):
 
     certified: bool
     reason: str
+    uncertified: Uncertified | None = None
 
 
-class Closed(_Entry, frozen=True):
-    """The search for an extra result is over too."""
-
-
-Entry = Started | Ended | Lost | Sealed | Reported | Finished | Closed
+Entry = Started | Ended | Lost | Sealed | Reported | Finished

@@ -12,7 +12,6 @@ from winnow.minimize.entries import (
     BATCH_SIZE,
     HITS_TO_CERTIFY,
     Certificate,
-    Closed,
     Ended,
     Entry,
     Finished,
@@ -80,16 +79,14 @@ class Ledger:
         self.running: dict[int, Standing] = {}
         self.findings: dict[tuple[str, str], Finding] = {}  # the first of each invariant and kind
         self.best: Certificate | None = None
-        self.extra: Certificate | None = None
         self.finished: Finished | None = None
-        self.closed = False
         self.replays = 0  # attempts that were started, whatever became of them
         self.next_number = 0
         self._by_identity: dict[str, Standing] = {}
         self._used_numbers: set[int] = set()
 
     def may_start(self, subsequence: Subsequence, in_batch: bool) -> bool:
-        if self.closed:
+        if self.finished is not None:
             return False
         standing = self.standings.get(subsequence)
         if standing is None:
@@ -123,9 +120,6 @@ class Ledger:
                 _require(self.finished is None, "the search has already finished")
                 _require(entry.certified == (self.best is not None), "the reports say otherwise")
                 self.finished = entry
-            case Closed():
-                _require(self.finished is not None, "the search has not finished")
-                self.closed = True
 
     def _start(self, started: Started) -> None:
         number, subsequence = started.number, started.subsequence
@@ -180,14 +174,8 @@ class Ledger:
             "only a certified subsequence is reported, and with its own batch",
         )
         _require(self.may_report(certificate.inputs, certificate.orderings), "a result never grows")
-        _require(
-            reported.extra == (self.finished is not None),
-            "results come before the search finishes, and extra results after",
-        )
-        if reported.extra:
-            self.extra = certificate
-        else:
-            self.best = certificate
+        _require(self.finished is None, "results come before the search finishes")
+        self.best = certificate
 
 
 def _kind_of(violation: Violation) -> tuple[str, str]:

@@ -2,11 +2,12 @@
 
 from msgspec import Struct
 
+from winnow.minimize.clues.guesses import guess_suspicion
+from winnow.minimize.clues.history import read_steps
 from winnow.minimize.entries import Original
-from winnow.minimize.guesses import guess_suspicion, witness_switches
-from winnow.minimize.history import read_steps
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
+from winnow.trace.lines import SETTLE, Line
 from winnow.trace.topology import Topology
 
 
@@ -19,9 +20,10 @@ class OutlinedInput(Struct, frozen=True, array_like=True, gc=False):
     switches: tuple[int, ...] = ()  # without which it could not be applied
     had_effect: bool = True
     wait_s: float = 0.0
-    # These two are for knowing a cause again. An outline that an older version saved has neither.
     kind: str = ""
     touched: tuple[str, ...] = ()
+    line: Line = SETTLE
+    master: int | None = None  # just before it
 
 
 class Outline(Struct, frozen=True):
@@ -31,7 +33,6 @@ class Outline(Struct, frozen=True):
     end_s: float  # when the violation was judged, since the end of the start-up
     grace_s: float  # that went by before then
     topology: Topology
-    witness_switches: tuple[int, ...] = ()
     doubt: str = ""  # as in the trace's summary
 
 
@@ -54,6 +55,8 @@ def outline_of(trace: Trace) -> Outline:
             wait_s=step.line.wait_s,
             kind=step.kind,
             touched=step.touched,
+            line=step.line,
+            master=step.master,
         )
         for step, suspicion in zip(steps, suspicions, strict=True)
     )
@@ -67,6 +70,5 @@ def outline_of(trace: Trace) -> Outline:
         end_s=max(summary.seconds - summary.startup_s, steps[-1].at_s if steps else 0.0),
         grace_s=0.0 if violation.invariant == "crash" else header.target.check.grace_s,
         topology=header.topology,
-        witness_switches=witness_switches(violation, header.topology),
         doubt=summary.doubt,
     )

@@ -21,10 +21,10 @@ from typing import Literal
 from msgspec import Struct
 
 from winnow.minimize.causes import Cause, Matcher
+from winnow.minimize.clues.pacing import Timeline
 from winnow.minimize.entries import Ended, Entry
 from winnow.minimize.ledger import Ledger
 from winnow.minimize.outline import Outline
-from winnow.minimize.pacing import Timeline
 from winnow.replay.attempt import Subsequence
 
 # Only the causes that fit the trace best are replayed, however many its group has.

@@ -2,57 +2,53 @@
 
 An executor records every entry here, in the order of its log, and asks for a plan whenever it has
 recorded something. A plan depends on nothing but the outline and those entries, so whoever reads
-the log can carry on. The passes run in turn: inputs, orderings, and after the result, topology.
+the log can carry on.
+
+Each plan picks the lead afresh (`evidence/leads.py`), and gives the free slots to the first passes
+that have a question about it. A typical search goes like this:
+
+    replays   pass                                inputs  switches  orderings
+       2      first hit: the most suspect faults    11       24        31
+      14      inputs                                 3       24         9
+       5      switches, and simpler faults           3        6         9
+       6      checks: no input can go                3        6         9
+      12      orderings                              3        6         1
+      10      its rate, and then its batch           3        6         1
+
+Whenever a small lead proves shaky, making it dependable comes before all of these.
 """
 
-from collections.abc import Iterable, Iterator
-from itertools import chain, islice
+import math
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.minimize.agenda import Agenda, Ask
-from winnow.minimize.entries import (
-    BATCH_SIZE,
-    Certificate,
-    Closed,
-    Ended,
-    Entry,
-    Finished,
-    Reported,
-    Sealed,
-    Started,
-)
-from winnow.minimize.evidence import Evidence, Trial
-from winnow.minimize.input_pass import InputPass, Stage
+from winnow.minimize.entries import Ended, Entry, Finished, Sealed, Started
+from winnow.minimize.evidence.agenda import Agenda, Ask
+from winnow.minimize.evidence.leads import Lead, choose_lead
+from winnow.minimize.evidence.rates import DEPENDABLE
+from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.ledger import Ledger, Standing
-from winnow.minimize.ordering_pass import OrderingPass
 from winnow.minimize.outline import Outline
-from winnow.minimize.pacing import Timeline
-from winnow.minimize.parts import Clues
-from winnow.minimize.topology_pass import TopologyPass
+from winnow.minimize.passes.certifying import REPLAYS_TO_CERTIFY, Certifying
+from winnow.minimize.passes.inputs import InputPass
+from winnow.minimize.passes.orderings import OrderingPass
+from winnow.minimize.passes.rewriting import ask_for_simpler_faults
+from winnow.minimize.passes.steadying import Steadying
+from winnow.minimize.passes.switches import ask_for_far_fewer_switches, ask_for_fewer_switches
+from winnow.minimize.passes.workbench import Workbench
 from winnow.trace.words import describe_doubt
 
-# Every further batch is one more go at passing by luck, so they are few.
-_MOST_BATCHES_AT_THE_END, _MOST_FAILED_BATCHES = 7, 12
-_TRIES_FOR_A_LEAD = 5
-_MOST_REPLACED = 15
-_REPLAYS_KEPT_FOR_THE_END = 15
-# Results along the way may take about one part in so many of the work.
-_WORK_FOR_THE_FIRST_INTERIM, _WORK_FOR_EACH_INTERIM = 3, 8
-# A lead that is larger than this is far from the end, and may be reported without being vetted.
-_FAR_FROM_MINIMAL = 32
-# With a lead this small, one more result along the way would come hardly sooner than the last.
-_NEAR_THE_END = 6
-# The search for a smaller topology has few replays, and must not spend them all in one round.
-_MOST_SLOTS_FOR_THE_EXTRA = 15
+_REPLAYS_KEPT_FOR_THE_END = REPLAYS_TO_CERTIFY + 2
+# Weighing rates is dear, so after so many replays the search keeps the inputs that it has.
+_MOST_REPLAYS_IF_STRICT = 600
 _INCONCLUSIVE_TO_GIVE_UP = 40
 _MISSES_FOR_A_VERDICT = 2
 
 
 class Limits(Struct, frozen=True):
     replays: int = 5000
-    topology: bool = True  # whether to go on to an extra result on fewer switches
+    topology: bool = True  # whether the result may be on fewer switches
 
 
 class Plan(Struct, frozen=True):
@@ -76,22 +72,20 @@ class Search:
         self._limits = limits
         kept_back = min(_REPLAYS_KEPT_FOR_THE_END, limits.replays // 2)
         self._replays_to_explore = limits.replays - kept_back
-        self._evidence = Evidence()
-        self._timeline = Timeline(outline)
-        self._clues = Clues(outline, self._timeline)
+        self._bench = Workbench(outline, limits.topology)
+        self._evidence = self._bench.evidence
+        self._certifying = Certifying(self._bench, self.ledger, outline.original)
         self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
-        self._failed_batches = 0
         self._spent_at_last_batch_s = 0.0
         self._reason_to_wrap_up: str | None = None
-        self._input_pass: InputPass | None = None
-        self._topology_pass: TopologyPass | None = None
-        self._progress = Progress(Stage.GUESSING.value, len(outline.inputs), None)
+        self._is_out_of_time = False
+        self._progress = Progress("looking for a first hit", len(outline.inputs), None)
 
     def record(self, entry: Entry) -> None:
         self.ledger.record(entry)
         if isinstance(entry, Ended) and entry.attempt.outcome != "inconclusive":
             subsequence = self._evidence.running[entry.number].subsequence
-            self._timeline.learn(subsequence, entry.attempt.seconds)
+            self._bench.timeline.learn(subsequence, entry.attempt.seconds)
         self._evidence.record(entry)
         if isinstance(entry, Started) and entry.in_batch:
             standing = self.ledger.running[entry.number]
@@ -99,11 +93,21 @@ class Search:
             self._spent_at_last_batch_s = self._evidence.spent_s
         elif isinstance(entry, Sealed):
             self._unsealed.pop(entry.subsequence, None)
-            self._failed_batches += entry.verdict == "flaky"
 
-    def wrap_up(self, reason: str) -> None:
+    def wrap_up(self, reason: str, *, at_once: bool = False) -> None:
         """From now on, plans try nothing new: they certify the best lead, and finish."""
-        self._reason_to_wrap_up = reason
+        if not self._is_out_of_time:
+            self._reason_to_wrap_up, self._is_out_of_time = reason, at_once
+
+    def time_to_wrap_up_s(self, slots: int) -> float:
+        """About how long that would take."""
+        lead = choose_lead(self._evidence)
+        if lead is None:
+            return 0.0
+        measuring = max(0, DEPENDABLE.tries_to_trust(lead.trial) - lead.trial.tries)
+        # The batch cannot start before the rate is known. One round is spare.
+        rounds = math.ceil(min(measuring, 8) / slots) + math.ceil(5 / slots) + 1
+        return rounds * self._bench.cost_s(lead.trial)
 
     @property
     def is_wrapping_up(self) -> bool:
@@ -116,240 +120,176 @@ class Search:
     def plan(self, slots: int) -> Plan:
         """What to do now, if this search may have so many attempts running in all."""
         ledger = self.ledger
-        if ledger.closed:
-            return Plan(stop=list(ledger.running))
-        verdicts = [sealed for each in self._unsealed.values() if (sealed := each.seal())]
-        if verdicts:
-            return Plan(entries=[*verdicts])
-        most_replays = self._limits.replays if self.is_wrapping_up else self._replays_to_explore
-        free_slots = min(slots - len(ledger.running), most_replays - ledger.replays)
         if ledger.finished is not None:
-            free_slots = min(free_slots, _MOST_SLOTS_FOR_THE_EXTRA - len(ledger.running))
-            return self._plan_extra(Agenda(self._evidence, self._timeline, free_slots))
-        agenda = Agenda(self._evidence, self._timeline, free_slots)
-        if self._input_pass is None or not self._input_pass.is_still_done:
-            self._input_pass = InputPass(self._clues, self._evidence)
-        inputs = self._input_pass
-        entries = self._plan_result(inputs, agenda)
+            return Plan(stop=list(ledger.running))
+        if verdicts := [sealed for each in self._unsealed.values() if (sealed := each.seal())]:
+            return Plan(entries=[*verdicts])
+        reason = self._why_wrap_up()
+        most_replays = self._limits.replays if reason else self._replays_to_explore
+        free_slots = min(slots - len(ledger.running), most_replays - ledger.replays)
+        agenda = Agenda(self._evidence, self._bench.timeline, free_slots)
+        lead = choose_lead(self._evidence)
+        if lead is None:
+            entries = self._look_for_first_hit(agenda, reason)
+        elif reason is not None:
+            entries = self._make_do(lead, agenda, reason)
+        else:
+            entries = self._report_along_the_way(lead, agenda) or self._improve(lead, agenda)
+        is_spent = not ledger.running and ledger.replays >= self._limits.replays
+        if not entries and (is_spent or self._is_out_of_time):
+            entries = self._finish(reason or "", lead.trial if lead else None)
         if entries:
             return Plan(entries=entries)
-        if not ledger.running and ledger.replays >= self._limits.replays:
-            return Plan(entries=self._finish(self._why_wrap_up() or ""))
-        return Plan(start=agenda.asks, stop=self._overtaken(inputs))
+        return Plan(start=agenda.asks, stop=self._overtaken(lead.trial) if lead else [])
 
-    def _plan_result(self, inputs: InputPass, agenda: Agenda) -> list[Entry]:
-        reason = self._why_wrap_up()
+    def _look_for_first_hit(self, agenda: Agenda, reason: str | None) -> list[Entry]:
         if reason is not None:
-            return self._conclude(inputs, agenda, reason)
-        if entries := self._certify_along_the_way(inputs, agenda):
-            return entries
-        stage = inputs.ask(agenda)
-        if stage not in (Stage.DONE, Stage.HOPELESS):
-            self._show(stage.value, inputs.lead)
-        if stage is Stage.HOPELESS or (stage is Stage.GUESSING and self._cannot_replay()):
-            return self._finish(self._why_hopeless(inputs.lead))
-        if stage in (Stage.GUESSING, Stage.CUTTING):
+            return [] if self.ledger.running else self._finish(reason)
+        whole, evidence = self._bench.trial(self._bench.candidates.whole), self._evidence
+        inconclusive = sum(each.inconclusive for each in evidence.input_trials)
+        can_replay = evidence.has_missed or inconclusive < _INCONCLUSIVE_TO_GIVE_UP
+        if can_replay and InputPass(self._bench, whole).ask_for_first_hit(agenda):
             return []
-        # The checks seldom find anything, so the orderings need not wait for them.
-        orderings = OrderingPass(inputs.lead, self._evidence)
-        if stage is Stage.CHECKING:
-            orderings.ask(agenda)
-            return []
-        # A first result is worth its batch, even if a smaller one is about to follow.
-        is_first = self.ledger.best is None and orderings.lead is inputs.lead
-        is_due = (is_first or not orderings.has_a_hope) and not inputs.lead.is_feeble
-        if is_due or self._has_batch(inputs.lead):
-            if report := self._report(inputs.lead):
-                return [report]
-            self._certify(inputs.lead, agenda)
-        if orderings.ask(agenda):
-            self._show("shrinking the orderings", orderings.lead)
-            return []
-        return self._conclude(inputs, agenda, None)
+        if evidence.last_inconclusive is not None and not whole.missed:
+            return self._finish(
+                f"its replays are inconclusive: {evidence.last_inconclusive.reason}"
+            )
+        why = f"the whole trace missed {whole.missed} times, and no part of it reproduced"
+        return self._finish(f"{why}: {whole.last_reason}" if whole.last_reason else why)
 
-    def _conclude(self, inputs: InputPass, agenda: Agenda, reason: str | None) -> list[Entry]:
-        """Certifies the smallest lead, or else its nearest neighbour that passes."""
-        if not inputs.lead.hits:
-            has_time = self._reason_to_wrap_up is None
-            return [] if self.ledger.running and has_time else self._finish(reason or "")
-        orderings = OrderingPass(inputs.lead, self._evidence)
-        candidates = filter(self._improves, self._nearest_first(inputs, orderings))
-        # One that is known to hit seldom could pass only by luck, so it comes last.
-        ranked = sorted(candidates, key=lambda each: each.is_feeble and not self._has_batch(each))
-        for trial in ranked[:_MOST_BATCHES_AT_THE_END]:
-            self._show("certifying", trial)
-            if report := self._report(trial):
-                return [report]
-            if self._certify(trial, agenda):
-                return []
-        if reason is not None:
-            return self._finish(reason)
+    def _improve(self, lead: Lead, agenda: Agenda) -> list[Entry]:
+        bench, trial = self._bench, lead.trial
+        steadying = Steadying(bench, lead)
+        inputs = InputPass(bench, trial, lead.floor if lead.is_strict else None)
+        has_given_up = lead.is_strict and self.ledger.replays >= _MOST_REPLAYS_IF_STRICT
+
+        is_open = ask_for_far_fewer_switches(bench, trial, agenda)
+        is_first = steadying.is_first_trouble
+        if steadying.ask_for_proof(agenda) or (is_first and steadying.ask_for_remedies(agenda)):
+            return self._busy("making it dependable", trial)
+        is_checking = steadying.ask_for_control(agenda)
+        if not has_given_up:
+            if inputs.ask_for_cuts(agenda) or is_open:
+                return self._busy("shrinking the inputs", trial)
+            # These change the setting, so checks that came before them would have to come again.
+            is_open = ask_for_fewer_switches(bench, trial, agenda)
+            if ask_for_simpler_faults(bench, trial, agenda) or is_open:
+                return self._busy("simplifying", trial)
+            is_checking |= inputs.ask_for_checks(agenda)
+        if not is_first and steadying.ask_for_remedies(agenda):
+            return self._busy("making it dependable", trial)
+
+        # The checks seldom find anything, so the rest need not wait for them, up to the batch.
+        orderings = OrderingPass(bench, trial)
+        best = orderings.best
+        if not self._certifying.has_batch(best):
+            if orderings.ask(agenda):
+                return self._busy("shrinking the orderings", best)
+            is_measured = best is trial and DEPENDABLE.rules_out(trial)
+            standard = DEPENDABLE if best is trial else orderings.standard
+            if not is_measured and agenda.want(best, standard.tries_to_trust(best)):
+                return self._busy("measuring its rate", best)
+            if is_checking:
+                return self._busy("checking each input", best)
+        near = [*orderings.each_less_one()[:2], *self._less_first_input(best)]
+        why = "with fewer inputs it comes back less often" if lead.is_strict else "no input can go"
+        return self._conclude(best, near, agenda, why)
+
+    def _conclude(self, best: Trial, near: list[Trial], agenda: Agenda, why: str) -> list[Entry]:
+        certifying = self._certifying
+        self._busy("certifying", best)
+        if certifying.improves(best):
+            is_open = certifying.ask_for_batch(best, agenda)
+            if is_open or best.verdict == "certified":
+                if certifying.ask_for_passing_runs(near, agenda) or is_open:
+                    return []
+                if report := certifying.report(best, near):
+                    return [report]
         if self.ledger.best is None:
-            return self._finish("it comes back, but too seldom to pass 3 of 5 replays")
-        if self.ledger.best.subsequence != orderings.lead.subsequence:
-            return self._finish("the smallest lead did not pass, and this is the nearest that did")
-        if inputs.has_given_up:
-            return self._finish("with fewer inputs it comes back less often")
-        return self._finish("no single input can go")
-
-    def _nearest_first(self, inputs: InputPass, orderings: OrderingPass) -> Iterator[Trial]:
-        lead = orderings.lead.subsequence
-        harmless = map(int, self._clues.harmless_first)
-        spare = (number for number in harmless if number not in inputs.lead.inputs)
-        with_one_more = (
-            self._evidence.trial(replace(lead, inputs=tuple(sorted((*lead.inputs, number)))))
-            for number in islice(spare, _MOST_BATCHES_AT_THE_END)
-        )
-        if inputs.lead.is_feeble:
-            # Whatever it lacks, no harmless input or ordering will make up for it.
-            larger = (each for each in inputs.leads if each.hits > each.misses)
-            nearest = [*islice(larger, _MOST_BATCHES_AT_THE_END - 3)]
-        else:
-            nearest = [*islice(orderings.neighbours(), _MOST_BATCHES_AT_THE_END - 3)]
-        yield from dict.fromkeys(chain([orderings.lead], nearest, [inputs.lead]))
-        yield from with_one_more
-
-    def _improves(self, trial: Trial) -> bool:
-        best, subsequence = self.ledger.best, trial.subsequence
-        if best is None:
-            return True
-        listed = len(subsequence.orderings or ()) + len(subsequence.gaps)
-        size = len(subsequence.inputs), trial.orderings if trial.hits else listed
-        return self.ledger.may_report(*size) and size != (best.inputs, best.orderings)
-
-    def _certify_along_the_way(self, inputs: InputPass, agenda: Agenda) -> list[Entry]:
-        """A result never grows, so only leads that are well above the minimum are reported."""
-        least = min(2 * len(inputs.lead.inputs) + 2, _FAR_FROM_MINIMAL)
-        best = self.ledger.best
-        most = best.inputs if best else len(self.outline.inputs) + 1
-        leads = [
-            lead
-            for lead in inputs.leads
-            if least <= len(lead.subsequence.inputs) < most
-            if lead.subsequence.orderings is not None
-            if lead.verdict != "flaky" and self._improves(lead)
-        ]
-        for lead in leads:
-            if report := self._report(lead):
-                return [report]
-            if self._has_batch(lead) and self._certify(lead, agenda):
+            if certifying.ask_for_a_log(best, agenda):
                 return []
-        leads = [lead for lead in leads if best is None or 3 * len(lead.inputs) <= best.inputs]
-        if leads and (best is None or len(inputs.lead.inputs) > _NEAR_THE_END):
-            # Leads come fast, so stay with one that has been started on.
-            lead = next((each for each in leads if each.tries + each.running > 1), leads[0])
-            cost_s = BATCH_SIZE * self._timeline.cost_s(lead.subsequence)
-            spent_s = self._evidence.spent_s - self._spent_at_last_batch_s
-            factor = _WORK_FOR_EACH_INTERIM if best else _WORK_FOR_THE_FIRST_INTERIM
-            if spent_s >= factor * cost_s:
-                self._certify(lead, agenda)
+            why = self._why_wrap_up() or self._why_not_certified(best)
+        elif self.ledger.best.subsequence != best.subsequence:
+            why = self._why_wrap_up() or "a smaller lead could not be certified"
+        return self._finish(why, best)
+
+    def _make_do(self, lead: Lead, agenda: Agenda, reason: str) -> list[Entry]:
+        """Certifies the smallest lead that is dependable as it stands."""
+        hopeful = (each for each in self._evidence.leads if not DEPENDABLE.rules_out(each))
+        for trial in hopeful:
+            narrowed = OrderingPass(self._bench, trial).best
+            for each in (narrowed, trial):
+                if not self._certifying.has_batch(each):
+                    if DEPENDABLE.rules_out(each) or not self._certifying.improves(each):
+                        continue
+                    if agenda.want(each, DEPENDABLE.tries_to_trust(each)):
+                        self._certifying.ask_for_a_log(each, agenda)
+                        return self._busy("measuring its rate", each)
+                return self._conclude(each, [], agenda, reason)
+        if self.ledger.best is None and self._certifying.ask_for_a_log(lead.trial, agenda):
+            return []
+        return self._finish(reason, lead.trial)
+
+    def _report_along_the_way(self, lead: Lead, agenda: Agenda) -> list[Entry]:
+        certifying = self._certifying
+        trial = certifying.interim(lead.trial, self._evidence.spent_s - self._spent_at_last_batch_s)
+        if trial is None:
+            return []
+        if report := certifying.report(trial):
+            return [report]
+        if certifying.has_batch(trial) or not agenda.want(trial, DEPENDABLE.tries_to_trust(trial)):
+            certifying.ask_for_batch(trial, agenda)
         return []
 
-    def _has_batch(self, trial: Trial) -> bool:
-        standing = self.ledger.standings.get(trial.subsequence)
-        return standing is not None and standing.batch_places < BATCH_SIZE
+    def _less_first_input(self, trial: Trial) -> list[Trial]:
+        """It keeps the last input, and so shows how the controller should have answered that."""
+        candidate = trial.subsequence
+        less = self._bench.candidates.tidied(replace(candidate, inputs=candidate.inputs[1:]))
+        return [self._bench.trial(less)] if candidate.inputs else []
 
-    def _certify(self, trial: Trial, agenda: Agenda) -> bool:
-        """Asks for a hit under this very identity, and then for the batch. False if it is over."""
-        standing = self.ledger.standings.get(trial.subsequence)
-        if trial.verdict is not None or not (self.ledger.finished or self._improves(trial)):
-            return False
-        if self._failed_batches >= _MOST_FAILED_BATCHES and not self._has_batch(trial):
-            return False
-        if standing is None or not standing.hits:
-            misses = standing.misses if standing else 0
-            if misses >= _TRIES_FOR_A_LEAD or trial.inconclusive >= _MOST_REPLACED:
-                return False
-            agenda.want_one_more(trial)
-            return True
-        if sum(not each.attempt.was_starved for each in standing.replaced) >= _MOST_REPLACED:
-            return False
-        agenda.want_batch(trial.subsequence, standing.batch_places)
-        return True
-
-    def _report(self, trial: Trial) -> Reported | None:
-        is_extra = self.ledger.finished is not None
-        if trial.verdict != "certified" or not (is_extra or self._improves(trial)):
-            return None
-        standing = self.ledger.standings[trial.subsequence]
-        certificate = Certificate(
-            subsequence=trial.subsequence,
-            orderings=trial.orderings,
-            attempts=tuple(standing.batch),
-            replaced=tuple(standing.replaced),
-            original=self.outline.original,
-        )
-        return Reported(certificate, is_extra)
-
-    def _plan_extra(self, agenda: Agenda) -> Plan:
-        ledger = self.ledger
-        best = ledger.best
-        is_wanted = self._limits.topology and not self.is_wrapping_up
-        if best is None or ledger.extra is not None or not is_wanted:
-            return Plan(entries=[Closed()])
-        if self._topology_pass is None:
-            self._topology_pass = TopologyPass(self.outline, best, self._evidence)
-        self._progress = Progress("shrinking the topology", best.inputs, best.orderings)
-        leads = self._topology_pass.leads()
-        lead = leads[0] if leads and ledger.may_report(best.inputs, leads[0].orderings) else None
-        if lead is not None and (report := self._report(lead)):
-            return Plan(entries=[report, Closed()])
-        is_certifying = lead is not None and self._has_batch(lead)
-        is_open = not is_certifying and self._topology_pass.ask(agenda)
-        if not is_open and (lead is None or not self._certify(lead, agenda)):
-            return Plan(entries=[Closed()])
-        asks = [Ask(ask.subsequence, ask.in_batch, True, ask.cost_s) for ask in agenda.asks]
-        running = ledger.running.items()
-        stop = [number for number, each in running if each.subsequence.switches is None]
-        return Plan(start=asks, stop=stop)
-
-    def _overtaken(self, inputs: InputPass) -> list[int]:
+    def _overtaken(self, lead: Trial) -> list[int]:
         """Never by what a batch has shown so far, which would be a way to cheat it."""
-        most_s = inputs.most_worthwhile_s()
+        most_s = self._bench.most_worthwhile_s(lead)
         overtaken = []
         for number, trial in self._evidence.running.items():
             # One that was stopped and then asked for again is wanted, whatever it costs.
-            if trial is inputs.lead or trial.lost or not inputs.lead.hits:
+            if trial is lead or trial.lost:
                 continue
-            is_dear = self._timeline.cost_s(trial.subsequence) > most_s
-            if self._has_batch(trial):
-                is_over = is_dear and not self._improves(trial)
-            elif trial.subsequence.orderings is None:
-                is_over = is_dear or self.is_wrapping_up
+            is_dear = self._bench.timeline.cost_s(trial.subsequence) > most_s
+            if self._certifying.has_batch(trial):
+                is_over = is_dear and not self._certifying.improves(trial)
             else:
-                is_over = False
+                is_over = is_dear or (self.is_wrapping_up and not trial.hits)
             if is_over:
                 overtaken.append(number)
         return overtaken
 
-    def _finish(self, reason: str) -> list[Entry]:
-        missed: Iterable[Standing] = (
-            standing
-            for standing in self.ledger.standings.values()
-            if standing.misses >= _MISSES_FOR_A_VERDICT
-            if not self._evidence.trial(standing.subsequence).hits
+    def _finish(self, reason: str, best: Trial | None = None) -> list[Entry]:
+        missed = (
+            each
+            for each in self.ledger.standings.values()
+            if each.misses >= _MISSES_FOR_A_VERDICT and not each.hits
         )
         verdicts = [sealed for standing in missed if (sealed := standing.seal())]
-        if self.ledger.best is None and self.outline.doubt:
+        if self.ledger.best is not None:
+            return [*verdicts, Finished(True, reason)]
+        if self.outline.doubt:
             reason = f"{reason}; {describe_doubt(self.outline.doubt)}"
-        return [*verdicts, Finished(self.ledger.best is not None, reason)]
+        uncertified = self._certifying.uncertified(best) if best else None
+        return [*verdicts, Finished(False, reason, uncertified)]
 
     def _why_wrap_up(self) -> str | None:
         if self.ledger.replays >= self._replays_to_explore:
             return f"the budget of {self._limits.replays} replays ran out"
         return self._reason_to_wrap_up
 
-    def _cannot_replay(self) -> bool:
-        trials = self._evidence.input_trials
-        inconclusive = sum(trial.inconclusive for trial in trials)
-        return not self._evidence.has_missed and inconclusive >= _INCONCLUSIVE_TO_GIVE_UP
-
-    def _why_hopeless(self, whole: Trial) -> str:
+    def _why_not_certified(self, best: Trial) -> str:
         inconclusive = self._evidence.last_inconclusive
-        if inconclusive is not None and not whole.missed:
+        if inconclusive is not None and best.inconclusive > best.missed:
             return f"its replays are inconclusive: {inconclusive.reason}"
-        reason = f"the whole trace missed {whole.missed} times, and no part of it reproduced"
-        return f"{reason}: {whole.last_reason}" if whole.last_reason else reason
+        return "it comes back, but too seldom to pass 3 of 5 replays"
 
-    def _show(self, doing: str, lead: Trial) -> None:
-        self._progress = Progress(doing, len(lead.inputs), lead.orderings if lead.hits else None)
+    def _busy(self, doing: str, lead: Trial) -> list[Entry]:
+        """There is nothing to record until a replay ends."""
+        self._progress = Progress(doing, lead.size.inputs, lead.ordering_count)
+        return []

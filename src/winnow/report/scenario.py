@@ -9,6 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from winnow.minimize.certificate import read_certificate
 from winnow.replay.attempt import Subsequence
 from winnow.replay.derive.planner import Planner
 from winnow.replay.plan import as_played, stored_plan
@@ -41,6 +42,10 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     # Every scenario ends with a settle anyway.
     while lines[-1:] == [SETTLE] and lines[-2:-1] and lines[-2].do == "settle":
         lines.pop()
+    # On the whole network, the controller might choose a path that the bug does not lie on.
+    certificate = read_certificate(trace.attachments)
+    if certificate and certificate.subsequence.switches:
+        lines.insert(0, Line("settle", only=certificate.subsequence.switches))
     return lines
 
 

@@ -6,33 +6,36 @@ Orderings are no part of it, because one race can be pinned down by many differe
 
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import groupby
 
 from winnow.trace.events import Caught, Input, Trace
 from winnow.trace.kinds import KINDS
 from winnow.trace.lines import ReplicaName, Selector
 
 MAX_SHAPE_LENGTH = 1000
+_LONGEST_FOLDED = 4  # phrases
 
 
 def shape_of(trace: Trace) -> str:
     """As in "master killed, link A down". Inputs that changed nothing are left out."""
-    return shape_of_effects(trace, effects_of(trace))
+    return shape_of_effects(effects_of(trace))
 
 
-def shape_of_effects(trace: Trace, effects: list[Input]) -> str:
-    namer = _Namer()
-    bystanders = _making_room(trace, effects)
-    phrases = [
-        namer.phrase(each)
-        for each in effects
-        if each.line.do != "host-move" or each.line.host not in bystanders
-    ]
-    if bystanders:
-        phrases.append("with others making room")
-    runs = ((phrase, len(list(run))) for phrase, run in groupby(phrases))
-    shape = ", ".join(f"{phrase} x{times}" if times > 1 else phrase for phrase, times in runs)
-    return shape[:MAX_SHAPE_LENGTH] or "start-up alone"
+def shape_of_effects(effects: list[Input]) -> str:
+    phrases = list(map(_Namer().phrase, effects))
+    return ", ".join(_folded(phrases))[:MAX_SHAPE_LENGTH] or "start-up alone"
+
+
+def _folded(phrases: list[str]) -> Iterator[str]:
+    """As in "host A moves x10", and "(link A down, link A up) x2"."""
+    while phrases:
+        units = (phrases[:length] for length in range(1, _LONGEST_FOLDED + 1))
+        unit = next((each for each in units if phrases[: 2 * len(each)] == 2 * each), phrases[:1])
+        times = 1
+        while phrases[: (times + 1) * len(unit)] == (times + 1) * unit:
+            times += 1
+        words = f"({', '.join(unit)})" if len(unit) > 1 else unit[0]
+        yield f"{words} x{times}" if times > 1 else words
+        phrases = phrases[times * len(unit) :]
 
 
 def effects_of(trace: Trace) -> list[Input]:
@@ -51,23 +54,6 @@ def _effects(trace: Trace) -> Iterator[Input]:
             yield record
         elif isinstance(record, Caught) and record.input_number in traps:
             yield traps.pop(record.input_number)
-
-
-def _making_room(trace: Trace, effects: list[Input]) -> set[str]:
-    """Hosts that come to no harm, and whose own ports another takes.
-
-    A move needs an empty port, so a result has to keep theirs, and they differ in every run.
-    """
-    violation = trace.summary.violation
-    harmed = set(violation.witnesses[0].hosts[1:]) if violation else set()
-    moves = [each.line for each in effects if each.line.do == "host-move"]
-    return {
-        host.name
-        for host in trace.header.topology.hosts
-        if harmed and host.name not in harmed
-        for move in moves
-        if (move.switch, move.port) == (host.switch, host.port) and move.host != host.name
-    }
 
 
 class _Namer:

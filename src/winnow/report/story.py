@@ -30,9 +30,23 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
         "",
         f"It reproduced in {certificate.reproduced} of {len(certificate.attempts)} fresh replays"
         f"{describe_speed(original.speed)}.",
+        *rate_in_words(certificate),
         f"  Replay it:        winnow replay {path}",
         f"  Check the proof:  winnow verify {path}",
         f"  Make it a test:   winnow export {path} --format scenario",
+    ]
+
+
+def rate_in_words(certificate: Certificate) -> list[str]:
+    rate = certificate.rate
+    if not rate.replays:  # an older version made it
+        return []
+    measured = f"Its measured rate is {rate.hits} of {rate.replays} replays, those five among them."
+    if not certificate.is_random:
+        return [measured]
+    return [
+        measured,
+        "No order of events made it dependable, so it seems to be random inside the controller.",
     ]
 
 

@@ -109,6 +109,7 @@ class Line(Struct, frozen=True, omit_defaults=True):
     name: str | None = None
     arguments: tuple[tuple[str, str], ...] | None = None
     orderings: tuple[Ordering, ...] = ()  # "order" in a file
+    only: tuple[int, ...] = ()  # of a scenario's opening settle: the switches that it runs on
 
 
 SETTLE = Line("settle")

@@ -82,7 +82,7 @@ def _are_one_cause(one: Witness, other: Witness, violation: Violation) -> bool:
 
 
 def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation) -> _Likeness:
-    if _manner(one) != _manner(other):
+    if manner_of(one) != manner_of(other):
         return _Likeness.NONE
     share_a_host = not _hosts_hurt(one).isdisjoint(_hosts_hurt(other))
     if one.kind in _SEEKS_A_HOST and other.kind in _SEEKS_A_HOST:
@@ -113,7 +113,7 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
     )
 
 
-def _manner(witness: Witness) -> str:
+def manner_of(witness: Witness) -> str:
     """How it goes wrong, apart from what depends on the path."""
     if witness.kind in _DEAD:
         return "dead"

@@ -81,6 +81,7 @@ class _WrittenLine(Struct, omit_defaults=True):
     after: _WrittenSelector | None = None
     within_s: float | None = field(default=None, name="within")
     orderings: tuple[_WrittenOrdering, ...] = field(default=(), name="order")
+    only: tuple[int, ...] = ()
 
 
 def load_scenario(
@@ -95,13 +96,21 @@ def load_scenario(
     With the `target`, the names of its processes, ports and placeholders are known and checked.
     """
     checker = _Checker(topology, replicas, states, target)
-    lines = []
+    lines: list[Line] = []
     for number, text in enumerate(read_text(path, "scenario").split("\n"), start=1):
         if not text.strip() or text.lstrip().startswith("#"):
             continue
         try:
             line = _parse_line(text)
             checker.check(line)
+            if line.only and (lines or line != Line("settle", only=line.only)):
+                raise _flaw(
+                    '"only" is out of place', "give it a settle of its own, as the first line"
+                )
+            if line.only:
+                checker = _Checker(
+                    topology.restricted_to(frozenset(line.only)), replicas, states, target
+                )
         except FlawError as flaw:
             raise BadInputError(f"{path}:{number}: {flaw}") from flaw
         lines.append(line)
@@ -150,6 +159,7 @@ def _parse_line(text: str) -> Line:
     required = tuple(_KEY_OF_FIELD.get(name, name) for name in kind.required)
     optional = tuple(_KEY_OF_FIELD.get(name, name) for name in kind.optional)
     own_keys = _SELECTOR_KEYS if kind.has_selector else required + optional
+    own_keys += ("only",) if action == "settle" else ()
     for key in document:
         if key not in own_keys and key not in _COMMON_KEYS:
             raise _flaw(f'{action} takes no "{key}"', suggestion(key, own_keys + _COMMON_KEYS))
@@ -216,7 +226,7 @@ class _Checker:
         self._edge_ports |= {(spare.switch, spare.port) for spare in topology.spare_ports}
 
     def check(self, line: Line) -> None:
-        for switch in (line.a, line.switch):
+        for switch in (line.a, line.switch, *line.only):
             self._check_switch(switch)
         for replica in (line.replica, line.peer):
             self._check_replica(replica)

@@ -45,18 +45,6 @@ def test_speculation_gets_only_a_worker_that_nobody_needs() -> None:
     assert scheduler.pick(None) == Pick(scheduler.own["guessing"], speculative=True)
 
 
-def test_spare_workers_go_to_a_job_that_somebody_waits_for() -> None:
-    done = [(f"done{number}", "a", 0, 0) for number in range(9)]
-    scheduler = _scheduler(50, ("slow", "a", 4, 0), *done)
-    for claim in scheduler.own.values():
-        claim.is_done, claim.spare_waiting = claim.key != "slow", 5
-    scheduler.own["slow"].spare_running = 20
-    scheduler.reckon(HeadCount(50), now_s=0.1)
-    assert scheduler.pick("done0") == Pick(scheduler.own["slow"], speculative=True)
-    assert scheduler.slots_for(scheduler.own["slow"]) == 50
-    assert scheduler.slots_for(scheduler.own["done0"]) == 5
-
-
 def test_a_lone_job_on_a_large_farm_does_not_spend_its_attempts_in_a_few_rounds() -> None:
     scheduler = _scheduler(1000, ("lone", "a", 0, 12))
     assert scheduler.slots_for(scheduler.own["lone"]) <= 64
@@ -113,10 +101,3 @@ def test_a_worker_loads_no_other_trace_for_a_guess_unless_its_job_has_far_more()
     assert scheduler.pick("warm") == Pick(warm, speculative=True)
     warm.spare_running = 12
     assert scheduler.pick("warm") == Pick(other, speculative=True)
-
-
-def test_a_job_that_is_done_takes_no_worker_from_between_two_replays_of_another() -> None:
-    scheduler = _scheduler(50, ("open", "a", 3, 0), ("done", "b", 0, 0))
-    scheduler.own["done"].is_done, scheduler.own["done"].spare_waiting = True, 9
-    assert scheduler.pick("open") is None
-    assert scheduler.pick("long gone") == Pick(scheduler.own["done"], speculative=True)

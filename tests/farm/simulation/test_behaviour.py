@@ -1,12 +1,14 @@
 """The farm's times and shares, in simulated time."""
 
 import asyncio
+import dataclasses
 from collections.abc import Callable, Coroutine
 from itertools import pairwise
 from typing import Any
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from bench.farm import fairness
 from bench.farm.standin import (
@@ -21,11 +23,10 @@ from bench.farm.standin import (
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.world import Node, World
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator import minimize_run
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import Failed, Outcome, Replay, Task
 from winnow.farm.worker.node import Permit
-from winnow.minimize.search import Limits, Search
+from winnow.minimize.search import Search
 
 EASY = Planted(Bug(20, (frozenset([4, 10]),)), replay_s=1.0)
 
@@ -256,31 +257,15 @@ def test_broken_workers_fail_no_job(monkeypatch: pytest.MonkeyPatch) -> None:
     world.run(story())
 
 
-def test_the_result_on_a_smaller_topology_arrives_after_the_job_is_done() -> None:
-    world = World(seed=1, limits=Limits())
+def test_a_job_that_certifies_nothing_hands_over_its_best_trace_but_not_as_its_result() -> None:
+    world = World(seed=1)
+    seldom = replace(EASY, bug=dataclasses.replace(EASY.bug, rate=0.15))
 
     async def story() -> None:
         await world.start(coordinators=3, workers=8)
-        job = await world.submit(standin_trace(EASY, "look", "run"), "key")
-        await world.until(lambda: not world.job(job).is_open, within_s=120)
-        done = world.job(job)
-        await world.until(lambda: world.job(job).owner is None, within_s=120)
-        assert world.job(job).small_result is not None
-        assert (world.job(job).result, world.job(job).replays) == (done.result, done.replays)
-
-    world.run(story())
-
-
-def test_jobs_that_are_done_do_not_pile_up_on_a_busy_farm(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(minimize_run, "MOST_EXTRA_SEARCHES", 2)
-    world = World(seed=1, limits=Limits())
-
-    async def story() -> None:
-        await world.start(coordinators=1, workers=8)
-        await _submit_hungry(world, 5.0, "keeps every worker busy")
-        jobs = [await world.submit(standin_trace(EASY, "a", f"{n}"), f"{n}") for n in range(6)]
-        await world.until(lambda: not any(world.job(job).is_open for job in jobs), within_s=200)
-        await asyncio.sleep(2)
-        assert sum(world.job(job).owner is not None for job in jobs) == 2
+        job = await world.submit(standin_trace(seldom, "look", "run"), "key")
+        await world.until(lambda: not world.job(job).is_open, within_s=1200)
+        assert (world.job(job).state, world.job(job).result) == ("not-certified", None)
+        assert world.job(job).uncertified is not None
 
     world.run(story())

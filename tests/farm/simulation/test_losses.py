@@ -52,7 +52,7 @@ def test_a_job_that_is_taken_over_starts_a_replay_whatever_chore_comes_first(
 ) -> None:
     world = World(seed=1)
     reported = _hungry_after_a_first_result(monkeypatch)
-    perform, unpublished = StandinPerformer.perform, MinimizeRun._unpublished
+    perform, due_chore = StandinPerformer.perform, MinimizeRun._due_chore
     orphans: list[str] = []
 
     async def slow_to_assemble(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
@@ -61,10 +61,13 @@ def test_a_job_that_is_taken_over_starts_a_replay_whatever_chore_comes_first(
         return await perform(self, task, permit)
 
     monkeypatch.setattr(StandinPerformer, "perform", slow_to_assemble)
+
     # No result is assembled before the loss, so every job that is taken over has one due.
-    monkeypatch.setattr(
-        MinimizeRun, "_unpublished", lambda run: unpublished(run) if run.job.tenure > 1 else []
-    )
+    def chore_unless_first_assembly(run: MinimizeRun) -> object:
+        chore = due_chore(run)
+        return None if isinstance(chore, Assemble) and run.job.tenure <= 1 else chore
+
+    monkeypatch.setattr(MinimizeRun, "_due_chore", chore_unless_first_assembly)
 
     async def story() -> None:
         await world.start(coordinators=3, workers=12)

@@ -10,7 +10,7 @@ from tests.minimize.planted import Bug
 from winnow.farm import history
 from winnow.farm.coordinator.runs import STRIKES_TO_FAIL
 from winnow.farm.messages import WRITE_OFF_S
-from winnow.minimize.agenda import Ask
+from winnow.minimize.evidence.agenda import Ask
 from winnow.minimize.search import Plan, Search
 from winnow.replay.attempt import Subsequence
 

@@ -12,7 +12,6 @@ import pytest
 
 from tests.farm.simulation.world import Node, World
 from tests.farm.triage.failures import failure, save
-from tests.farm.triage.test_variants import result
 from winnow.farm.catalog import Catalog
 from winnow.farm.config import Webhook
 from winnow.farm.store.interface import StoreError
@@ -201,20 +200,3 @@ def test_no_announcement_is_lost_when_coordinators_crash(
         assert receiver.bugs == heard
 
     world.run(story())
-
-
-def test_a_coordinator_files_its_own_results_in_the_ledgers_order_too() -> None:
-    async def story() -> None:
-        contents = Contents()
-        ledger = MemoryStorage(contents, Faults()).ledger
-        catalog = Catalog(ledger)
-        ours = Triage(ledger, catalog)
-        await save(ledger, failure("own", None))
-        await ours.refresh()
-        await save(ledger, result("other", "xky", ended_s=9))
-        await catalog.update("own", lambda _: result("own", "xy", ended_s=1))
-        for triage in (ours, new_triage(contents)):
-            await triage.refresh()
-            assert [bug.bug for bug in triage.sorter.bugs(0)] == [pile_of("dead-link", "xky")]
-
-    asyncio.run(story())

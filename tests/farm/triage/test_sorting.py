@@ -1,5 +1,7 @@
 import random
 
+from msgspec.structs import replace
+
 from tests.farm.triage.failures import failure
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import Checked, Decision, Entry, FixCheck, Merged, Split, Unmerged
@@ -94,3 +96,12 @@ def test_the_order_in_which_jobs_and_decisions_are_read_makes_no_difference() ->
         for job in jobs:
             steps.insert(chance.randint(0, len(steps)), job)
         assert sorted_from(*steps).bugs(0) == expected
+
+
+def test_results_of_one_form_are_one_bug_whatever_their_shapes_and_recorded_witnesses() -> None:
+    jobs = [
+        failure("a", "flap", form="same"),
+        replace(failure("b", "flap, helped", form="same"), group="dead-switch"),
+        failure("c", "flap", form="other"),
+    ]
+    assert sorted(members(sorted_from(*jobs)).values()) == ["ab", "c"]

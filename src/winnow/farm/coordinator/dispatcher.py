@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from winnow.farm.coordinator.census import sample_of
 from winnow.farm.coordinator.duties import Duty, Holding, Worker
-from winnow.farm.coordinator.minimize_run import MinimizeRun, cut_lingering_short
+from winnow.farm.coordinator.minimize_run import MinimizeRun
 from winnow.farm.coordinator.planner import Planner
 from winnow.farm.coordinator.runs import LoggedRun, Run
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
@@ -132,7 +132,6 @@ class Dispatcher:
             for name, (run, at_s) in self._written_off.items()
             if now_s - at_s < FORGIVE_WITHIN_S
         }
-        cut_lingering_short(holding.run for holding in self._holdings.values())
         self._plan_the_late(now_s)
         for holding in self._holdings.values():
             self._review(holding, now_s)
@@ -288,7 +287,7 @@ class Dispatcher:
             with run.taking_the_blame:
                 if unwanted := self._planner.review(run, slots, now_s, holding.claim.urgent > 0):
                     self._stop_unwanted(holding, unwanted)
-            holding.claim.cost_s, holding.claim.is_done = run.cost_s, run.close_at_s < math.inf
+            holding.claim.cost_s = run.cost_s
         self._count_wants(holding)
         if run.has_news or run.failure is not None or run.is_standing_back:
             self.changed.add(run.job.job)

@@ -235,7 +235,7 @@ async def _insist(request: Callable[[], Awaitable[Result]], what: str) -> Result
 
 def advance(job: Job, progress: Progress, worker_s: float, unix_s: float) -> Job:
     if not job.is_open:
-        return replace(job, small_result=progress.small_result or job.small_result)
+        return job
     # After a restore, a job's log may end before the reports that clients have already seen.
     sizes = ((progress.inputs, job.inputs), (progress.orderings, job.orderings))
     if job.result is not None and any(new is None or new > (old or 0) for new, old in sizes):

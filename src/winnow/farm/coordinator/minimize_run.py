@@ -3,13 +3,12 @@
 import logging
 import math
 from collections import deque
-from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, without_hits
 from winnow.farm.coordinator.census import Census
-from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Progress, Run
+from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Progress
 from winnow.farm.history import (
     Archived,
     Claimed,
@@ -38,10 +37,9 @@ from winnow.farm.messages import (
     unpack_outline,
 )
 from winnow.minimize import entries
-from winnow.minimize.agenda import Ask
 from winnow.minimize.causes import cause_of
-from winnow.minimize.cutting import NEEDED_WIDTH
-from winnow.minimize.entries import Certificate, Closed, Ended, Reported, Sealed, Started
+from winnow.minimize.entries import Certificate, Ended, Reported, Sealed, Started
+from winnow.minimize.evidence.agenda import NEEDED_WIDTH, Ask
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import for_a_batch
 
@@ -52,15 +50,6 @@ STALE_FOR_S = (0.25, 2.0)
 # A plan takes time in proportion to this product, and nothing else runs meanwhile. Without a bound,
 # a huge trace would have each coordinator in turn taken for dead.
 ASKS_TIMES_INPUTS = 300_000
-# The search for a result on a smaller topology lives on spare workers, and there may be none.
-EXTRA_SEARCH_S = 300.0
-MOST_EXTRA_SEARCHES = 20
-
-
-def cut_lingering_short(runs: Iterable[Run]) -> None:
-    lingering = [run for run in runs if isinstance(run, MinimizeRun) and run.close_at_s < math.inf]
-    for run in sorted(lingering, key=lambda run: run.close_at_s)[:-MOST_EXTRA_SEARCHES]:
-        run.close_at_s = -math.inf
 
 
 class MinimizeRun(LoggedRun):
@@ -75,12 +64,11 @@ class MinimizeRun(LoggedRun):
         self._limits = limits
         self._search: Search | None = None
         self._searched: list[entries.Entry] = []  # all that it has been told
-        self._original_s = 0.0
         self._most_asks = 0
         self._logs: dict[int, str] = {}
         self._reports: dict[str, Reported] = {}  # by subsequence
-        self._published: dict[bool, tuple[Certificate, Published]] = {}  # the last, extra or not
-        self._to_publish: dict[bool, Certificate] = {}  # the same
+        self._published: tuple[Certificate, Published] | None = None  # the last
+        self._to_publish: Certificate | None = None
         self._chore: Work | None = None  # a survey or an assembly that is out, or unchecked
         self._assembler: Place | None = None
         self._audits = Audits(census)
@@ -91,31 +79,28 @@ class MinimizeRun(LoggedRun):
         self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
         self._answers = 0  # since then
         self._is_asked_out = False  # the search had use for fewer slots than it was offered
-        self.close_at_s = math.inf  # finite once only the extra result is being sought
 
     @property
     def is_over(self) -> bool:
         if self.failure is not None:
             return True
-        return self._search is not None and self._search.ledger.closed and not self._unpublished()
+        return bool(self._search and self._search.ledger.finished) and self._to_publish is None
 
     @property
     def orphans(self) -> list[int]:
         return list(self._search.ledger.running) if self._search else []
 
     def should_plan(self, slots: int, now_s: float, strain: float) -> bool:
-        if self._search is None or self.failure is not None or self._search.ledger.closed:
+        if self._search is None or self.failure is not None or self._search.ledger.finished:
             return False
         planned_slots, planned_s = self._planned
         least_s, most_s = STALE_FOR_S
         is_due = now_s - planned_s >= least_s + strain * (most_s - least_s)
-        if strain and now_s < self.close_at_s < math.inf and not self.tasks:
-            return False  # nobody waits for the smaller topology
         if self._answers:
             # One more answer seldom opens a new question, so under strain it waits for several.
             is_early = self._is_asked_out and self._answers < strain * self.tasks
             return is_due or not (self._asks[False] or is_early)
-        return is_due and (slots > planned_slots or now_s > self.close_at_s)
+        return is_due and slots > planned_slots
 
     def plan(self, slots: int, now_s: float, strain: float) -> list[int]:
         """Brings the asks up to date, and gives the attempts that should stop.
@@ -127,8 +112,6 @@ class MinimizeRun(LoggedRun):
             self._record(Discredited(worker))
         search = self._search
         assert search is not None
-        if now_s > self.close_at_s:
-            self._record(Closed())
         # Any further ahead, the asks would be speculative, and a busy farm has no use for those.
         ahead = min(2 * self._answers + 1, math.ceil(strain * max(NEEDED_WIDTH - slots, 0)))
         most = len(search.ledger.running) + self._most_asks
@@ -138,11 +121,9 @@ class MinimizeRun(LoggedRun):
                 self._record(entry)
             assert self._search is not None
             search = self._search  # a verdict may have had it built anew
-        if search.ledger.finished is not None:
-            self.close_at_s = min(self.close_at_s, now_s + EXTRA_SEARCH_S)
         self._planned, self._answers = (min(slots, most), now_s), 0
         # A flood leaves no worker spare, so a job in front may spend its share on guesses.
-        needs_all = self.job.lane == "front" and search.ledger.finished is None
+        needs_all = self.job.lane == "front"
         self._asks = {False: deque(), True: deque()}
         for ask in plan.start:
             self._asks[ask.speculative and not needs_all].append(ask)
@@ -183,14 +164,10 @@ class MinimizeRun(LoggedRun):
         # A survey also tells whether a lost trace is back, and uses up no attempt.
         if (self._search is None or "trace" in self.absences) and self._may_try("trace"):
             return Survey(self._trace)
-        for certificate in self._unpublished() if self._may_try("logs") else ():
-            numbers = [each.number for each in certificate.attempts + certificate.replaced]
-            logs = {number: self._logs[number] for number in numbers if number in self._logs}
+        if (certificate := self._to_publish) is not None and self._may_try("logs"):
+            logs = {each: self._logs[each] for each in certificate.logged if each in self._logs}
             return Assemble(certificate, logs)
         return None
-
-    def _unpublished(self) -> list[Certificate]:
-        return list(self._to_publish.values())
 
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
         if not speculative and (chore := self._due_chore()):
@@ -208,12 +185,12 @@ class MinimizeRun(LoggedRun):
             ledger = self._search.ledger
             if not is_barred and ledger.may_start(ask.subsequence, ask.in_batch):
                 number = ledger.next_number
-                self._record(Started(number, ask.subsequence, ask.in_batch))
+                self._record(ask.started(number))
                 if not (ask.in_batch or self._audits.is_trusted(place)):
                     self._spot_checks.add(number)
-                keep_log = ask.in_batch or number in self._spot_checks
+                keep_log = ask.keep_log or number in self._spot_checks
                 replay = Replay(self._trace, number, ask.subsequence, keep_log, self._study)
-                return replay, 120 + 10 * max(self._original_s, ask.cost_s)
+                return replay, ask.limit_s
         return None
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
@@ -279,11 +256,11 @@ class MinimizeRun(LoggedRun):
                     self._give_back(replay, reason, was_tried=False)
                 else:
                     self._count_attempt(replay, replayed)
-            case Assemble(certificate), Assembled(blob, shape, explanation, timing, gist):
+            case Assemble(certificate), Assembled(blob, shape, explanation, timing, form):
                 self._chore = None
                 if not objection:
                     identity = certificate.subsequence.identity()
-                    self._record(Published(identity, blob, shape, explanation, timing, gist))
+                    self._record(Published(identity, blob, shape, explanation, timing, form))
         if objection:
             logger.warning("job %s: %s", self.job.job, reason)
         if self._audits.disputes_in_a_row >= MOST_DISPUTES:
@@ -309,17 +286,16 @@ class MinimizeRun(LoggedRun):
                 outline = unpack_outline(packed)
                 self._search = Search(outline, self._limits)
                 self._most_asks = max(ASKS_TIMES_INPUTS // (len(outline.inputs) + 1), 1)
-                self._original_s = outline.startup_s + outline.end_s + outline.grace_s
             case Discredited(worker):
                 self._audits.discredited |= {worker}
                 self._forget_doubtful_hits()
             case Logged(number, blob):
                 self._logs[number] = blob
             case Published(subsequence):
-                report = self._reports[subsequence]
-                self._published[report.extra] = (report.certificate, entry)
-                if self._to_publish.get(report.extra) is report.certificate:
-                    del self._to_publish[report.extra]
+                certificate = self._reports[subsequence].certificate
+                self._published = certificate, entry
+                if self._to_publish is certificate:
+                    self._to_publish = None
             case _:
                 assert self._search is not None
                 self._search.record(entry)
@@ -346,14 +322,14 @@ class MinimizeRun(LoggedRun):
                 self._forget_doubtful_hits()
             case Reported(certificate):
                 self._reports[certificate.subsequence.identity()] = entry
-                self._to_publish[entry.extra] = certificate
+                self._to_publish = certificate
 
     def _progress(self) -> Progress:
         if self._search is None:
             return Progress(self._open_state())
         ledger = self._search.ledger
-        best, result = self._published.get(False, (None, None))
-        _, small_result = self._published.get(True, (None, None))
+        best, result = self._published or (None, None)
+        uncertified = ledger.finished.uncertified if ledger.finished else None
         state, reason, cause = self._open_state(), "", None
         if ledger.finished is not None and best is ledger.best:
             state, reason = "done" if best else "not-certified", ledger.finished.reason
@@ -365,9 +341,9 @@ class MinimizeRun(LoggedRun):
             orderings=best.orderings if best else None,
             result=result.blob if result else None,
             shape=result.shape if result else None,
-            gist=result.gist if result else None,
+            form=result.form if result else None,
             cause=cause,
             explanation=result.explanation if result else None,
-            small_result=small_result.blob if small_result else None,
+            uncertified=self._logs.get(uncertified.attempt_number) if uncertified else None,
             replays=ledger.replays,
         )

@@ -35,7 +35,6 @@ from winnow.minimize.causes import Cause
 from winnow.minimize.entries import Ended, Lost
 from winnow.minimize.ledger import LedgerError
 from winnow.replay.attempt import Attempt
-from winnow.report.gist import Gist
 
 logger = logging.getLogger(__name__)
 
@@ -83,10 +82,10 @@ class Progress(Struct, frozen=True):
     orderings: int | None = None
     result: str | None = None
     shape: str | None = None
-    gist: Gist | None = None
+    form: str | None = None
     cause: Cause | None = None
     explanation: str | None = None
-    small_result: str | None = None
+    uncertified: str | None = None
     replays: int | None = None
     trace: str | None = None
     invariant: str | None = None

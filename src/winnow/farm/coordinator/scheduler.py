@@ -57,7 +57,6 @@ class Claim(Struct, array_like=True, gc=False):
     share: float = 0.0
     lane: Lane = "ordinary"
     overdue_s: float = 0.0  # after a loss, how long it has gone without a replay, if too long
-    is_done: bool = False  # nobody waits for it: it only seeks a smaller topology
     # Workers and machines that may have none of the tasks it needs; or no guess either (audits.py).
     barred: frozenset[str] = frozenset()
     shunned: frozenset[str] = frozenset()
@@ -138,7 +137,7 @@ class Scheduler:
         self._bulletins: dict[str, tuple[Bulletin, float]] = {}
         self._claims: list[Claim] = []
         self._even_split: dict[tuple[str, Lane], float] = {}
-        self._unclaimed = self._unclaimed_each = 0.0
+        self._unclaimed_each = 0.0
         self._reckoned_s: float | None = None
         # Our own claims and the others': the neediest first, when last we looked.
         self._ranked: dict[bool, list[Claim]] = {}
@@ -188,8 +187,6 @@ class Scheduler:
         """How many workers a job should plan for: a little more than it can expect."""
         even_split = self._even_split.get((claim.group, claim.lane), 0.0)
         expected = max(claim.share, even_split) + self._unclaimed_each
-        if claim.is_done:
-            expected = self._unclaimed / max(len(self._claims), 1)
         return max(1, min(math.floor(expected) + 1, self.workers, MOST_SLOTS))
 
     def pick(
@@ -308,10 +305,7 @@ class Scheduler:
     def _divide(self) -> None:
         groups: dict[str, list[Claim]] = defaultdict(list)
         for claim in self._claims:
-            if claim.demand or not claim.is_done:
-                groups[claim.group].append(claim)
-            else:
-                claim.share = 0.0
+            groups[claim.group].append(claim)
         campaigns = groups.pop(CAMPAIGNS, [])
         demands = [sum(claim.demand for claim in claims) for claims in groups.values()]
         guesses = sum(claim.spare_running + claim.spare_waiting for claim in self._claims)
@@ -327,20 +321,17 @@ class Scheduler:
             lanes = _share_among_lanes(share, claims)
             for lane, in_lane in lanes.items():
                 self._even_split[group, lane] = capacity / len(groups) / len(lanes) / len(in_lane)
-        self._unclaimed = capacity - sum(shares)
-        self._unclaimed_each = self._unclaimed / max(sum(map(len, groups.values())), 1)
+        unclaimed = capacity - sum(shares)
+        self._unclaimed_each = unclaimed / max(sum(map(len, groups.values())), 1)
 
 
 def _best_speculation(claims: Collection[Claim], warm_job: str | None) -> Claim | None:
     """A guess is seldom worth the loading of another trace, so these are shared only roughly."""
     speculating = (claim for claim in claims if claim.spare_waiting)
-    least = min(speculating, key=lambda each: (each.is_done, each.spare_running), default=None)
+    least = min(speculating, key=lambda each: each.spare_running, default=None)
     warm = next((claim for claim in claims if claim.key == warm_job), None) if least else None
     if least is None or warm is None:
         return least
-    if least.is_done != warm.is_done:
-        # Nobody waits for a job that is done, and the worker's own job will soon ask again.
-        return None if least.is_done else least
     return (
         warm if warm.spare_waiting and warm.spare_running <= 2 * least.spare_running + 3 else least
     )

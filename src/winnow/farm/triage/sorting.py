@@ -1,12 +1,10 @@
 """Which bug each failure belongs to. No I/O.
 
 1. A failure starts in the pile of its violation: the job's `group`.
-2. Once its job is done, it moves to the pile of its violation and its result's shape. A
+2. Once its job is done, it moves to the pile of its result's form (`report/form.py`). A
    duplicate moves to the pile of the job that explains it.
 3. A failure that a user has split off stays in the pile that the user made.
-4. A new pile may be filed under an earlier one, as a variant of it.
-5. A bug is a pile, with all the piles that users have merged into it, and the variants of them all.
-   Later failures follow.
+4. A bug is a pile, with all the piles that users have merged into it. Later failures follow.
 
 The answer depends on the jobs' records and on the triage log, each in the ledger's order, and not
 on how the two are interleaved. So every coordinator gives the same one, also after a crash.
@@ -36,7 +34,6 @@ from winnow.farm.triage.records import (
     Unmerged,
 )
 from winnow.farm.triage.states import BugStates
-from winnow.farm.triage.variants import Variants
 
 _STATE_ORDER = get_args(BugState)
 
@@ -74,10 +71,6 @@ class Sorter:
         self._piles: dict[str, set[str]] = defaultdict(set)
         self._split_to: dict[str, str] = {}  # by job
         self._merged_into: dict[str, str] = {}
-        self._variants = Variants()
-        self._filed: dict[str, set[str]] = defaultdict(set)  # the piles under each
-        # No variant is merged, unless by an older version. Then the merge wins.
-        self._ever_merged: set[str] = set()
         self.states = BugStates()
         self._announced: set[str] = set()
         self._summaries: dict[str, _Summary] = {}
@@ -89,7 +82,8 @@ class Sorter:
             return
         # Thousands of failures have the same words, which are kept once.
         shape = intern(job.shape) if job.shape and job.state == "done" else None
-        words = map(intern, (pile_of(job.group, shape), job.group, job.target, job.invariant or ""))
+        pile = pile_of(job.target, job.form) if shape and job.form else pile_of(job.group, shape)
+        words = map(intern, (pile, job.group, job.target, job.invariant or ""))
         failure = Failure(
             job.job,
             job.state,
@@ -103,9 +97,6 @@ class Sorter:
         member = _Member(failure, job.symptom, *words)
         if job.duplicate_of in self._members:  # its result came earlier in the ledger
             member = dataclasses.replace(member, pile=self._members[job.duplicate_of].pile)
-        if shape:
-            self._variants.take_result(member.pile, job.group, job.gist)
-            self._filed[self._variants.under(member.pile)].add(member.pile)
         if self._members.get(job.job) != member:
             self._lift(job.job)
             self._members[job.job] = member
@@ -116,8 +107,7 @@ class Sorter:
         self.states.take_entry(entry)
         match entry.decision:
             case Merged(bug, into):
-                self._ever_merged |= {bug, into}
-                source, dest = self._after_merges(bug), self._after_merges(into)
+                source, dest = self.resolve(bug), self.resolve(into)
                 if source != dest:
                     self._merged_into[source] = dest
             case Unmerged(bug):
@@ -134,7 +124,9 @@ class Sorter:
 
     def resolve(self, bug: str) -> str:
         """An id stays good after a merge, and leads to the bug that it was merged into."""
-        return self._after_merges(self._under(bug))
+        while bug in self._merged_into:
+            bug = self._merged_into[bug]
+        return bug
 
     def ids(self) -> set[str]:
         """Every id that leads to a bug."""
@@ -169,8 +161,7 @@ class Sorter:
 
     def own_jobs(self, bug: str) -> set[str]:
         """Those that did not come to it by a merge."""
-        piles = (pile for pile in {bug, *self._filed.get(bug, ())} if self._under(pile) == bug)
-        return {job for pile in piles for job in self._piles.get(pile, ())}
+        return set(self._piles.get(bug, ()))
 
     def unannounced(self) -> list[str]:
         """The bugs that have a result, and that the webhook has not heard of under any id."""
@@ -184,14 +175,6 @@ class Sorter:
         for bug in sorted(set(map(self.resolve, self._piles))):
             news += [each for each in self._summary(bug).news if each.key not in self.states.told]
         return [each for each in news if not self._summary(each.bug).bug.muted]
-
-    def _under(self, pile: str) -> str:
-        return pile if pile in self._ever_merged else self._variants.under(pile)
-
-    def _after_merges(self, pile: str) -> str:
-        while pile in self._merged_into:
-            pile = self._merged_into[pile]
-        return pile
 
     def _pile_of(self, job: str) -> str:
         return self._split_to.get(job) or self._members[job].pile

@@ -43,7 +43,7 @@ def chart_of(job: Job, history: History, now_unix_s: float) -> Chart:
         for row in attempts
         if row.ended_unix_s and row.outcome != "lost"
     ]
-    reports = [row for row in history.reports if not row.extra]
+    reports = history.reports
     results = [(x_of(row.unix_s), y_of(row.inputs), row.inputs) for row in reports]
     steps = "".join(f" H{x} V{y}" for x, y, _ in results)
     tick_s = next((each for each in _TICKS_S if span_s / each < _MOST_TICKS), span_s)

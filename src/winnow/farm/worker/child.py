@@ -23,7 +23,7 @@ from winnow.night.book import Book, unpack
 from winnow.night.shift import Shift
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
-from winnow.report.gist import gist_of
+from winnow.report.form import form_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import encode_trace, parse_cover, parse_trace, skim_trace
@@ -148,12 +148,12 @@ def _with_explanation(checked: Verified) -> Answer:
 
     result = encode_trace(checked.result)
     try:
-        explanation, gist = explain_result(checked), gist_of(checked.result)
+        explanation, form = explain_result(checked), form_of(checked.result)
     except Exception:
         traceback.print_exc()  # a result matters more than its page
         return Answer(file=result)
     page = msgspec.msgpack.encode(explanation)
-    return Answer(file=result, shape=explanation.shape, gist=gist, explanation=page)
+    return Answer(file=result, shape=explanation.shape, form=form, explanation=page)
 
 
 def main() -> None:

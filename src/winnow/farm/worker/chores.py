@@ -15,7 +15,6 @@ from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
 from winnow.night.shift import Lesson
 from winnow.replay.attempt import Attempt, Subsequence
-from winnow.report.gist import Gist
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.target import Target
 
@@ -87,7 +86,7 @@ class Answer(Struct, frozen=True, omit_defaults=True):
     attempt: Attempt | None = None
     file: bytes | None = None  # a study, a log, a result or a failing trace
     shape: str = ""  # of a result
-    gist: Gist | None = None
+    form: str | None = None
     explanation: bytes = b""
     events: int = 0
     lesson: Lesson | None = None

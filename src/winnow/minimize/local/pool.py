@@ -127,5 +127,7 @@ def _serve(replay: Replay, connection: Connection, parent: int) -> None:
         try:
             attempt = replay(subsequence, log)
         except (BadInputError, OSError) as error:
-            attempt = Attempt("inconclusive", subsequence.identity(), reason=str(error))
+            attempt = Attempt(
+                "inconclusive", subsequence.identity(), reason=str(error), has_run=False
+            )
         connection.send(attempt)

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from winnow.minimize.bits import Indices
+from winnow.minimize.cutting.bits import Indices
 
 Floats = NDArray[np.float64]
 

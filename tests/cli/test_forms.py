@@ -1,4 +1,4 @@
-"""Variants on a real farm, from the traces to the list of bugs and the check of a fix."""
+"""Rewriting and grouping on a real farm, from the traces to the list of bugs."""
 
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,7 +8,6 @@ import pytest
 from bench.corpus import kestrel
 from bench.farm.rig import local_farm
 from tests.cli.test_commands import as_json
-from tests.fixes.test_commands import build
 from winnow.testbed.recorder import record
 from winnow.trace.lines import SETTLE, Line, Selector
 from winnow.trace.topology_file import load_topology
@@ -35,19 +34,15 @@ def _minimize(trace: Path, failure: Line, recovery: Line) -> str:
 
 
 @pytest.mark.usefixtures("farm")
-def test_two_roads_to_one_harm_are_one_bug_and_a_fix_is_checked_on_both(tmp_path: Path) -> None:
+def test_two_roads_to_one_harm_end_in_one_form_and_so_in_one_bug(tmp_path: Path) -> None:
     reboot = (Line("switch-down", switch=3), Line("switch-up", switch=3))
     redial = (
         Line("channel-down", switch=3, replica="master", alias="old"),
         Line("channel-up", switch=3, replica="old"),
     )
-    jobs = {_minimize(tmp_path / "reboot", *reboot), _minimize(tmp_path / "redial", *redial)}
+    _minimize(tmp_path / "reboot", *reboot)
+    _minimize(tmp_path / "redial", *redial)
 
     (bug,) = as_json("bugs")["bugs"]
-    assert (bug["failures"], bug["shapes"]) == (2, 2)
-
-    mended = build(tmp_path / "mended", "")
-    check = as_json("fixed", bug["bug"], "--target", mended, "--times", "5", "-j", "2")
-    (other,) = jobs - {bug["job"]}
-    assert check["comparisons"][-1]["trace"] == f"result of job {other}"
-    assert check["comparisons"][-1]["new"]["clean"] > 0
+    assert (bug["failures"], bug["shapes"]) == (2, 1)
+    assert bug["shape"].startswith("channel of switch A to master down")

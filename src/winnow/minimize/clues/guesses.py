@@ -10,8 +10,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from winnow.minimize.history import REPLICAS, Step, link_name
-from winnow.trace.kinds import RECOVERY_OF
+from winnow.minimize.clues.history import Step, link_name
+from winnow.trace.kinds import RECOVERY_OF, REPLICAS
 from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation, Witness
 
@@ -45,15 +45,7 @@ def guess_suspicion(steps: list[Step], violation: Violation, topology: Topology)
     return _calibrated(list(map(_either, by_time, _by_things(steps, touched))))
 
 
-def witness_switches(violation: Violation, topology: Topology) -> tuple[int, ...]:
-    """Where the first witness lies, with the switches at which its hosts began."""
-    witness = violation.witnesses[0]
-    switches = {hop.switch for hop in witness.path} | set(_switches_of_place(witness.place))
-    switches |= {host.switch for host in topology.hosts if host.name in witness.hosts}
-    return tuple(sorted(switches.intersection(topology.switches)))
-
-
-def _switches_of_place(place: str) -> list[int]:
+def switches_of_place(place: str) -> list[int]:
     if not re.fullmatch(r"(link|port|switch|switches) [\d:, -]+", place):
         return []
     return [int(number) for number in re.findall(r"(?<![:\d])\d+", place)]
@@ -63,7 +55,7 @@ def _things_named(
     witness: Witness, invariant: str, topology: Topology
 ) -> Iterator[tuple[str, float]]:
     yield witness.place, 0.6
-    switches = _switches_of_place(witness.place)
+    switches = switches_of_place(witness.place)
     yield from ((f"switch {switch}", 0.3) for switch in switches)
     yield from ((f"switch {hop.switch}", 0.08) for hop in witness.path)
     yield from ((link_name(one.switch, two.switch), 0.15) for one, two in pairwise(witness.path))

@@ -23,6 +23,7 @@ _SLACK = 1.2
 _FILLER_SLACK = 1.7
 _INPUTS_IN_THE_FIRST_ESTIMATE = 16
 _LAST_TIMER_OF_A_CRASH_S = 2.0
+_LEAST_LIMIT_S = 120.0
 
 
 class Timeline:
@@ -55,8 +56,14 @@ class Timeline:
         inputs_s = self.input_cost_s * len(subsequence.inputs)
         return self.empty_cost_s + min(inputs_s + gaps_s, _SLACK * self.end_s)
 
-    def at_same_pace(self, lead: Subsequence, kept: tuple[int, ...], total_s: float) -> Subsequence:
-        """Some of a lead's inputs, as far apart in time, by gaps of no more than `total_s` in all.
+    def limit_s(self, cost_s: float) -> float:
+        """After this long, a replay with that estimate is taken to hang."""
+        return _LEAST_LIMIT_S + 10 * cost_s + 2 * self.end_s
+
+    def gaps_at_same_pace(
+        self, lead: Subsequence, kept: tuple[int, ...], total_s: float
+    ) -> tuple[Gap, ...]:
+        """Gaps of no more than `total_s` in all, that keep some of a lead's inputs as far apart.
 
         The latest gaps come first: most timers that matter still run shortly before the end.
         """
@@ -82,7 +89,7 @@ class Timeline:
                 total_s -= seconds
                 if seconds >= _GAP_STEP_S:
                     gaps.append(Gap(number, seconds))
-        return Subsequence(kept, gaps=tuple(sorted(gaps, key=_position)))
+        return tuple(sorted(gaps, key=_position))
 
     def _elapsed_s(
         self, steps: Iterable[tuple[int | None, int]], gaps_s: dict[int, float], most_s: float
@@ -119,7 +126,7 @@ class Timeline:
 
 def with_time_at_the_end(subsequence: Subsequence, seconds: float) -> Subsequence:
     gaps = [gap for gap in subsequence.gaps if gap.before != END]
-    return Subsequence(subsequence.inputs, gaps=(Gap(END, seconds), *gaps))
+    return replace(subsequence, gaps=(Gap(END, seconds), *gaps), longest_ending_s=None)
 
 
 def longest_gap_s(subsequence: Subsequence) -> float:
@@ -128,7 +135,7 @@ def longest_gap_s(subsequence: Subsequence) -> float:
 
 def with_gaps_capped(subsequence: Subsequence, cap_s: float) -> Subsequence:
     gaps = (Gap(gap.before, min(gap.seconds, cap_s)) for gap in subsequence.gaps)
-    return replace(subsequence, orderings=None, gaps=tuple(gap for gap in gaps if gap.seconds))
+    return replace(subsequence, gaps=tuple(gap for gap in gaps if gap.seconds))
 
 
 def _position(gap: Gap) -> int:

@@ -1,13 +1,11 @@
 """Reads the inputs out of a trace: what each one acted on, and which failure it undid."""
 
+from collections.abc import Hashable
 from dataclasses import dataclass
 
 from winnow.trace.events import Caught, Input, Settle, Trace
-from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF
-from winnow.trace.lines import Action, Line, Selector
-
-# The replicas count as one thing, since they take over from each other.
-REPLICAS = "replicas"
+from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF, REPLICAS, subject_of
+from winnow.trace.lines import Line, Selector
 
 
 @dataclass(frozen=True)
@@ -22,13 +20,14 @@ class Step:
     touched: tuple[str, ...]  # named as a witness names its place: "link 7-9", "port 7:3"
     nearby: tuple[str, ...]
     kind: str  # what was done, whichever thing it was done to
+    master: int | None
 
 
 def read_steps(trace: Trace) -> list[Step]:
     caught = {record.input_number for record in trace.records if isinstance(record, Caught)}
     home_of = {host.name: host.switch for host in trace.header.topology.hosts}
     port_of = {host.name: (host.switch, host.port) for host in trace.header.topology.hosts}
-    in_force: dict[tuple[object, ...], int] = {}
+    in_force: dict[Hashable, int] = {}
     holds: list[Input] = []
     steps: list[Step] = []
     burst = 0
@@ -48,13 +47,13 @@ def read_steps(trace: Trace) -> list[Step]:
             holds = [hold for hold in holds if hold not in ended]
             failure = ended[0].number if ended else None
         elif line.do in RECOVERY_OF and record.changed:
-            in_force[_subject(line.do, line)] = record.number
+            in_force[subject_of(line)] = record.number
         elif line.do in FAILURE_OF:
-            failure = in_force.pop(_subject(FAILURE_OF[line.do], line), None)
+            failure = in_force.pop(subject_of(line), None)
         at_s = max(0.0, record.time_us / 1e6 - trace.summary.startup_s)
         switches = _switches_of(line, home_of)
         things = _things_of(line, port_of)
-        facts = (had_effect, failure, switches, *things, _kind_of(record))
+        facts = (had_effect, failure, switches, *things, _kind_of(record), record.master)
         steps.append(Step(record.number, line, burst, at_s, *facts))
         if line.do == "host-move" and line.host and line.switch and line.port and record.changed:
             port_of[line.host] = line.switch, line.port
@@ -90,10 +89,6 @@ def _things_of(
     if switch is not None:
         return (f"switch {switch}",), ()
     return ((), (REPLICAS,)) if line.selector else ((REPLICAS,), ())
-
-
-def _subject(failure: Action, line: Line) -> tuple[object, ...]:
-    return failure, frozenset((line.a, line.b)), line.switch, line.replica
 
 
 def _agree(held: Selector | None, released: Selector | None) -> bool:

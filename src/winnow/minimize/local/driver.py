@@ -5,31 +5,30 @@ from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
 
-from winnow.minimize.agenda import Ask
 from winnow.minimize.certificate import build_result
-from winnow.minimize.crowding import Crowding
 from winnow.minimize.entries import (
     Certificate,
-    Closed,
     Ended,
     Entry,
     Finished,
     Lost,
     Reported,
-    Started,
 )
+from winnow.minimize.evidence.agenda import Ask
 from winnow.minimize.ledger import LedgerError
-from winnow.minimize.pool import Pool, Replay
+from winnow.minimize.local.crowding import Crowding
+from winnow.minimize.local.pool import Pool, Replay
+from winnow.minimize.local.work_folder import WorkFolder, write_whole
 from winnow.minimize.search import Search
-from winnow.minimize.work_folder import WorkFolder, write_whole
+from winnow.replay.attempt import for_a_batch
 
 _TICK_S = 0.25
-# A replay that takes this much longer than its estimate is taken to hang.
-_PATIENCE_FACTOR, _LEAST_PATIENCE_S = 10, 180.0
+# Of a budget, this much is left for stopping the replays and writing the files.
+_TIME_TO_STOP_S = 1.0
 
 
-def small_topology_path(out: Path) -> Path:
-    return out.with_name(f"{out.stem}.small{out.suffix}")
+def uncertified_path(out: Path) -> Path:
+    return out.with_name(f"{out.stem}.uncertified{out.suffix}")
 
 
 def finding_path(out: Path, attempt_number: int) -> Path:
@@ -52,16 +51,33 @@ class Driver:
         began_s = time.monotonic()
         self._resume()
         with closing(self._pool):
-            while not self._ledger.closed:
-                if budget_s is not None and time.monotonic() - began_s >= budget_s:
-                    self._search.wrap_up(f"the budget of {budget_s:g} s ran out")
-                plan = self._search.plan(self._crowding.slots(jobs))
+            while self._ledger.finished is None:
+                slots = self._crowding.slots(jobs)
+                if budget_s is not None:
+                    self._mind_the_time(budget_s, time.monotonic() - began_s, slots)
+                plan = self._search.plan(slots)
                 self._record(plan.entries)
                 self._stop(plan.stop)
                 self._start(plan.start)
                 watch()
                 if not (plan.entries or plan.stop):
                     self._collect()
+        self._hand_over()
+
+    def _mind_the_time(self, budget_s: float, spent_s: float, slots: int) -> None:
+        """The certificate has to fit into the budget too."""
+        left_s = budget_s - spent_s - _TIME_TO_STOP_S
+        if left_s <= min(self._search.time_to_wrap_up_s(slots), 0.75 * budget_s):
+            self._search.wrap_up("its time ran out", at_once=left_s <= 0)
+
+    def _hand_over(self) -> None:
+        """The best trace of a search that certified nothing. It never takes the result's name."""
+        uncertified = self._ledger.finished and self._ledger.finished.uncertified
+        if uncertified:
+            log = self._folder.log_path(uncertified.attempt_number)
+            write_whole(uncertified_path(self._out), log.read_bytes())
+        else:
+            uncertified_path(self._out).unlink(missing_ok=True)
 
     def _resume(self) -> None:
         try:
@@ -71,9 +87,7 @@ class Driver:
             raise self._folder.damaged(str(error)) from error
         self._record([Lost(number, "interrupted") for number in self._ledger.running])
         if self._ledger.best is not None:
-            self._write_result(self._ledger.best, self._out)
-        if self._ledger.extra is not None:
-            self._write_result(self._ledger.extra, small_topology_path(self._out))
+            self._write_result(self._ledger.best)
 
     def _record(self, entries: Sequence[Entry]) -> None:
         for entry in entries:
@@ -81,21 +95,18 @@ class Driver:
         if self._search.is_wrapping_up and any(isinstance(each, Finished) for each in entries):
             self.ran_to_its_end = False
         if not self.ran_to_its_end:
-            entries = [entry for entry in entries if not isinstance(entry, Finished | Closed)]
+            entries = [entry for entry in entries if not isinstance(entry, Finished)]
         if entries:
             self._folder.append(entries)
         for entry in entries:
             if isinstance(entry, Reported):
-                path = small_topology_path(self._out) if entry.extra else self._out
-                self._write_result(entry.certificate, path)
+                self._write_result(entry.certificate)
 
     def _start(self, asks: list[Ask]) -> None:
         numbered = list(enumerate(asks, self._ledger.next_number))
-        self._record([Started(number, ask.subsequence, ask.in_batch) for number, ask in numbered])
+        self._record([ask.started(number) for number, ask in numbered])
         for number, ask in numbered:
-            patience_s = _LEAST_PATIENCE_S + _PATIENCE_FACTOR * ask.cost_s
-            log = self._folder.log_path(number)
-            self._pool.start(number, ask.subsequence, log, patience_s)
+            self._pool.start(number, ask.subsequence, self._folder.log_path(number), ask.limit_s)
 
     def _stop(self, numbers: list[int]) -> None:
         self._record([Lost(number, "no longer wanted") for number in numbers])
@@ -104,24 +115,25 @@ class Driver:
 
     def _collect(self) -> None:
         for number, answer in self._pool.collect(_TICK_S).items():
-            in_batch = self._ledger.running[number].running[number].in_batch
-            attempt = self._crowding.weigh(answer, len(self._ledger.running), in_batch)
+            started = self._ledger.running[number].running[number]
+            self._crowding.learn(answer.was_starved, len(self._ledger.running))
+            if self._crowding.is_hopeless:
+                # A farm would wait. A command must end, and can be run again.
+                self._search.wrap_up("this machine is too busy to judge a replay", at_once=True)
+            attempt = for_a_batch(answer) if started.in_batch else answer
             log = self._folder.log_path(number)
             if self._ledger.is_new_finding(attempt):
                 write_whole(finding_path(self._out, number), log.read_bytes())
-            if in_batch and log.exists():
+            if started.keep_log and log.exists():
                 self._folder.keep_log(number)
             else:
                 log.unlink(missing_ok=True)
             self._record([Ended(number, attempt)])
 
-    def _write_result(self, certificate: Certificate, path: Path) -> None:
-        paths = {
-            each.number: self._folder.log_path(each.number)
-            for each in (*certificate.attempts, *certificate.replaced)
-        }
+    def _write_result(self, certificate: Certificate) -> None:
+        paths = {number: self._folder.log_path(number) for number in certificate.logged}
         logs = {number: log.read_bytes() for number, log in paths.items() if log.exists()}
         for each in certificate.attempts:
             if each.number not in logs:
                 raise self._folder.damaged(f"the log of attempt {each.number} is gone")
-        write_whole(path, build_result(certificate, logs))
+        write_whole(self._out, build_result(certificate, logs))

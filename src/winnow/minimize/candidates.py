@@ -1,0 +1,91 @@
+"""Makes candidates out of one another, so that each has just one spelling."""
+
+from collections.abc import Callable, Sequence
+from functools import lru_cache
+
+from msgspec.structs import replace
+
+from winnow.minimize.clues.moves import to_free_ports
+from winnow.minimize.clues.network import Network
+from winnow.minimize.evidence.trials import Size
+from winnow.minimize.outline import Outline
+from winnow.replay.attempt import Subsequence
+from winnow.replay.graph import END
+from winnow.trace.kinds import FAILURE_OF, KINDS
+from winnow.trace.lines import Action, Line
+
+# The simplest first. Each of these does less than the next of its sort, or is easier to picture.
+_FAULTS_BY_SIMPLICITY: tuple[Action, ...] = (
+    "link-down",
+    "channel-down",
+    "switch-down",
+    "controller-crash",
+    "controller-pause",
+    "partition",
+)
+_MORE_THAN_ANY_FIELDS = 8
+
+SwitchChoice = Callable[[Network, Sequence[Line]], set[int]]
+
+
+class Candidates:
+    def __init__(self, outline: Outline) -> None:
+        self.inputs = {each.number: each for each in outline.inputs}
+        self.whole = Subsequence(tuple(sorted(self.inputs)))
+        self.network = Network(outline.topology, outline.original.violation.witnesses[0])
+        self._topology = outline.topology
+        self._moves = {
+            each.number: each.line
+            for each in outline.inputs
+            if each.line.do == "host-move" and each.had_effect
+        }
+        # A lead lasts for many plans, and each asks for the same few networks.
+        self.on_switches = lru_cache(maxsize=128)(self._on_switches)
+
+    def size_of(self, candidate: Subsequence) -> Size:
+        complexity = sum(
+            complexity_of(line) - complexity_of(self.inputs[number].line)
+            for number, line in candidate.rewrites
+            if number in self.inputs
+        )
+        switches = len(candidate.switches or self._topology.switches)
+        gaps_s = sum(gap.seconds for gap in candidate.gaps)
+        return Size(len(candidate.inputs), complexity, switches, gaps_s, len(candidate.added))
+
+    def lines_of(self, candidate: Subsequence) -> dict[int, Line]:
+        """Its inputs by number, with every move still aimed where it was recorded."""
+        rewritten = {n: line for n, line in candidate.rewrites if n not in self._moves}
+        return {n: rewritten.get(n) or self.inputs[n].line for n in candidate.inputs}
+
+    def tidied(self, candidate: Subsequence) -> Subsequence:
+        """Without what bore on inputs that are gone, and with each move sent to a free port."""
+        kept = set(candidate.inputs)
+        has_switch = set(candidate.switches or self._topology.switches).__contains__
+        moves = [(number, line) for number, line in self._moves.items() if number in kept]
+        rewrites = to_free_ports(moves, self._topology, has_switch) if moves else {}
+        rewrites |= {
+            n: line for n, line in candidate.rewrites if n in kept and n not in self._moves
+        }
+        added = tuple(edge for edge in candidate.added if edge.line == END or edge.line in kept)
+        return replace(
+            candidate,
+            # If the added orderings stood for the recorded ones, those are back once they are gone.
+            orderings=candidate.orderings if added else None,
+            added=added,
+            gaps=tuple(gap for gap in candidate.gaps if gap.before == END or gap.before in kept),
+            rewrites=tuple(sorted(rewrites.items())),
+        )
+
+    def _on_switches(self, candidate: Subsequence, choose: SwitchChoice) -> Subsequence:
+        switches = choose(self.network, list(self.lines_of(candidate).values()))
+        is_all = len(switches) == len(self._topology.switches)
+        return self.tidied(replace(candidate, switches=None if is_all else tuple(sorted(switches))))
+
+
+def complexity_of(line: Line) -> int:
+    """A recovery counts as its failure does. A field that narrows a fault makes it less plain."""
+    fault = FAILURE_OF.get(line.do, line.do)
+    is_ranked = fault in _FAULTS_BY_SIMPLICITY
+    rank = _FAULTS_BY_SIMPLICITY.index(fault) if is_ranked else len(_FAULTS_BY_SIMPLICITY)
+    narrowing = sum(getattr(line, name) is not None for name in KINDS[line.do].optional)
+    return _MORE_THAN_ANY_FIELDS * rank + narrowing

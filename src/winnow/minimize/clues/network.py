@@ -1,0 +1,172 @@
+"""Picks the few switches on which a candidate is likely to show its violation.
+
+Say that frames are sent onto link 7-3 after it has failed:
+
+    h1 - 7 ----- 3 - 11 - h2      the route that is kept, through the dead link
+         |       |
+         4 ----- 8                a way round, without which nothing could be blamed
+
+The way round is made longer than the route wherever the topology allows it. A controller that
+picks among equal paths at random then has no choice, and the link is in use in every replay. So
+the smaller network is often the more dependable one, and needs no input that only steered a path.
+"""
+
+from collections import deque
+from collections.abc import Collection, Iterable, Sequence
+
+from winnow.minimize.clues.guesses import switches_of_place
+from winnow.trace.lines import Line
+from winnow.trace.topology import Topology
+from winnow.trace.violation import Witness
+
+Graph = dict[int, list[int]]
+
+# In a fat tree of 400 switches, 16 equal paths must be closed one by one.
+_MOST_WAYS_ROUND = 40
+# A host that moves often needs a few ports to go round. `moves.py` sends the rest there.
+_MOVES_KEPT_IN_PLACE = 3
+
+
+class Network:
+    def __init__(self, topology: Topology, witness: Witness) -> None:
+        self._topology = topology
+        self._witness = witness
+        self._home_of = {host.name: host.switch for host in topology.hosts}
+        self._graph: Graph = {switch: [] for switch in topology.switches}
+        for link in topology.links:
+            self._graph[link.a].append(link.b)
+            self._graph[link.b].append(link.a)
+        for neighbours in self._graph.values():
+            neighbours.sort()
+        self._place = [each for each in switches_of_place(witness.place) if each in self._graph]
+        self._dead_route = self._route_through_place() if witness.kind.startswith("dead-") else []
+
+    def neighbours(self, switch: int) -> list[int]:
+        return self._graph.get(switch, [])
+
+    def fewest(self, lines: Sequence[Line]) -> set[int]:
+        """What the inputs name, what the violation needs, and one way between them."""
+        moves = [line for line in lines if line.do == "host-move"]
+        named = {switch for line in lines for switch in self._named_by(line)}
+        named |= self._known(line.switch for line in moves[-_MOVES_KEPT_IN_PLACE:])
+        if self._dead_route:
+            named |= {*self._dead_route}
+        else:
+            named |= self._known(self._home_of.get(host) for host in self._witness.hosts)
+            is_a_port = self._witness.place.startswith("port")  # one that a move may have chosen
+            named |= set() if is_a_port else {*self._place}
+        return self._joined(named, lines)
+
+    def as_recorded(self, lines: Sequence[Line]) -> set[int]:
+        """The same, with the witness's own path and hosts, and every move where it was."""
+        named = self.fewest(lines) | self._known(line.switch for line in lines) | {*self._place}
+        named |= self._known(hop.switch for hop in self._witness.path)
+        named |= self._known(self._home_of.get(host) for host in self._witness.hosts)
+        return self._joined(named, lines)
+
+    def with_neighbours(self, lines: Sequence[Line]) -> set[int]:
+        inner = self.as_recorded(lines)
+        return inner.union(*map(self.neighbours, inner))
+
+    def _named_by(self, line: Line) -> set[int]:
+        named = [line.a, line.b, None if line.do == "host-move" else line.switch]
+        named += [line.selector.switch if line.selector else None]
+        named += [self._home_of.get(host) for host in (line.host, line.to) if host]
+        return self._known(named)
+
+    def _known(self, switches: Iterable[int | None]) -> set[int]:
+        return {each for each in switches if each is not None and each in self._graph}
+
+    def _route_through_place(self) -> list[int]:
+        """The shortest between two hosts of a tenant that crosses the dead link or switch."""
+        if not self._place:
+            return []
+        first, last = self._place[0], self._place[-1]
+        tenants: dict[str, set[int]] = {}
+        for host in self._topology.hosts:
+            tenants.setdefault(host.tenant, set()).add(host.switch)
+        routes = []
+        for homes in tenants.values():
+            homes -= {first} if first == last else set()
+            before = _shortest(self._graph, first, homes, closed={last} - {first})
+            after = _shortest(self._graph, last, homes - {*before}, closed={*before} - {last})
+            if before and after:
+                routes.append(list(dict.fromkeys([*reversed(before), *after])))
+        return min(routes, key=len, default=[])
+
+    def _joined(self, named: set[int], lines: Sequence[Line]) -> set[int]:
+        """With enough other switches that no fault among the inputs cuts the network in two."""
+        sound = self._without_faults(lines)
+        kept = named | self._way_round(sound) or {min(self._graph)}
+        # First by what never fails. Whatever that leaves apart is joined by what does.
+        for graph in (sound, self._graph):
+            apart = {each for each in kept if graph[each]}
+            while apart:
+                island = _island(graph, min(apart), kept)
+                bridge = _shortest(graph, min(island), apart - island, free=island)
+                kept.update(bridge)
+                apart -= set() if bridge else island
+        return kept
+
+    def _without_faults(self, lines: Sequence[Line]) -> Graph:
+        down = {line.switch for line in lines if line.do == "switch-down"}
+        cut = {frozenset((line.a, line.b)) for line in lines if line.do == "link-down"}
+        graph = dict(self._graph)
+        ends = {end for link in cut for end in link}.union(down)
+        for switch in self._known(ends):
+            for each in (switch, *self._graph[switch]):
+                graph[each] = [
+                    other
+                    for other in graph[each]
+                    if down.isdisjoint((each, other)) and frozenset((each, other)) not in cut
+                ]
+        return graph
+
+    def _way_round(self, sound: Graph) -> set[int]:
+        route = self._dead_route
+        if not route:
+            return set()
+        closed: set[int] = set()
+        shortest = way = _shortest(sound, route[0], {route[-1]})
+        for _ in range(_MOST_WAYS_ROUND):
+            others = [each for each in way if each not in route]
+            if len(way) > len(route):
+                return set(way)
+            if not others:
+                break
+            closed.add(others[len(others) // 2])
+            way = _shortest(sound, route[0], {route[-1]}, closed)
+        return set(shortest)
+
+
+def _shortest(
+    graph: Graph,
+    start: int,
+    ends: Collection[int],
+    closed: Collection[int] = (),
+    free: Collection[int] = (),
+) -> list[int]:
+    """To the nearest of `ends`, from `start` or any `free` switch. Empty if there is no way."""
+    came_from: dict[int, int | None] = dict.fromkeys([start, *sorted(free)])
+    waiting = deque(came_from)
+    while waiting:
+        switch = waiting.popleft()
+        if switch in ends:
+            way = [switch]
+            while (earlier := came_from[way[-1]]) is not None:
+                way.append(earlier)
+            return way[::-1]
+        for other in graph[switch]:
+            if other not in came_from and other not in closed:
+                came_from[other] = switch
+                waiting.append(other)
+    return []
+
+
+def _island(graph: Graph, start: int, among: Collection[int]) -> set[int]:
+    island, waiting = {start}, [start]
+    while waiting:
+        reached = {other for other in graph[waiting.pop()] if other in among} - island
+        island |= reached
+        waiting += reached
+    return island

@@ -1,0 +1,1 @@
+"""Runs a search on this machine: its processes, and its log on disk."""

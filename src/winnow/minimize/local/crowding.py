@@ -1,0 +1,31 @@
+"""How many replays this machine has room for, as the replays themselves tell. No I/O."""
+
+import math
+
+_SHRINKING = 0.75
+# One slot comes back for so many rounds of sound replays.
+_ROUNDS_FOR_A_SLOT = 3
+# If even lone replays keep starving, the load is not ours, and may never end.
+_STARVED_ALONE_TO_STOP_WAITING = 40
+
+
+class Crowding:
+    def __init__(self) -> None:
+        self._room = math.inf
+        self._starved_alone = 0
+
+    @property
+    def is_hopeless(self) -> bool:
+        return self._starved_alone >= _STARVED_ALONE_TO_STOP_WAITING
+
+    def slots(self, jobs: int) -> int:
+        return int(min(jobs, self._room))
+
+    def learn(self, was_starved: bool, running: int) -> None:
+        """From an attempt that ran with so many in all."""
+        if was_starved:
+            self._room = max(min(self._room, _SHRINKING * running), 1.0)
+            self._starved_alone += running == 1
+        else:
+            self._room += 1 / (_ROUNDS_FOR_A_SLOT * self._room)
+            self._starved_alone = 0

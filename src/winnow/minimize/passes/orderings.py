@@ -1,0 +1,137 @@
+"""Shrinks a lead's orderings, its gaps among them, to those that the race needs.
+
+Without an ordering that it needs, a race is left to chance, and still hits now and then. Once that
+has been seen, a candidate needs a few hits in a row before more is cut from it. One that misses
+where the lead did not is given up.
+"""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from winnow.minimize.cutting.cutter import ask_for_cuts, cutter_of_singles
+from winnow.minimize.evidence.agenda import Agenda
+from winnow.minimize.evidence.leads import may_have_batch
+from winnow.minimize.evidence.rates import DEPENDABLE, FLAWLESS, Standard, measured_rate
+from winnow.minimize.evidence.trials import Trial
+from winnow.minimize.passes.workbench import Workbench
+from winnow.replay.attempt import Gap, Subsequence
+from winnow.replay.graph import Edge, sorted_edges
+
+Kept = frozenset[Edge | Gap]
+
+# How many orderings are expected to be needed, by whether they were aimed and ever made any wait.
+_EXPECTED = {(True, True): 1.5, (True, False): 0.2, (False, True): 1.0, (False, False): 0.2}
+# A reader can take in this many, so fewer replays are spent on going below it.
+_FEW_ORDERINGS = 4
+_MOST_REPLAYS_FOR_FEW, _MOST_REPLAYS = 130, 200
+# Below this rate, no loss of an ordering could be seen.
+_LEAST_RATE = 0.4
+_NEIGHBOURS = 3
+
+
+class OrderingPass:
+    def __init__(self, bench: Workbench, full: Trial) -> None:
+        """`full` is the lead, with all its orderings."""
+        self._bench = bench
+        self._full = full
+        self._all: Kept = frozenset((*(full.orderings or ()), *full.subsequence.gaps))
+        self.standard = _standard_of(full)
+        self._trials = [
+            (kept, trial)
+            for trial in bench.evidence.narrowed_trials
+            if _has_same_setting(trial.subsequence, full.subsequence)
+            if (kept := _kept_by(trial.subsequence)) <= self._all
+        ]
+        standing = [
+            (kept, trial)
+            for kept, trial in self._trials
+            if trial.hits and not self.standard.rules_out(trial)
+            if may_have_batch(trial, bench.evidence)
+        ]
+        # The candidate with the fewest orderings that is not known to do worse.
+        self._kept, self.best = min(
+            standing, key=lambda pair: len(pair[0]), default=(self._all, full)
+        )
+
+    def ask(self, agenda: Agenda) -> bool:
+        best, full = self.best, self._full
+        is_left_to_chance = any(trial.hits and trial.misses for _, trial in self._trials)
+        if is_left_to_chance and agenda.want(best, self.standard.tries_to_build_on(best)):
+            return True
+        replays = sum(trial.tries for _, trial in self._trials)
+        most = _MOST_REPLAYS_FOR_FEW if best.ordering_count <= _FEW_ORDERINGS else _MOST_REPLAYS
+        if not best.ordering_count or replays >= most or measured_rate([full]) < _LEAST_RATE:
+            return False
+        if self._ask_for_guesses(agenda):
+            return True
+        if full.orderings is None or not self._kept:
+            return False
+        cutter = cutter_of_singles(self._priors(), self._trials, self.standard, self._trial_of)
+        return ask_for_cuts([cutter], agenda)
+
+    def each_less_one(self) -> list[Trial]:
+        """The best candidate without each of its orderings in turn."""
+        return [self._trial_of(self._kept - {each}) for each in _in_order(self._kept)]
+
+    def _ask_for_guesses(self, agenda: Agenda) -> bool:
+        """Many bugs are no race at all, and most others need only what the inputs aimed at."""
+        aimed = frozenset(filter(_is_aimed, self._kept))
+        guesses = [frozenset(), aimed] if self._full.orderings is not None else [frozenset()]
+        # After a failed batch, the next is for a candidate that enforces one thing more.
+        if failed := [kept for kept, trial in self._trials if trial.verdict == "flaky"]:
+            untried = _in_order(self._full.binding.difference(*failed))
+            guesses += [failed[0] | {each} for each in untried[-_NEIGHBOURS:]]
+        fewer = (each for each in guesses if len(each) < self.best.ordering_count)
+        is_open = [agenda.want(self._trial_of(guess), 1) for guess in dict.fromkeys(fewer)]
+        return any(is_open)
+
+    def _priors(self) -> dict[Edge | Gap, float]:
+        added = self._full.subsequence.added
+        binding = self._full.binding | self.best.binding
+
+        def clue(each: Edge | Gap) -> tuple[bool, bool]:
+            return _is_aimed(each) or each in added, isinstance(each, Gap) or each in binding
+
+        counts = Counter(map(clue, self._kept))
+        return {
+            each: min(0.5, _EXPECTED[clue(each)] / counts[clue(each)])
+            for each in _in_order(self._kept)
+        }
+
+    def _trial_of(self, kept: Kept) -> Trial:
+        full = self._full.subsequence
+        listed = sorted_edges(each for each in kept if not isinstance(each, Gap))
+        gaps = tuple(gap for gap in full.gaps if gap in kept)
+        narrowed = replace(full, orderings=listed, gaps=gaps, added=(), longest_ending_s=None)
+        return self._bench.trial(narrowed, self._full.inputs)
+
+
+def _standard_of(full: Trial) -> Standard:
+    if not full.misses:
+        return FLAWLESS
+    if not DEPENDABLE.rules_out(full):
+        return DEPENDABLE
+    return Standard(round(measured_rate([full], least=_LEAST_RATE, most=0.9), 2))
+
+
+def _has_same_setting(one: Subsequence, other: Subsequence) -> bool:
+    return (one.inputs, one.switches, one.rewrites) == (
+        other.inputs,
+        other.switches,
+        other.rewrites,
+    )
+
+
+def _is_aimed(ordering: Edge | Gap) -> bool:
+    """Whether it is time, or a line's own `after`, and not one of the many orders of messages."""
+    return isinstance(ordering, Gap) or ordering.rule in ("aim", "wait", "ending")
+
+
+def _kept_by(narrowed: Subsequence) -> Kept:
+    return frozenset((*(narrowed.orderings or ()), *narrowed.gaps))
+
+
+def _in_order(kept: Kept) -> list[Edge | Gap]:
+    gaps = sorted((each for each in kept if isinstance(each, Gap)), key=lambda gap: gap.before)
+    return [*sorted_edges(each for each in kept if not isinstance(each, Gap)), *gaps]

@@ -1,0 +1,47 @@
+"""What every pass works with."""
+
+from winnow.minimize.candidates import Candidates
+from winnow.minimize.clues.pacing import Timeline
+from winnow.minimize.cutting.bits import Bits
+from winnow.minimize.cutting.input_groups import InputFacts
+from winnow.minimize.evidence.trials import Evidence, Trial
+from winnow.minimize.outline import Outline
+from winnow.replay.attempt import Subsequence
+from winnow.replay.graph import Edge
+from winnow.replay.proposals import edges_of_hit, propose_edges
+
+Lessons = tuple[tuple[Edge, ...], list[Edge]]
+
+
+class Workbench:
+    def __init__(self, outline: Outline, shrinks_topology: bool) -> None:
+        self.shrinks_topology = shrinks_topology and len(outline.topology.switches) > 1
+        self.facts = InputFacts(outline)
+        self.timeline = Timeline(outline)
+        self.candidates = Candidates(outline)
+        self.evidence = Evidence(self.candidates.size_of)
+        self._lessons: dict[tuple[int, int], tuple[int, Lessons]] = {}
+
+    def trial(self, candidate: Subsequence, inputs: Bits | None = None) -> Trial:
+        return self.evidence.trial(candidate, inputs)
+
+    def lessons_of(self, alike: list[Trial]) -> Lessons:
+        """Of candidates with the same faults: the edges of their first hit, taken as a recording,
+        and the edges that tell their hits from their misses, the most telling first."""
+        attempts = [attempt for each in alike for attempt in each.attempts]
+        count, lessons = self._lessons.get(alike[0].faults, (-1, ((), [])))
+        if count != len(attempts):  # it takes as long as many plans
+            hits = [each for each in attempts if each.outcome == "reproduced"]
+            misses = [each for each in attempts if each.outcome == "missed"]
+            lessons = edges_of_hit(hits[0]), propose_edges(hits, misses)
+            self._lessons[alike[0].faults] = len(attempts), lessons
+        return lessons
+
+    def cost_s(self, trial: Trial) -> float:
+        """Of one more replay of it."""
+        ended = trial.hits + trial.missed
+        return trial.spent_s / ended if ended else self.timeline.cost_s(trial.subsequence)
+
+    def most_worthwhile_s(self, lead: Trial) -> float:
+        """A replay whose estimate is above this has been overtaken."""
+        return 2 * self.timeline.cost_s(lead.subsequence) + 2 * self.timeline.empty_cost_s

@@ -1,0 +1,44 @@
+import networkx as nx
+import pytest
+
+from winnow.minimize.clues.network import Network
+from winnow.trace.lines import Line
+from winnow.trace.topology import Topology
+from winnow.trace.topology_file import load_topology
+from winnow.trace.violation import Witness
+
+FAT_TREE = load_topology("fat-tree:400")
+
+
+def graph_of(topology: Topology) -> "nx.Graph[int]":
+    return nx.Graph((link.a, link.b) for link in topology.links)
+
+
+def uplinks() -> list[tuple[int, int]]:
+    graph, edge = graph_of(FAT_TREE), FAT_TREE.hosts[0].switch
+    return [(above, edge) for above in graph[edge]]
+
+
+@pytest.mark.parametrize(("a", "b"), uplinks())
+def test_a_dead_link_lies_on_every_shortest_path_and_there_is_a_way_round(a: int, b: int) -> None:
+    network = Network(FAT_TREE, Witness("dead-link", f"link {min(a, b)}-{max(a, b)}", ""))
+    small = FAT_TREE.restricted_to(frozenset(network.fewest([Line("link-down", a=a, b=b)])))
+    assert len(small.switches) <= 8
+    first = FAT_TREE.hosts[0]
+    peer = next(host for host in small.hosts if host.tenant == first.tenant and host != first)
+    graph = graph_of(small)
+    assert all(path[1] == a for path in nx.all_shortest_paths(graph, b, peer.switch))
+    graph.remove_edge(a, b)
+    assert nx.has_path(graph, b, peer.switch)
+
+
+def test_no_fault_among_the_inputs_cuts_the_small_network_in_two() -> None:
+    sender, addressee = FAT_TREE.hosts[0], FAT_TREE.hosts[4]
+    (above, edge), (rebooted, _), *_ = uplinks()
+    lines = [Line("link-down", a=above, b=edge), Line("switch-down", switch=rebooted)]
+    witness = Witness("no-entry", f"switch {edge}", "", (sender.name, addressee.name))
+    graph = graph_of(FAT_TREE.restricted_to(frozenset(Network(FAT_TREE, witness).fewest(lines))))
+    assert nx.is_connected(graph)
+    graph.remove_edge(above, edge)
+    graph.remove_node(rebooted)
+    assert nx.has_path(graph, sender.switch, addressee.switch)

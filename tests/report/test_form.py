@@ -1,0 +1,75 @@
+from msgspec.structs import replace
+
+from tests.report.examples import trace_of
+from winnow.report.form import form_of
+from winnow.testbed.processes.crash import crash_violation
+from winnow.trace.events import NO_CAUSE, Caught, Fate, Input, Message, Record, Settle, Trace
+from winnow.trace.lines import SETTLE, Line, Selector
+from winnow.trace.violation import Violation, Witness
+
+DOWN, UP = Line("link-down", a=1, b=3), Line("link-up", a=3, b=1)
+ELSEWHERE = Line("link-down", a=2, b=4)
+KILL, HOLD = Line("controller-crash", replica=0), Line("hold", selector=Selector(type="HELLO"))
+REBOOT = (Line("switch-down", switch=3), Line("switch-up", switch=3))
+REDIAL = (Line("channel-down", switch=3, replica=0), Line("channel-up", switch=3, replica=0))
+ROLE_REQUEST = bytes.fromhex("0418000800000007")
+
+
+def run(*lines: Line, violation: Violation | None = None, log: str = "") -> Trace:
+    """By default, a frame is sent onto link 1-3. Traps catch a role request to switch 3."""
+    records: list[Record] = []
+    for number, line in enumerate(lines):
+        time_us = 1000 * number
+        if line is SETTLE:
+            records.append(Settle(time_us, line, time_us, 0))
+            continue
+        records.append(Input(time_us, number, line, 0, True))
+        if line.selector:
+            message = Message(time_us, ~0, 3, ROLE_REQUEST, NO_CAUSE, Fate.LOST)
+            records += [message, Caught(time_us, number, len(records))]
+    trace = trace_of()
+    summary = replace(trace.summary, violation=violation or trace.summary.violation)
+    return replace(trace, records=records, summary=replace(summary, log_tails=("", log)))
+
+
+def crash(*lines: Line, log: str) -> Trace:
+    return run(*lines, violation=crash_violation(1, 1, log.splitlines()), log=log)
+
+
+def traceback_through(caller: str) -> str:
+    return (
+        f'Traceback (most recent call last):\n  File "/a/b.py", line 3, in {caller}\n    check()\n'
+        '  File "/a/b.py", line 9, in check\n    assert is_sound\nAssertionError: unsound\n'
+    )
+
+
+def test_what_only_helped_three_steps_on_the_dead_link_makes_no_difference() -> None:
+    assert form_of(run(ELSEWHERE, DOWN, UP, KILL, HOLD, DOWN)) == form_of(run(DOWN, UP, DOWN))
+
+
+def test_other_steps_on_the_dead_link_make_another_bug() -> None:
+    causes = ((DOWN,), (KILL, DOWN), (DOWN, UP, DOWN), (DOWN, UP, DOWN, UP, DOWN))
+    assert len({form_of(run(*each)) for each in causes}) == len(causes)
+
+
+def test_only_holds_may_be_added_to_a_short_cause() -> None:
+    assert form_of(run(KILL, HOLD, DOWN)) == form_of(run(KILL, DOWN))
+    assert form_of(run(ELSEWHERE, KILL, DOWN)) != form_of(run(KILL, DOWN))
+
+
+def test_a_stale_route_is_one_bug_however_it_ends_and_a_missing_one_is_another() -> None:
+    def ending_in(kind: str) -> str:
+        violation = Violation("blackhole", (Witness(kind, "", "", ("h1", "h3")),))
+        return form_of(run(Line("host-move", host="h3", switch=1, port=9), violation=violation))
+
+    assert ending_in("empty-port") == ending_in("wrong-host") != ending_in("no-entry")
+
+
+def test_a_crash_goes_by_its_stack() -> None:
+    plain = form_of(crash(*REDIAL, DOWN, log=traceback_through("route")))
+    assert form_of(crash(KILL, *REBOOT, log=traceback_through("route"))) == plain
+    assert form_of(crash(*REDIAL, DOWN, log=traceback_through("elect"))) != plain
+
+
+def test_a_crash_that_shows_no_stack_goes_by_its_shape() -> None:
+    assert form_of(crash(KILL, DOWN, log="fatal\n")) != form_of(crash(DOWN, log="fatal\n"))
