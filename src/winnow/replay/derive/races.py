@@ -11,6 +11,7 @@ Each wave is tied to the one before it at the same place. The rest follows.
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
 from itertools import pairwise
+from typing import NamedTuple
 
 from winnow.replay.derive import limits
 from winnow.replay.derive.cuts import edge_to
@@ -26,43 +27,47 @@ _MOST_REPORTERS = 32
 def at_replicas(windows: list[Window], habits: Habits) -> Iterator[Edge]:
     """What reaches a replica waits for what it had last heard from, or said to, someone else."""
     for index, waves in _deliveries(windows):
-        seen: set[Selector] = set()
-        latest: dict[Hashable, tuple[Expected, Hashable]] = {}  # at each replica, and with whom
+        # Only a class's first wave can be named, since the gate holds all that a selector fits.
+        firsts = {each.fingerprint: each for each in reversed(waves)}
+        dealings: dict[Hashable, list[_Dealing]] = defaultdict(list)
         for each in waves:
-            fingerprint, whole = each.fingerprint, each.wave.fingerprint
-            is_new = fingerprint not in seen
-            seen.add(fingerprint)
-            for replica, other, is_incoming in _places_of(whole, fingerprint):
-                first, first_other = latest.get(replica, (each, other))
-                latest[replica] = (each, other) if is_new else (each, None)
-                # What a replica says in one go, it says in that order every time.
-                is_one_go = whole.type and first.wave.sent_us == each.wave.sent_us
-                if is_new and is_incoming and first_other not in (None, other) and not is_one_go:
-                    earlier = [one.wave for one in waves if one.wave.sent_us <= first.wave.sent_us]
-                    yield _race(
-                        windows,
-                        index,
-                        at_any_switch(first.fingerprint),
-                        fingerprint,
-                        habits,
-                        earlier,
-                    )
+            for replica, dealing in _dealings_in(each):
+                dealings[replica].append(dealing)
+        for earlier, later in (pair for some in dealings.values() for pair in pairwise(some)):
+            first, then = earlier.wave, later.wave
+            is_nameable = all(firsts[each.fingerprint] is each for each in (first, then))
+            # What a replica says in one go, it says in that order every time.
+            is_one_go = then.fingerprint.type and first.wave.sent_us == then.wave.sent_us
+            if (
+                is_nameable
+                and later.is_heard
+                and earlier.partner != later.partner
+                and not is_one_go
+            ):
+                on_the_way = [
+                    each.wave for each in waves if each.wave.sent_us <= first.wave.sent_us
+                ]
+                ends = at_any_switch(first.fingerprint), then.fingerprint
+                yield _race(windows, index, *ends, habits, on_the_way)
 
 
-def _places_of(whole: Selector, fingerprint: Selector) -> list[tuple[Hashable, Hashable, bool]]:
-    """The replicas that a wave touches, each with the other end, and whether it is told something.
+class _Dealing(NamedTuple):
+    """A wave, as one of the replicas at its ends sees it."""
 
-    A request to a switch counts as its answer, which comes at once.
-    """
-    if whole.state:
-        return []
+    wave: Expected
+    partner: Hashable
+    is_heard: bool  # it tells the replica something, and can be held to do so later
+
+
+def _dealings_in(wave: Expected) -> Iterator[tuple[Hashable, _Dealing]]:
+    """A request to a switch counts as its answer, which comes at once."""
+    whole, loose = wave.wave.fingerprint, wave.fingerprint
     if whole.type:
-        is_answered = whole.type.endswith("_REQUEST") and fingerprint.switch is not None
-        return [(whole.replica, ("switch", fingerprint.switch), is_answered)]
-    return [
-        (whole.receiver, ("peer", fingerprint.sender, whole.channel), True),
-        (whole.sender, ("peer", fingerprint.receiver, whole.channel), False),
-    ]
+        is_answered = whole.type.endswith("_REQUEST") and loose.switch is not None
+        yield whole.replica, _Dealing(wave, loose.switch, is_answered)
+    elif not whole.state:
+        yield whole.receiver, _Dealing(wave, (loose.sender, whole.channel), is_heard=True)
+        yield whole.sender, _Dealing(wave, (loose.receiver, whole.channel), is_heard=False)
 
 
 def at_switches(windows: list[Window], habits: Habits) -> Iterator[Edge]:

@@ -45,7 +45,8 @@ class ControllerProfile(Struct, frozen=True):
     tag_offset: int | None = None
     # Streams that Winnow cannot cut into messages, nor find a kind in. They are all chatter.
     unreadable_channels: frozenset[str] = frozenset()
-    periodic: frozenset[str] = frozenset()  # the forms that are chatter
+    periodic: frozenset[str] = frozenset()  # the forms that keep a beat
+    probes: frozenset[str] = frozenset()  # echoes, reads and frames, which count as if they did
     sequels: dict[str, Sequel] = {}  # by the kind that they follow
     # For each kind of work that was seen often enough, the longest that it usually takes to come.
     delays_s: dict[str, float] = {}
@@ -63,7 +64,9 @@ class Fingerprinter:
     def __init__(self, profile: ControllerProfile) -> None:
         self.profile = profile
         self._forms: dict[object, Form] = {}
-        self._periodic_kinds = {name.partition("/")[0] for name in profile.periodic}
+        self._periodic_kinds = {
+            name.partition("/")[0] for name in profile.periodic | profile.probes
+        }
 
     def form_of(self, event: Message | StateChange) -> Form:
         key: object
@@ -146,6 +149,7 @@ class ChatterFilter:
     ) -> None:
         self._records = records
         self._profile = profile
+        self._chatter = profile.periodic | profile.probes
         self._quiet_us = 1e6 * quiet_s
         self._due: dict[tuple[Node, Node], tuple[str, float]] = {}  # a kind, and until when
         self._work: set[int] = set()
@@ -153,7 +157,7 @@ class ChatterFilter:
 
     def is_chatter(self, position: int, form: Form) -> bool:
         event = self._records[position]
-        is_chatter = form.name in self._profile.periodic
+        is_chatter = form.name in self._chatter
         if not isinstance(event, Message):
             return is_chatter
         way, back = (event.source, event.dest), (event.dest, event.source)

@@ -53,8 +53,10 @@ def learn_profile(trace: Trace, overrides: Fingerprints) -> ControllerProfile:
     fingerprinter = Fingerprinter(profile)
     named = [(fingerprinter.form_of(event).name, event) for event in events]
     periodic = periodic_labels(named, records) | unreadable
-    periodic |= _named({name for name, _ in named}, (*_PROBES, *overrides.periodic))
-    profile = replace(profile, periodic=periodic - _named(periodic, overrides.not_periodic))
+    names = {name for name, _ in named}
+    overruled = _named(names, overrides.not_periodic)
+    periodic = (periodic | _named(names, overrides.periodic)) - overruled
+    profile = replace(profile, periodic=periodic, probes=_named(names, _PROBES) - overruled)
     # The start-up has a handshake for every switch, and the rest of a trace may have none.
     sampled = range(len(trace.records) - len(records), len(trace.records))
     positions = [*range(min(sampled.start, _START_UP_SAMPLED)), *sampled]

@@ -16,7 +16,8 @@ class Chatter:
         if plan := stored_plan(trace):
             # The original knows the controller best, but may be too busy to show a slow poll.
             periodic = plan.profile.periodic | self._profile.periodic
-            self._profile = replace(plan.profile, periodic=periodic)
+            probes = plan.profile.probes | self._profile.probes
+            self._profile = replace(plan.profile, periodic=periodic, probes=probes)
 
     def types_in(self, run: Trace, start: int) -> dict[int, tuple[str, bool]]:
         """By position: the type of each message and change of state, and whether it is periodic."""
