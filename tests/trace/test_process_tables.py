@@ -45,6 +45,7 @@ def test_a_port_belongs_to_the_process_that_is_given_it(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     ("right", "wrong", "complaint"),
     [
+        ("chassis = 2", "chassis = 2\ngateway = 1", ':4: no process runs on "gateway"'),
         ("={raft_address}", "={state_dir}", ":5: a list cannot use {state_dir}"),
         ('"length"', '"lenght"', ':9: port "raft": .*did you mean "length"'),
         ('"length"', '"lines"', ":9: only `framing"),

@@ -118,6 +118,8 @@ def check_processes(target: Target) -> None:
         for port, channel in process.ports.items():
             _claim_name(port, ports, (*keys, "ports", port))
             _check_channel(channel, (*keys, "ports", port))
+    for group in set(target.machines) - {each.on for each in target.processes if each.on}:
+        raise FlawError(("machines", group), f'no process runs on "{group}" (give one `on`)')
     _check_channel(target.peers, ("peers",))
     layout = Layout(target)
     for index, process in enumerate(target.processes):
