@@ -72,6 +72,7 @@ def test_a_run_with_no_input_and_no_violation_has_a_page_too() -> None:
 def test_no_two_switches_are_drawn_in_one_place(topology: str) -> None:
     move = Line("host-move", host="h1", switch=4, port=9)
     told = explain(trace_of(move, Line("switch-down", switch=2), topology=topology))
+    assert told.sketch
     places = [switch.at for switch in told.sketch.switches]
     assert {2, 3, 4} <= {switch.number for switch in told.sketch.switches}
     assert len(set(places)) == len(places) <= 16

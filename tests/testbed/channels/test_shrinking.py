@@ -61,3 +61,18 @@ def test_a_result_keeps_the_narrowing_that_its_bug_needs_and_none_of_the_noise(
     lines = [json.loads(line) for line in scenario.read_text().splitlines() if line[:1] == "{"]
     assert (lines[0].get("id"), lines[0].get("process")) == ("cause", "store")
     assert as_json(*recording, status=1)["violation"]["invariant"] == "crash"
+
+
+def test_the_fuzzer_finds_that_bug_on_a_chassis_with_no_switches_and_it_has_a_page(
+    tmp_path: Path,
+) -> None:
+    shutil.copy(Path(__file__).parents[1] / "toy.py", tmp_path)
+    on_chassis = TARGET.replace("\nready =", '\non = "chassis"\nready =')
+    own = "openflow.own_switches = true\nmachines.chassis = 2"
+    (tmp_path / "target.toml").write_text(own + on_chassis)
+    trace, result, page = (tmp_path / name for name in ("run.trace", "min.trace", "bug.html"))
+    found = as_json("fuzz", tmp_path, "-t", "none", "-o", trace, status=1)["violation"]
+    assert found["witnesses"][0]["text"].startswith("process client")
+    assert as_json("minimize", trace, "-o", result, "--jobs", "2")["inputs"] == 1
+    assert winnow("report", result, "-o", page).returncode == 0
+    assert "process client of replica" in page.read_text()

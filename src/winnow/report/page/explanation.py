@@ -83,7 +83,7 @@ class Explanation(Struct, frozen=True):
     steps: list[Step]  # the last ones, if there are too many
     orderings: list[str]
     timeline: Timeline
-    sketch: Sketch
+    sketch: Sketch | None  # None if the target brings its own switches
     log_tails: list[str]
     shape: str
     proof: Proof | None  # if it is a certified result
@@ -156,7 +156,9 @@ def _explanation_of(
         steps=_steps_from(trace, start),
         orderings=orderings,
         timeline=timeline_of(run, suspects, steps, switches, blame),
-        sketch=sketch_of(trace, list(inputs.values()), len(inputs) - len(shown)),
+        sketch=sketch_of(trace, list(inputs.values()), len(inputs) - len(shown))
+        if trace.header.topology.switches
+        else None,
         log_tails=_tails_of(trace),
         shape=shape_of(trace),
         proof=proof,
