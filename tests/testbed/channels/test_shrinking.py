@@ -59,7 +59,8 @@ def test_a_result_keeps_the_narrowing_that_its_bug_needs_and_none_of_the_noise(
     assert as_json("minimize", trace, "-o", result, "--jobs", "2")["inputs"] == 1
     scenario.write_text(winnow("export", result, "--format", "scenario").stdout)
     lines = [json.loads(line) for line in scenario.read_text().splitlines() if line[:1] == "{"]
-    assert (lines[0].get("id"), lines[0].get("process")) == ("cause", "store")
+    inputs = [line for line in lines if line["do"] != "settle"]
+    assert [(each.get("id"), each.get("process")) for each in inputs] == [("cause", "store")]
     assert as_json(*recording, status=1)["violation"]["invariant"] == "crash"
 
 
