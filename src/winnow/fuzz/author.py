@@ -23,7 +23,9 @@ from winnow.fuzz.terrain import SPOTS
 from winnow.trace.kinds import FAILURE_OF, KINDS, RECOVERY_OF
 from winnow.trace.lines import Action
 
-_FRESH_SHARE = 0.5
+# Each run draws one. Variations find a deep race several times sooner, and fresh sketches a bug
+# that gives no sign of itself until it strikes. Nobody knows beforehand which a controller has.
+_FRESH_SHARES = (0.35, 0.6, 0.85)
 _BEHAVIOUR_SHARE = 0.6
 _TRIMMED_SHARE = 0.15
 _REPEAT_SHARES = (0.05, 0.1, 0.3)  # of the fresh sketches; each run draws one
@@ -42,7 +44,7 @@ _REORDERED_SHARE = 0.12
 _SETTLE_SHARE = 0.2
 _LEAST_AWAITED_SHARE = 0.3  # of an input's kind, so many are followed by a sign worth waiting for
 _SLOW_S = 0.1  # a sign that takes this long is awaited half as often as one that comes at once
-_MOST_FAVOUR = 2.0  # what pays is chosen at most so much more often than its weight says
+_MOST_FAVOUR = 1.4  # what pays is chosen at most so much more often than its weight says
 
 Steps = list[Step]
 
@@ -62,6 +64,7 @@ class Author:
         self._knowledge = knowledge
         self._grace_s = grace_s
         self._uses_feedback = uses_feedback
+        self._fresh_share = chance.choice(_FRESH_SHARES)
         self._repeat_share = chance.choice(_REPEAT_SHARES)
         self._names: list[str] = []  # of the situations, as a list to draw from
         self._by_behaviour: dict[str, list[str]] = {}  # those in which the controller did a thing
@@ -70,7 +73,7 @@ class Author:
     def write(self) -> tuple[Sketch, str | None]:
         """A sketch, and the situation from which it starts if it is a variation."""
         self._begin_sketch()
-        is_fresh = not self._uses_feedback or self._chance.random() < _FRESH_SHARE
+        is_fresh = not self._uses_feedback or self._chance.random() < self._fresh_share
         situation = None if is_fresh else self._rare_situation()
         if situation is None:
             steps: Steps = []
