@@ -375,5 +375,4 @@ def _ending(draft: _Draft, unsettled: int) -> tuple[State, str]:
     if not draft.book.runs:
         why = draft.failed.reason if draft.failed else "no worker made one in time"
         return "failed", f"no run came to a verdict: {why}"
-    still = f"; {unsettled:,} of its failures are still being settled" if unsettled else ""
-    return "done", f"{draft.book.runs:,} runs{still}"
+    return "done", f"{unsettled:,} of its failures are still being settled" if unsettled else ""
