@@ -48,7 +48,7 @@ def _other_side(line: Line) -> str:
     if line.switch is not None:
         side = f"switch {line.switch}"
     elif line.peer is None:
-        side = "all other processes" if line.process else "its peers"
+        side = "all other processes" if line.process or line.channel else "its peers"
     else:
         side = "its own processes" if line.peer == line.replica else describe_replica(line.peer)
     limits = [{"out": "what it sends", "in": "what it is sent"}[line.way]] if line.way else []
