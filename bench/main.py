@@ -23,7 +23,7 @@ from bench.disguise import disguised
 from bench.farm.rig import farm_or_local, machine
 from bench.meanwhile import busy, worker_seconds
 from winnow.farm.client import Client, FarmError
-from winnow.farm.history import History
+from winnow.farm.history import JobHistory
 from winnow.farm.jobs import Job
 from winnow.minimize.certificate import CertificateError, verify
 
@@ -45,7 +45,7 @@ class Row(Struct):
     worker_s: float
     cpu_s: float  # of the replays that ended
     status: Job
-    history: History
+    history: JobHistory
 
 
 class Measurement(Struct):

@@ -41,7 +41,7 @@ def test_noise_mends_each_failure_and_leaves_the_cause_alone(spec: str) -> None:
     for failure, recovery in RECOVERY_OF.items():
         assert counts[failure] == counts[recovery]
     # The corpus is a fixed yardstick, so its noise does not take up kinds that were added later.
-    assert set(counts) >= set(RECOVERY_OF) - {"port-down", "channel-slow"}
+    assert set(counts) >= set(RECOVERY_OF) - {"port-down", "channel-slow", "apply"}
     assert not any(cast.home in (line.a, line.b) for line in lines)
     moves = Counter(line.host for line in lines if line.do == "host-move")
     assert cast.host.name not in moves

@@ -27,7 +27,7 @@ LINKED = (
     "src",
     "tests",
 )
-COPIED = ("scripts", "targets")
+COPIED = ("targets",)
 WITH_COMMANDS = [page for page in PAGES if any(each.is_run for each in blocks_of(page.read_text()))]
 
 

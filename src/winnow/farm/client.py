@@ -35,7 +35,7 @@ from winnow.farm.api.shapes import (
     WorkerListing,
 )
 from winnow.farm.config import Right
-from winnow.farm.history import History
+from winnow.farm.history import JobHistory
 from winnow.farm.jobs import Job, Receipt
 from winnow.farm.roster import WorkerState
 from winnow.farm.triage.records import (
@@ -220,8 +220,8 @@ class Client:
     def cancel(self, job: str) -> Job:
         return _decode(self._request("POST", f"/v1/jobs/{_segment(job)}/cancel"), Job)
 
-    def history(self, job: str) -> History:
-        return _decode(self._request("GET", f"/v1/jobs/{_segment(job)}/history"), History)
+    def history(self, job: str) -> JobHistory:
+        return _decode(self._request("GET", f"/v1/jobs/{_segment(job)}/history"), JobHistory)
 
     def farm(self) -> FarmView:
         return _decode(self._request("GET", "/v1/farm"), FarmView)

@@ -198,7 +198,7 @@ class Desk:
 
         return await self._catalog.update((await self.status(job_id)).job, change)
 
-    async def history(self, job: Job) -> history.History:
+    async def history(self, job: Job) -> history.JobHistory:
         log = await read_history(self._storage, job.job)
         return await asyncio.to_thread(history.history_of, job.job, log)
 

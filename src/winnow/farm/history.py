@@ -165,7 +165,7 @@ class TenureRow(Struct):
     unix_s: float
 
 
-class History(Struct):
+class JobHistory(Struct):
     """A job's log, laid out for reading."""
 
     job: str
@@ -176,8 +176,8 @@ class History(Struct):
     chores: list[ChoreRow] = []
 
 
-def history_of(job_id: str, log: Iterable[bytes]) -> History:
-    history = History(job_id)
+def history_of(job_id: str, log: Iterable[bytes]) -> JobHistory:
+    history = JobHistory(job_id)
     attempts: dict[int, AttemptRow] = {}
     for position, stamped in enumerate(map(decode, log)):
         entry, unix_s = stamped.entry, stamped.unix_s

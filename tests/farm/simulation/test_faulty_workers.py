@@ -36,7 +36,7 @@ CAUSE = frozenset([4, 10])
 TRACE = standin_trace(Planted(Bug(20, (CAUSE,)), replay_s=1.0), "look", "run")
 
 
-def _history(world: World, job: str) -> history.History:
+def _history(world: World, job: str) -> history.JobHistory:
     appends = world.contents.logs[history.log_name(job)]
     return history.history_of(job, (entry for append in appends for entry in append.entries))
 

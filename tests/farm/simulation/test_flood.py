@@ -31,7 +31,7 @@ def _open(world: World, jobs: dict[str, Planted]) -> int:
     return sum(world.job(job).is_open for job in jobs)
 
 
-def _history(world: World, job: str) -> history.History:
+def _history(world: World, job: str) -> history.JobHistory:
     appends = world.contents.logs[history.log_name(job)]
     return history.history_of(job, (entry for append in appends for entry in append.entries))
 

@@ -1,7 +1,6 @@
 """Puts the routes together, and gives every failure its status."""
 
 from collections.abc import Iterable
-from importlib.metadata import version
 from typing import Any
 
 import msgspec
@@ -10,6 +9,7 @@ from fastapi.exceptions import RequestValidationError
 from fastapi.openapi.utils import get_openapi
 from starlette.exceptions import HTTPException
 
+from winnow import __version__
 from winnow.farm.api import admin, bugs, builds, bundles, ingest, metrics, nights, reading
 from winnow.farm.api.common import (
     DESCRIBED,
@@ -109,7 +109,7 @@ def _as_api_error(context: Context, error: Exception) -> ApiError:
 
 
 def _describe(app: FastAPI) -> dict[str, Any]:
-    description = get_openapi(title="Winnow", version=version("winnow-farm"), routes=app.routes)
+    description = get_openapi(title="Winnow", version=__version__, routes=app.routes)
     shapes = sorted(DESCRIBED, key=lambda shape: shape.__name__)
     _, schemas = msgspec.json.schema_components(shapes, ref_template="#/components/schemas/{name}")
     description["components"]["schemas"] = schemas

@@ -9,7 +9,7 @@ from fastapi.responses import StreamingResponse
 from winnow.farm.api.common import ApiError, Context, Farm, Reader, Submitter, answer, gives
 from winnow.farm.api.shapes import MAX_PAGE, FarmView, FileName, JobPage, Ready, Share
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.history import History
+from winnow.farm.history import JobHistory
 from winnow.farm.jobs import Job, Kind, NotFoundError, State
 from winnow.farm.shelf import Deleted, Deleting
 from winnow.farm.store.interface import NoSuchBlobError, UnavailableError
@@ -66,7 +66,7 @@ async def cancel(farm: Farm, token: Submitter, job: Id) -> Response:
     return answer(await farm.coordinator.desk.cancel(job, token.name))
 
 
-@router.get("/jobs/{job}/history", responses=gives(History))
+@router.get("/jobs/{job}/history", responses=gives(JobHistory))
 async def history(farm: Farm, token: Reader, job: Id) -> Response:
     """Every recorded attempt, verdict and report of a job."""
     return answer(await farm.coordinator.desk.history(await _status(farm, job)))

@@ -5,7 +5,7 @@ from collections import Counter
 
 from msgspec import Struct
 
-from winnow.farm.history import History
+from winnow.farm.history import JobHistory
 from winnow.farm.jobs import Job
 
 LEFT, RIGHT, TOP, BOTTOM = 56, 1080, 16, 270
@@ -24,7 +24,7 @@ class Chart(Struct, frozen=True):
     outcomes: dict[str, int]
 
 
-def chart_of(job: Job, history: History, now_unix_s: float) -> Chart:
+def chart_of(job: Job, history: JobHistory, now_unix_s: float) -> Chart:
     # Once a job is done, spare workers may go on to try smaller topologies. That is not drawn.
     until_s = job.ended_unix_s or now_unix_s
     attempts = [row for row in history.attempts if (row.ended_unix_s or now_unix_s) <= until_s]
