@@ -76,7 +76,7 @@ class Run:
             in_touch=in_touch,
             is_confirmed=self.is_confirmed,
             is_whole=report.is_whole and not detail,
-            leads=self._leads,
+            leads=self._leads and self.is_confirmed,
         )
 
     async def run(self, scratch: Path) -> None:
