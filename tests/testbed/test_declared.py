@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from tests.cli.test_commands import as_json, winnow
 from tests.testbed.toys import LINK_DOWN, SETTLE, run, toy
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
@@ -127,3 +128,15 @@ def test_only_the_latest_word_of_a_live_process_counts() -> None:
     assert clashes_after(2, "b", "owner")
     invariant.forget(ProcessId(2, "main"))
     assert invariant.check(lambda _: True) is None
+
+
+def test_declared_inputs_replay_shrink_and_export_like_any_other(tmp_path: Path) -> None:
+    green = MARK | {"with": {"colour": "green"}}
+    noise = [green, LINK_DOWN, SETTLE, green | {"do": "undo"}, SETTLE]
+    run(tmp_path, declaring(MARKING, NO_RED), *noise, green, MARK)
+    minimal = tmp_path / "minimal.trace"
+    assert as_json("minimize", tmp_path / "run.trace", "-o", minimal, "--jobs=2")["inputs"] == 1
+    lines = as_json("export", minimal, "--format", "scenario")["lines"]
+    assert lines[0] == MARK
+    winnow("report", minimal, "-o", tmp_path / "bug.html")
+    assert "(colour red) is applied" in (tmp_path / "bug.html").read_text()
