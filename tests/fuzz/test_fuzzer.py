@@ -318,3 +318,13 @@ def test_a_moved_hosts_announcement_is_never_put_at_risk(spec: str, replicas: in
             unheard[line.host] = line.switch
             moves += 1
     assert moves > 20
+
+
+def test_hosts_move_during_a_failover_if_the_controller_can_find_them() -> None:
+    def moves_after_a_crash(target: Target) -> bool:
+        bursts = run(1, generate("ring:8"), target)
+        pairs = (pair for burst in bursts for pair in combinations(burst, 2))
+        return ("controller-crash", "host-move") in {(one.do, later.do) for one, later in pairs}
+
+    assert moves_after_a_crash(replace(TARGET, fuzz_finds_silent_hosts=True))
+    assert not moves_after_a_crash(TARGET)

@@ -137,6 +137,6 @@ def test_declared_inputs_replay_shrink_and_export_like_any_other(tmp_path: Path)
     minimal = tmp_path / "minimal.trace"
     assert as_json("minimize", tmp_path / "run.trace", "-o", minimal, "--jobs=2")["inputs"] == 1
     lines = as_json("export", minimal, "--format", "scenario")["lines"]
-    assert lines[0] == MARK
+    assert [line for line in lines if line["do"] != "settle"] == [MARK]
     winnow("report", minimal, "-o", tmp_path / "bug.html")
     assert "(colour red) is applied" in (tmp_path / "bug.html").read_text()

@@ -242,7 +242,8 @@ class Stage:
     def _add(self, line: Line) -> None:
         self._burst.lines.append(line)
         self._burst.played.append(self._played)
-        self.announcements.take(line)
+        if not self._target.fuzz_finds_silent_hosts:  # or else no announcement needs care
+            self.announcements.take(line)
 
     # Traps and timing
 

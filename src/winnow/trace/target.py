@@ -83,6 +83,7 @@ class Target(Struct, frozen=True):
     fuzz_drops_per_burst: int = DROPS_PER_BURST
     # Whether a one-way partition, or one between one pair, may still be in force at a settle.
     fuzz_lasting_partial_partitions: bool = False
+    fuzz_finds_silent_hosts: bool = False  # so that it may miss a host's announcement
     fuzz_commands: tuple[tuple[str, ...], ...] = ()  # for the fuzzer's `run` inputs
     inputs: tuple[DeclaredInput, ...] = ()
     install: tuple[str, ...] = ()  # fills {installed}, once for each machine

@@ -52,6 +52,7 @@ class _Fuzz(Struct, forbid_unknown_fields=True):
     weights: dict[str, float] = {}
     drops_per_burst: int = DROPS_PER_BURST
     lasting_partial_partitions: bool = False
+    finds_silent_hosts: bool = False
     commands: tuple[tuple[str, ...], ...] = ()
 
 
@@ -195,6 +196,7 @@ def _target_of(document: _Document, path: Path) -> Target:
         fuzz_weights=document.fuzz.weights,
         fuzz_drops_per_burst=document.fuzz.drops_per_burst,
         fuzz_lasting_partial_partitions=document.fuzz.lasting_partial_partitions,
+        fuzz_finds_silent_hosts=document.fuzz.finds_silent_hosts,
         fuzz_commands=document.fuzz.commands,
         install=document.install,
         logs=document.logs,
