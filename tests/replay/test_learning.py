@@ -134,3 +134,15 @@ def test_heartbeats_on_several_timers_are_chatter_and_regular_news_is_not(
     trace = _leaderless_trace(input_every_us)
     assert _is_periodic(as_words(999, 0, None), trace)
     assert not _is_periodic(as_words(999, 7, 1), trace)
+
+
+def test_two_restarts_do_not_make_the_handshakes_of_many_switches_periodic() -> None:
+    records: list[Record] = []
+    for number in range(100):
+        records.append(Input(100_000 * number, number, Line("switch-down", switch=1), 0, True))
+        for switch in TOPOLOGY.switches if number in (20, 80) else ():
+            hello = openflow("HELLO")
+            records.append(Message(100_000 * number + 9, ~0, switch, hello, 0, Fate.DELIVERED))
+    header = Header("run", "fuzz", 0.0, Target("made-up", ("true",), replicas=3), TOPOLOGY)
+    trace = Trace(header, records, Summary(0, 0, 10.0, 0.0, 0.02))
+    assert not learn_profile(trace, Fingerprints()).periodic

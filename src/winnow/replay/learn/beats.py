@@ -20,10 +20,14 @@ from statistics import median
 from winnow.trace.events import Input, Message, Node, Record, Settle, StateChange
 from winnow.trace.lines import WAVE_S
 
-_STEADY_RATIO = 1.35  # to the usual interval, either way
-_STEADY_SHARE = 0.5
+_INTERVALS_TRIED = 20
+_STEADY_RATIO = 1.25  # to the usual interval, either way
+# The share of the intervals that must be steady, and of the run that those must cover. Elections
+# and crashes are gaps in any beat, but a few events may well be evenly spaced by chance.
+_MANY_BEATS = 25
+_SHARE_OF_MANY, _SHARE_OF_FEW = 0.35, 0.65
 _FEWEST_BEATS = 3
-_COVERED_SHARE = 0.4  # elections and crashes are gaps in any beat
+_FEWEST_BEATS_AMONG_INPUTS = 6
 _UNDRIVEN_SHARE = 0.1
 _INPUTS_IN_A_SLOW_BEAT = 10
 
@@ -58,13 +62,32 @@ def periodic_labels(
 def _keeps_a_beat(spans: list[Span], inputs_us: list[int], length_us: int) -> bool:
     if len(spans) < _FEWEST_BEATS:
         return False
-    usual_us = median(end - start for start, end in spans)
+    # Not the median: the acks of updates come between those of heartbeats, and may be more.
+    intervals_us = sorted(end - start for start, end in spans)
+
+    def count_near(interval_us: int) -> int:
+        least, most = interval_us / _STEADY_RATIO, interval_us * _STEADY_RATIO
+        return bisect(intervals_us, most) - bisect(intervals_us, least)
+
+    usual_us = max(intervals_us[:: len(spans) // _INTERVALS_TRIED + 1], key=count_near)
     steady = [
-        each for each in spans if 1 / _STEADY_RATIO < (each[1] - each[0]) / usual_us < _STEADY_RATIO
+        (start, end)
+        for start, end in spans
+        if 1 / _STEADY_RATIO < (end - start) / usual_us < _STEADY_RATIO
     ]
-    if len(steady) < max(_FEWEST_BEATS, _STEADY_SHARE * len(spans)):
+    covered_us = _covered_us(steady)
+    # Two elections give hundreds of channels the same interval, so beats are counted in time.
+    beats = round(covered_us / usual_us)
+    share = _SHARE_OF_MANY if beats >= _MANY_BEATS else _SHARE_OF_FEW
+    if len(steady) < share * len(spans) or covered_us < share * length_us:
         return False
-    return _covered_us(steady) >= _COVERED_SHARE * length_us and not _is_driven(steady, inputs_us)
+    inputs_within = [bisect(inputs_us, end) - bisect(inputs_us, start) for start, end in steady]
+    if inputs_within.count(0) >= _UNDRIVEN_SHARE * len(steady):
+        return beats >= _FEWEST_BEATS
+    is_slow = median(inputs_within) > _INPUTS_IN_A_SLOW_BEAT
+    return beats >= _FEWEST_BEATS_AMONG_INPUTS and (
+        is_slow or not _follows_inputs(steady, inputs_us)
+    )
 
 
 def _covered_us(spans: list[Span]) -> int:
@@ -75,14 +98,8 @@ def _covered_us(spans: list[Span]) -> int:
     return total_us
 
 
-def _is_driven(spans: list[Span], inputs_us: list[int]) -> bool:
-    """Whether the beat is only that of the inputs."""
-    inputs_within = [bisect(inputs_us, end) - bisect(inputs_us, start) for start, end in spans]
-    if inputs_within.count(0) >= _UNDRIVEN_SHARE * len(spans):
-        return False
-    if median(inputs_within) > _INPUTS_IN_A_SLOW_BEAT:
-        return False
-    # What an input causes is better foretold by that input than by the one before of its own form.
+def _follows_inputs(spans: list[Span], inputs_us: list[int]) -> bool:
+    """What an input causes is better foretold by that input than by the last of its own form."""
     lags = [end - inputs_us[at - 1] for _, end in spans if (at := bisect(inputs_us, end))]
     return _spread(lags) <= _spread([end - start for start, end in spans])
 
