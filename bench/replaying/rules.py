@@ -1,33 +1,42 @@
 """Measures what each rule of replay is worth, by leaving it out.
 
-    python -m bench.found collect out/found --subjects kestrel16 heron osprey --seeds 1-40
-    python -m bench.replaying.rules run out/found -o rules.jsonl
+    python -m bench.replaying.rules find out/races --seeds 1-20
+    python -m bench.replaying.rules run out/races --last-bursts 2 --times 2 -o rules.jsonl
     python -m bench.replaying.rules report rules.jsonl
 
-Whole traces are replayed, each on one core. The sample controller's `rollback-order` is switched
-off, since it fires at random and would end some replays early whatever the rules.
+Most failures are no races, and come back whatever the rules. So `find` fuzzes the sample controller
+with one of its races on at a time. `run` also takes a folder of `bench.found`. Each replay has one
+core. With `--hasty`, runs do without the gate's discipline, as they did before there was one.
 """
 
 import argparse
 import os
 import random
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Hashable, Iterator
 from functools import partial
+from itertools import product
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
 from bench.alternatives.replay_by_timing import TimedReplayer
-from bench.corpus import without_bug
-from bench.found.records import failures_in
-from bench.found.subjects import SUBJECTS
-from bench.replaying.seats import in_processes
+from bench.corpus import kestrel
+from bench.replaying.seats import Answer, in_processes
+from winnow.fuzz.campaign import fuzz
+from winnow.replay.attempt import Subsequence
 from winnow.replay.derive import cuts, limits, planner, races, timers, writing
 from winnow.replay.driver import Replayer
 from winnow.replay.learn import profile
+from winnow.testbed.gate import gate
+from winnow.testbed.testbed import Testbed
 from winnow.trace.file import read_trace
+from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF, subject_of
+from winnow.trace.topology_file import load_topology
+
+RACES = ("half-handshake", "lost-update", "stuck-handover", "takeover-gap")
+_MOST_EVENTS = 15_000
 
 
 def _without(*rules: planner.BurstRule) -> Callable[[], None]:
@@ -68,30 +77,73 @@ class Row(Struct, frozen=True):
     seconds: float
 
 
-def _replay(path: Path, change: str) -> Row:
+def _be_hasty() -> None:
+    """An input goes in without the controller having read the last, and is flushed at once."""
+    tend = Testbed.tend
+    _setting(gate, "_TIME_TO_READ_S", 0.0)()
+    _setting(Testbed, "tend", lambda testbed, flushes=True: tend(testbed))()
+
+
+def _fuzz(folder: Path, bug: str, seed: int, is_hasty: bool) -> str:
+    if is_hasty:
+        _be_hasty()
+    path = folder / f"{bug}-{seed}.trace"
+    summary = fuzz(kestrel([bug]), load_topology("fat-tree:16"), seed, _MOST_EVENTS, path)
+    if summary.violation is None:
+        path.unlink()
+    return f"{bug} {seed} {'found' if summary.violation else 'none'} {summary.inputs} inputs"
+
+
+def _replay(path: Path, change: str, last_bursts: int | None, is_hasty: bool) -> Row:
     CHANGES[change]()
+    if is_hasty:
+        _be_hasty()
     trace = read_trace(path)
-    target = trace.header.target
-    if "KESTREL_BUGS" in target.env:
-        target = without_bug(target, "rollback-order")
-    replayer = (TimedReplayer if change == "timing alone" else Replayer)(trace, target)
-    attempt = replayer.attempt()
+    replayer = (TimedReplayer if change == "timing alone" else Replayer)(trace)
+    attempt = replayer.attempt(_ending_of(replayer, last_bursts) if last_bursts else None)
     is_other = attempt.outcome == "missed" and attempt.violation is not None
     return Row(path.stem, change, attempt.outcome, is_other, round(attempt.seconds, 2))
 
 
+def _ending_of(replayer: Replayer, count: int) -> Subsequence:
+    """The last bursts, and what they need of the earlier: failures in force, and hosts' places."""
+    bursts = [burst[:-1] for burst in replayer.study.bursts if burst[:-1]]
+    standing: dict[Hashable, int | None] = {}
+    for mark in (mark for burst in bursts[:-count] for mark in burst):
+        line = mark.record.line
+        if line.do == "host-move":
+            standing[line.host] = mark.number
+        elif line.do in RECOVERY_OF and line.selector is None:
+            standing[subject_of(line)] = mark.number
+        elif line.do in FAILURE_OF:
+            standing.pop(subject_of(line), None)
+    numbers = [*standing.values(), *(mark.number for burst in bursts[-count:] for mark in burst)]
+    return Subsequence(tuple(sorted(each for each in numbers if each is not None)))
+
+
+def _on_all_cores(tasks: list[Callable[[], Answer]]) -> Iterator[Answer]:
+    return in_processes(tasks, len(os.sched_getaffinity(0)), pins=True, own_session=True)
+
+
+def _find(arguments: argparse.Namespace) -> None:
+    arguments.folder.mkdir(parents=True, exist_ok=True)
+    first, last = map(int, arguments.seeds.split("-"))
+    runs = product(RACES, range(first, last + 1))
+    for line in _on_all_cores(
+        [partial(_fuzz, arguments.folder, *run, arguments.hasty) for run in runs]
+    ):
+        print(line, flush=True)
+
+
 def _run(arguments: argparse.Namespace) -> None:
-    paths = []
-    for failure in failures_in(arguments.folder):
-        bug = SUBJECTS[failure.subject].bugs.get(failure.bug)
-        if failure.inputs <= arguments.most_inputs and not (bug and bug.is_random):
-            paths.append(arguments.folder / f"{failure.name}.trace")
-    tasks = [partial(_replay, path, change) for path in paths for change in arguments.changes]
+    runs = product(arguments.folder.glob(f"{arguments.named}*.trace"), arguments.changes)
+    tasks: list[Callable[[], Row]] = [
+        partial(_replay, *run, arguments.last_bursts, arguments.hasty) for run in runs
+    ]
     tasks *= arguments.times
     random.shuffle(tasks)
-    cores = len(os.sched_getaffinity(0))
     with arguments.output.open("ab", buffering=0) as output:
-        for row in in_processes(tasks, cores, pins=True, own_session=True):
+        for row in _on_all_cores(tasks):
             output.write(msgspec.json.encode(row) + b"\n")
 
 
@@ -125,10 +177,19 @@ def main() -> None:
     run.add_argument("folder", type=Path)
     run.add_argument("--changes", nargs="+", choices=CHANGES, default=list(CHANGES))
     run.add_argument("--times", type=int, default=1)
-    run.add_argument("--most-inputs", type=int, default=400, help="longer traces cost too much")
+    run.add_argument("--last-bursts", type=int, help="replay only so many, which is far quicker")
+    run.add_argument("--named", default="", help="only the traces whose names begin so")
+    find = commands.add_parser("find")
+    find.add_argument("folder", type=Path)
+    find.add_argument("--seeds", default="1-10", help="FIRST-LAST")
+    for command in (run, find):
+        command.add_argument("--hasty", action="store_true")
     run.add_argument("-o", "--output", type=Path, required=True, help="added to, a line a replay")
     commands.add_parser("report").add_argument("files", nargs="+", type=Path)
     arguments = parser.parse_args()
+    if arguments.command == "find":
+        _find(arguments)
+        return
     if arguments.command == "run":
         _run(arguments)
     _report(arguments.files if arguments.command == "report" else [arguments.output])

@@ -19,9 +19,11 @@ from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
+from winnow.trace.events import Input
 from winnow.trace.file import read_trace, skim_trace
 from winnow.trace.lines import SETTLE, Line
 from winnow.trace.scenario import load_scenario
+from winnow.trace.target_file import load_target
 from winnow.trace.topology_file import load_topology
 
 KESTREL = Path(__file__).parents[2] / "targets" / "kestrel"
@@ -150,3 +152,18 @@ def test_an_exported_scenario_names_parts_keeps_ids_and_triggers_the_bug(tmp_pat
 
     _, numbered = winnow("export", tmp_path / "first.trace", "--format", "scenario", "--numbered")
     assert json.loads(numbered.splitlines()[0])["replica"] in range(3)
+
+
+def test_replicas_with_shares_of_their_own_are_never_swapped(tmp_path: Path) -> None:
+    """With replica 1 gone, another has the most switches. In the replay, 1 is never gone."""
+    lines = [Line("controller-crash", replica=1), Line("settle", wait_s=1.0)]
+    lines += [Line("channel-down", switch=1, replica="master")]
+    heron = load_target(KESTREL.parent / "heron" / "heron.toml")
+    record(heron, load_topology("ring:4"), lines, tmp_path / "trace")
+    trace = read_trace(tmp_path / "trace")
+    Replayer(trace).attempt(Subsequence((1,), orderings=()), tmp_path / "log")
+    recorded, replayed = (
+        [each for each in run.records if isinstance(each, Input)][-1]
+        for run in (trace, read_trace(tmp_path / "log"))
+    )
+    assert replayed.line.replica == recorded.line.replica == recorded.master != replayed.master

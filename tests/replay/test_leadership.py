@@ -1,7 +1,6 @@
 import struct
 
 from tests.replay.stage import TOPOLOGY, plan_of
-from winnow.replay.learn.leadership import home_master
 from winnow.report.scenario import scenario_of
 from winnow.trace.events import Fate, Header, Input, Message, Record, Settle, Summary, Trace
 from winnow.trace.lines import SETTLE, Line, Selector
@@ -9,7 +8,6 @@ from winnow.trace.target import Target
 
 GRANTED = struct.pack("!BBHII4xQ", 4, 25, 24, 0, 2, 0)
 SHARED, LED = (0, 0, 1, 2), (0, 0, 0, 0)
-CRASH, START = Line("controller-crash", replica=0), Line("controller-start", replica=0)
 CUT = Line("link-down", a=1, b=2)
 
 
@@ -24,12 +22,6 @@ def trace_of(masters: tuple[int, ...], *steps: tuple[Line, int]) -> Trace:
         records.append(Input(10_000_000 * (number + 1), number, line, master, True))
     header = Header("run", "record", 0.0, Target("made-up", ("true",), replicas=3), TOPOLOGY)
     return Trace(header, records, Summary(0, 0, 100.0, 0.0, 0.02))
-
-
-def test_shares_are_fixed_if_the_first_master_comes_back() -> None:
-    assert home_master(trace_of(SHARED, (CRASH, 0), (START, 1), (CUT, 0))) == 0
-    assert home_master(trace_of(SHARED, (CRASH, 0), (START, 1), (CUT, 1))) is None
-    assert home_master(trace_of(LED, (CRASH, 0), (START, 1), (CUT, 0))) is None
 
 
 def test_with_shares_a_new_master_of_the_most_switches_does_not_spoil_a_replay() -> None:

@@ -30,9 +30,3 @@ def test_a_master_that_is_cut_off_does_not_take_its_successors_role() -> None:
     election = Election(0)
     election.hit_by("controller-pause", 0, recorded_master=0)
     assert election.hit_by("partition", 1, recorded_master=1) == 1
-
-
-def test_with_fixed_shares_a_pruned_crash_does_not_swap_the_roles() -> None:
-    election = Election(0)
-    election.roles.fix(0)
-    assert election.hit_by("partition", 1, recorded_master=1) == 1

@@ -59,7 +59,11 @@ class Replayer:
         attempt = Attempt(
             "inconclusive", subsequence.identity(), header.run_id, orderings=len(plan.edges)
         )
-        roles = Roles(self._target.replicas, lambda: run.testbed.network.leading_replica())
+
+        def leader() -> int | None:
+            return run.testbed.network.leading_replica() if plan.habits.has_leader else None
+
+        roles = Roles(self._target.replicas, leader)
         gate = Gate(roles.number_of, self._target.check.grace_s)
         planned_s = time.monotonic()
         try:

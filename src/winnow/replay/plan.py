@@ -39,8 +39,6 @@ class Plan(Struct, frozen=True):
     profile: ControllerProfile = ControllerProfile()  # of the original, for those who read the log
     # Whether the recording shows that the master only changes when an input disturbs it.
     has_steady_master: bool = False
-    # If each replica has a fixed share of the switches, the one that began with the largest.
-    home_master: int | None = None
     # In a log: as each input went in, the live replica that stood for each recorded one.
     casts: dict[int, tuple[int, ...]] = {}
 

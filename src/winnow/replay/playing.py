@@ -41,8 +41,6 @@ class ReplayPlayer(Player):
         run.start()
         self.last_input_s = run.startup_s
         self._last_master = self._testbed.network.leading_replica()
-        if self._plan.home_master is not None:
-            self._roles.fix(self._plan.home_master)
         if not run.is_over:
             self.play(self._plan.cues)
         if self._passed and not run.is_over:

@@ -2,7 +2,8 @@
 
 Elections are random. If replica 0 was master in the recording and replica 2 is now, a fault that
 was aimed at 0 hits 2. A replica that an input has touched keeps its role if it can, so a recovery
-reaches the replica that failed. The others take theirs in the order of their numbers.
+reaches the replica that failed. The others take theirs in the order of their numbers. Where
+there is no leader, `live_master` gives None, and each replica stands for itself.
 """
 
 from collections.abc import Callable, Hashable
@@ -19,7 +20,6 @@ class Roles:
     def __init__(self, replicas: int, live_master: Callable[[], int | None]) -> None:
         self._live_master = live_master
         self._live = list(range(replicas))  # by recorded number
-        self._is_fixed = False
         self._touched: list[int] = []  # recorded numbers, the latest last
         self._failures: dict[Hashable, Line] = {}  # in force, by recorded subject, as they went in
 
@@ -32,11 +32,6 @@ class Roles:
     def cast(self) -> tuple[int, ...]:
         """The live number of each recorded replica."""
         return tuple(self._live)
-
-    def fix(self, recorded_master: int) -> None:
-        """With fixed shares, who has the most switches later only shows who is down."""
-        self._follow_master(recorded_master)
-        self._is_fixed = True
 
     def look_around(self, cue: Cue) -> None:
         self._follow_master(cue.master)
@@ -58,7 +53,7 @@ class Roles:
 
     def _follow_master(self, recorded: int | None) -> None:
         live = self._live_master()
-        if self._is_fixed or recorded is None or live is None or self._live[recorded] == live:
+        if recorded is None or live is None or self._live[recorded] == live:
             return
         out = {each.replica for each in self._failures.values() if KINDS[each.do].cuts_off}
         # A master that is cut off is about to be replaced, in one run or the other.

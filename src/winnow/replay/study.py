@@ -11,7 +11,7 @@ from winnow.replay.derive.reading import Mark, find_bursts
 from winnow.replay.derive.timers import Onset, find_onset
 from winnow.replay.history import Habits
 from winnow.replay.learn.fingerprints import ControllerProfile
-from winnow.replay.learn.leadership import has_steady_master, home_master, is_shared
+from winnow.replay.learn.leadership import has_steady_master, is_shared
 from winnow.replay.learn.profile import learn_profile
 from winnow.trace.events import Trace
 from winnow.trace.target import Fingerprints
@@ -23,7 +23,6 @@ class Study(Struct, frozen=True):
     bursts: list[list[Mark]]  # the first is the start-up
     onset: Onset
     has_steady_master: bool
-    home_master: int | None
 
 
 def study_of(trace: Trace, overrides: Fingerprints) -> Study:
@@ -43,7 +42,6 @@ def study_of(trace: Trace, overrides: Fingerprints) -> Study:
         bursts,
         find_onset(trace, marks),
         has_steady_master=not has_shares and has_steady_master(lines, grace_s),
-        home_master=home_master(trace),
     )
 
 

@@ -37,8 +37,9 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
             planner = Planner(trace, study)
             cues = planner.plan(Subsequence(planner.numbers)).cues
     lines = [cue.line for cue in cues]
-    if not numbered and trace.header.target.replicas > 1:
-        lines = _Namer(trace.header.target.replicas, has_leader).named(cues)
+    # With shares of their own, or with no master, replicas are not alike.
+    if has_leader and not numbered and trace.header.target.replicas > 1:
+        lines = _Namer(trace.header.target.replicas).named(cues)
     # Every scenario ends with a settle anyway.
     while lines[-1:] == [SETTLE] and lines[-2:-1] and lines[-2].do == "settle":
         lines.pop()
@@ -63,9 +64,8 @@ def _as_written(trace: Trace) -> tuple[Cue, ...]:
 class _Namer:
     """Names each replica by the role that it had, line by line."""
 
-    def __init__(self, replicas: int, has_leader: bool) -> None:
+    def __init__(self, replicas: int) -> None:
         self._replicas = replicas
-        self._has_leader = has_leader
         self._aliases: dict[int, str] = {}
         self._failures: dict[Hashable, ReplicaName | None] = {}  # in force, and of which replica
         self._backups: list[int] = []  # in the order in which they first came up
@@ -120,9 +120,8 @@ class _Namer:
         if alias:
             self._used.add(alias)
             return alias
-        # With shares of their own, or with no master, replicas are not alike.
-        if not self._has_leader or replica >= self._replicas:
-            return replica
+        if replica >= self._replicas:
+            return replica  # a machine that is no replica
         if replica not in self._backups:
             self._backups.append(replica)
         # Backups are alike until an input tells them apart, so either may be "the" backup.

@@ -98,7 +98,6 @@ class Planner:
             self._trace.summary.violation,
             study.profile,
             study.has_steady_master,
-            study.home_master,
         )
 
     def _derive(self, bursts: list[Burst], kept: list[int]) -> Iterator[Edge]:
