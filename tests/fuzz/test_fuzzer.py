@@ -246,6 +246,24 @@ def test_it_steers_round_a_trigger_and_still_does_its_parts() -> None:
     assert triggered(run(1, generate("ring:8"), target, triggers=[Trigger(inputs, 1)])) > 3
 
 
+def test_it_steers_round_a_drop_wherever_in_the_burst_that_is_laid() -> None:
+    def triggered(share_let_through: float) -> int:
+        inputs = (TriggerInput("drop FLOW_MOD"), TriggerInput("switch-down", ends_burst=True))
+        return sum(
+            any(line.do == "switch-down" for line in burst)
+            for burst in run(
+                1, generate("ring:8"), target, triggers=[Trigger(inputs, share_let_through)]
+            )
+            if any(
+                line.do == "drop" and line.selector and line.selector.type == "FLOW_MOD"
+                for line in burst
+            )
+        )
+
+    target = replace(TARGET, fuzz_weights={"switch-down": 100, "link-down": 100, "drop": 30})
+    assert triggered(0) == 0 < triggered(1)
+
+
 def test_it_steers_round_a_count_that_builds_up_over_a_whole_run() -> None:
     moves = tuple(TriggerInput("host-move", tuple(range(4 - at)), (), True) for at in range(5))
     lines = lines_of(run(1, generate("ring:8"), triggers=[Trigger(moves, 0)]))

@@ -99,3 +99,15 @@ def test_a_trace_that_ends_like_a_cause_has_the_rest_of_its_last_burst_too() -> 
 
 def test_nothing_ends_like_a_cause_that_leaves_the_witness_alone() -> None:
     assert not _ends_like(_in_bursts([KILL]), [KILL])
+
+
+def test_it_makes_no_difference_where_in_its_burst_a_drop_was_laid() -> None:
+    def in_one_burst(*inputs: str) -> Outline:
+        outline = outline_with(*inputs)
+        return replace(outline, inputs=tuple(replace(each, burst=0) for each in outline.inputs))
+
+    inputs = ("switch-down switch 4", "drop ROLE_REQUEST", "switch-up switch 4")
+    early, late = in_one_burst(inputs[1], inputs[0], inputs[2]), in_one_burst(*inputs)
+    cause = cause_of(early, Subsequence((0, 1, 2)))
+    assert cause is not None and cause == cause_of(late, Subsequence((0, 1, 2)))
+    assert [each.inputs for each in Matcher(late).matches(cause)] == [(0, 1, 2)]

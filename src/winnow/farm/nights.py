@@ -247,7 +247,7 @@ class Nights:
 
     def _book(self, draft: _Draft, job: Job, lesson: Lesson | None) -> None:
         if job.campaign is None:
-            cause = (self._catalog.get(job.duplicate_of or job.job) or job).cause
+            cause = (self._catalog.get(job.duplicate_of or job.job) or job).cause or job.suspected
             draft.book.take_failure(settlement_of(job, self._sorter), cause, job.worker_s)
             return
         if job.state == "failed":
@@ -272,7 +272,7 @@ class Nights:
 
     def _steer(self, book: Book, target: str) -> None:
         """Round every known bug, muted or not, but for those that were fixed and may be back."""
-        known = self._screening.known_of_target(target)
+        known = self._screening.to_steer_round(target)
         bugs = [self._sorter.bug_of(each.job) for each in known]
         fixed = {bug for bug in set(bugs) if bug and self._sorter.bug(bug, 0).state == "fixed"}
         book.steer_round(

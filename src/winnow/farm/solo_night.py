@@ -32,17 +32,20 @@ from winnow.farm.triage.sorting import Sorter
 from winnow.minimize.causes import cause_of
 from winnow.minimize.certificate import verified
 from winnow.minimize.entries import Ended, Started
+from winnow.minimize.local.driver import uncertified_path
 from winnow.minimize.outline import outline_of
 from winnow.minimize.probe import Conclusion, Probe
 from winnow.night.book import Book, pack, unpack
 from winnow.night.pace import fuzzers_allowed, fuzzing_seconds, shift_length_s
 from winnow.night.shift import Briefing, Lesson, Shift
+from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.report.form import form_of
 from winnow.report.page.explanation import explain_result
 from winnow.testbed.options import Options
 from winnow.trace.build import build_of
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import Input
 from winnow.trace.file import parse_cover, read_trace
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
@@ -128,10 +131,9 @@ class SoloNight:
     def _start_tasks(self, pool: ProcessPoolExecutor, cores: int, shift_s: float) -> None:
         held = [job for job in self.jobs.values() if job.owner]
         admitted = self._screening.admit(held, cores, most_searches=max(cores // 3, 2))
-        # One core goes on fuzzing whatever there is to settle, as a tenth of a farm does.
-        kept = int(cores > 2 and shift_s > 0 and not self._shifts)
-        searches_first = sorted(admitted.items(), key=lambda each: each[1] == "probing")
-        for job_id, lane in searches_first[: max(cores - len(self._tasks) - kept, 0)]:
+        # Some cores go on fuzzing whatever there is to settle, as part of a farm does.
+        kept = max((cores + 1) // 4 - len(self._shifts), 0) if shift_s > 0 else 0
+        for job_id, lane in list(admitted.items())[: max(cores - len(self._tasks) - kept, 0)]:
             job = replace(self.jobs[job_id], owner="this machine", lane=lane)
             self._take(job)
             known = self._screening.known(job.group)
@@ -141,7 +143,7 @@ class SoloNight:
         allowed = fuzzers_allowed(cores, sum(job.is_open for job in self.jobs.values()))
         while shift_s > 0 and len(self._tasks) < cores and len(self._shifts) < allowed:
             self.book.steer_round(
-                each.cause for each in self._screening.known_of_target(self._plan.target.name)
+                each.cause for each in self._screening.to_steer_round(self._plan.target.name)
             )
             topology, seed = self.book.pick_topology(self._chance), self._chance.getrandbits(48)
             briefing = self.book.briefing(topology, shift_s)
@@ -180,7 +182,7 @@ class SoloNight:
     def _settle(self, job: Job) -> None:
         self._record(job if job.is_open else replace(job, ended_unix_s=time.time()))
         if not job.is_open:
-            cause = self.jobs[job.duplicate_of or job.job].cause
+            cause = self.jobs[job.duplicate_of or job.job].cause or job.suspected
             self.book.take_failure(settlement_of(job, self.sorter), cause, job.worker_s)
             self._on_news(job)
 
@@ -269,7 +271,11 @@ def _search(job: Job, path: Path, result: Path) -> Job:
         return job
     job = replace(job, replays=job.replays + replays)
     if not result.exists():
-        return replace(job, state="not-certified")
+        best = uncertified_path(result)
+        records = read_trace(best).records if best.exists() else ()
+        kept = Subsequence(tuple(each.number for each in records if isinstance(each, Input)))
+        suspected = cause_of(outline_of(read_trace(path)), kept)
+        return replace(job, state="not-certified", suspected=suspected)
     checked = verified(read_trace(result))
     certificate = checked.certificate
     return replace(

@@ -16,6 +16,7 @@ from dataclasses import dataclass
 
 from msgspec import Struct
 
+from winnow.fuzz.drawing import TRAP_KINDS
 from winnow.fuzz.situations import kind_of, switches_of
 from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF, REPLICAS, subject_of, touched_by, undo_of
 from winnow.trace.lines import Line
@@ -54,9 +55,11 @@ class _Done:
 class Steering:
     def __init__(self, chance: random.Random, triggers: Sequence[Trigger]) -> None:
         avoided = (each.inputs for each in triggers if chance.random() >= each.share_let_through)
-        self._ending_in: dict[str, list[tuple[TriggerInput, ...]]] = defaultdict(list)
+        self._completed_by: dict[str, list[tuple[TriggerInput, ...]]] = defaultdict(list)
         for pattern in filter(None, map(_up_to_last_fault, avoided)):
-            self._ending_in[pattern[-1].kind].append(pattern)
+            # A trap that is laid after the last fault of its burst may still catch its message.
+            for kind in {pattern[-1].kind, *(each.kind for each in pattern if _is_trap(each.kind))}:
+                self._completed_by[kind].append(pattern)
         self._done: dict[str, list[_Done]] = defaultdict(list)  # by kind
         self._in_force: dict[Hashable, _Done] = {}  # by the subject of its recovery
         self._count = self._burst = self._tries_left = 0
@@ -68,7 +71,7 @@ class Steering:
         added: list[_Done] = []
         for line in lines:
             added.append(self._add(line))
-            if any(self._matches(each, added[-1]) for each in self._ending_in[added[-1].kind]):
+            if any(self._matches(each, added[-1]) for each in self._completed_by[added[-1].kind]):
                 for done in added:
                     self._done[done.kind].pop()
                 self.left_out += 1
@@ -92,9 +95,16 @@ class Steering:
         self._done[kind].append(done)
         return done
 
-    def _matches(self, pattern: tuple[TriggerInput, ...], last: _Done) -> bool:
+    def _matches(self, pattern: tuple[TriggerInput, ...], newest: _Done) -> bool:
         self._tries_left = _MOST_TRIES
-        return self._matches_back(pattern[:-1], (last,))
+        lasts = [newest]
+        if newest.kind != pattern[-1].kind:
+            lasts = [
+                each
+                for each in self._done[pattern[-1].kind][-_LOOK_BACK:]
+                if each.burst == newest.burst
+            ]
+        return any(self._matches_back(pattern[:-1], (last,)) for last in lasts)
 
     def _matches_back(self, pattern: tuple[TriggerInput, ...], later: tuple[_Done, ...]) -> bool:
         if not pattern:
@@ -108,7 +118,8 @@ class Steering:
 
 
 def _fits(wanted: TriggerInput, done: _Done, later: tuple[_Done, ...]) -> bool:
-    if done.order >= later[0].order:
+    is_trap_in_time = _is_trap(done.kind) and done.burst == later[0].burst and done not in later
+    if done.order >= later[0].order and not is_trap_in_time:
         return False
     if not wanted.ends_burst and done.burst != later[0].burst:
         return False
@@ -121,6 +132,10 @@ def _fits(wanted: TriggerInput, done: _Done, later: tuple[_Done, ...]) -> bool:
     # A count of flaps or moves may build up over a whole run. Loose inputs are soon forgotten.
     is_tied = bool(same) and REPLICAS not in done.touched
     return is_tied or done.is_in_force or later[0].burst - done.burst <= _RECENT_BURSTS
+
+
+def _is_trap(kind: str) -> bool:
+    return kind.split()[0] in TRAP_KINDS
 
 
 def _up_to_last_fault(pattern: tuple[TriggerInput, ...]) -> tuple[TriggerInput, ...]:

@@ -58,9 +58,15 @@ def _only_times(kind: str) -> bool:
     return kind.split()[0] in ("hold", "release")
 
 
+def _is_trap(kind: str) -> bool:
+    """One waits for its message, so it makes no difference where in its burst it is laid."""
+    return kind.split()[0] in ("hold", "drop")
+
+
 def cause_of(outline: Outline, result: Subsequence) -> Cause | None:
     numbers = set(result.inputs)
-    kept = tuple(each for each in outline.inputs if each.number in numbers)
+    inputs = (each for each in outline.inputs if each.number in numbers)
+    kept = tuple(sorted(inputs, key=lambda each: (each.burst, not _is_trap(each.kind))))
     if not 0 < len(kept) <= MOST_DEEDS or not all(each.kind for each in kept):
         return None
     gaps_s = {gap.before: gap.seconds for gap in result.gaps}
@@ -115,12 +121,15 @@ class Matcher:
     def _search(self, cause: Cause) -> list[tuple[float, tuple[OutlinedInput, ...]]]:
         beam: list[tuple[float, tuple[OutlinedInput, ...]]] = [(1.0, ())]
         for deed in reversed(cause.deeds):
-            longer = (
+            longer = [
                 (score * self._fit(deed, each, later), (each, *later))
                 for score, later in beam
                 for each in self._candidates(deed, later)
-            )
+            ]
             beam = heapq.nlargest(_BEAM, longer, key=lambda match: match[0])
+            # The likeliest may have skipped an input that a long cause cannot spare.
+            tightest = heapq.nlargest(_LATEST, longer, key=lambda match: match[1][0].number)
+            beam += [match for match in tightest if match not in beam]
         return beam
 
     def in_its_scenery(self, match: Subsequence) -> Subsequence:
@@ -137,7 +146,14 @@ class Matcher:
             for thing in self._named.intersection(each.touched)
             if thing.startswith("host ")
         }
-        return replace(match, inputs=tuple(sorted({*match.inputs, *last_moves.values()})))
+        kept = {*match.inputs, *last_moves.values()}
+        # A host can move only to a port that another has left. A move touches its new port last.
+        wanted_ports: set[str] = set()
+        for each in sorted(self._by_kind["host-move"], key=lambda each: -each.number):
+            if each.number in kept or wanted_ports.intersection(each.touched[1:-1]):
+                kept.add(each.number)
+                wanted_ports = wanted_ports.difference(each.touched[1:-1]) | {*each.touched[-1:]}
+        return replace(match, inputs=tuple(sorted(kept)))
 
     def without(self, match: Subsequence, number: int) -> Subsequence:
         """All else that is suspect, and the match, less one input and any that could replace it.
@@ -194,7 +210,7 @@ class Matcher:
 
     def _candidates(self, deed: Deed, later: tuple[OutlinedInput, ...]) -> list[OutlinedInput]:
         found = self._by_kind.get(deed.kind, [])
-        earlier = (each for each in found if not later or each.number < later[0].number)
+        earlier = (each for each in found if not later or _may_precede(each, later))
         if not deed.same_thing_as:
             return list(islice(earlier, _BEAM))
         things = [set(later[at].touched) for at in deed.same_thing_as]
@@ -214,8 +230,14 @@ class Matcher:
         return candidate.suspicion * _LIKENESS ** sum(likenesses)
 
 
+def _may_precede(candidate: OutlinedInput, later: tuple[OutlinedInput, ...]) -> bool:
+    if _is_trap(candidate.kind):
+        return candidate.burst <= later[0].burst and candidate not in later
+    return candidate.number < min(each.number for each in later)
+
+
 def _at_its_pace(cause: Cause, match: tuple[OutlinedInput, ...]) -> Subsequence:
     numbers = tuple(each.number for each in match)
     gaps_s = (cause.last_gap_s, *(deed.gap_s for deed in cause.deeds))
     gaps = (Gap(*each) for each in zip((END, *numbers), gaps_s, strict=True) if each[1])
-    return Subsequence(numbers, gaps=tuple(gaps))
+    return Subsequence(tuple(sorted(numbers)), gaps=tuple(sorted(gaps, key=lambda gap: gap.before)))

@@ -43,6 +43,7 @@ class Uncertified(Struct, frozen=True):
     inputs: int
     orderings: int
     rate: Rate
+    kept: tuple[int, ...] = ()  # the numbers of its inputs
 
 
 class Certificate(Struct, frozen=True):

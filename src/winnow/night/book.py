@@ -12,6 +12,7 @@ A farm keeps it in a blob, and `winnow fuzz --keep-going` in a file.
 """
 
 import random
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import Literal, TypeVar
 
@@ -21,7 +22,7 @@ from msgspec import Struct, field
 
 from winnow.fuzz.knowledge import ALL_INPUTS, MOST_KINDS, Knowledge, Pay
 from winnow.fuzz.steering import Trigger, TriggerInput
-from winnow.minimize.causes import Cause, Deed
+from winnow.minimize.causes import Cause
 from winnow.night.shift import MOST_SIDE_BY_SIDE, Briefing, Lesson
 from winnow.trace.errors import BadInputError
 
@@ -37,6 +38,7 @@ _CORE_SHARE = 0.9
 # each, that is 3% of the workers' time.
 _CHECKS_PER_HOUR = 10
 _LEAST_LET_THROUGH = 0.002
+_MANY = 5
 _POINTS_OF_CURVE = 100
 _MOST_UNPACKED_BYTES = 64 * 2**20
 
@@ -148,12 +150,19 @@ class Book(Struct):
         for identity, cause in by_identity.items():
             excess = max(self.times_by_cause.get(identity, 0) - allowed, 0)
             share = max(0.5 ** (1 + excess), _LEAST_LET_THROUGH)
-            triggers.append(Trigger(tuple(map(_trigger_input, cause.deeds)), round(share, 4)))
+            triggers.append(Trigger(_pattern_of(cause), round(share, 4)))
         self.triggers = tuple(triggers)
 
 
-def _trigger_input(deed: Deed) -> TriggerInput:
-    return TriggerInput(deed.kind, deed.same_thing_as, deed.near, deed.ends_burst)
+def _pattern_of(cause: Cause) -> tuple[TriggerInput, ...]:
+    """A bug that takes one kind of input many times is counting, and cares for no burst."""
+    times = Counter(deed.kind for deed in cause.deeds)
+    return tuple(
+        TriggerInput(
+            deed.kind, deed.same_thing_as, deed.near, deed.ends_burst or times[deed.kind] >= _MANY
+        )
+        for deed in cause.deeds
+    )
 
 
 def pack(record: Book | Lesson) -> bytes:

@@ -91,6 +91,7 @@ class Progress(Struct, frozen=True):
     invariant: str | None = None
     found_job: str | None = None
     lesson: str | None = None
+    suspected: Cause | None = None
     duplicate_of: str | None = None
     ranking: Ranking | None = None
 

@@ -54,6 +54,8 @@ class Screening:
     def __init__(self) -> None:
         self._waiting: dict[str, dict[str, Ranking | None]] = defaultdict(dict)  # by group and job
         self._known: dict[str, dict[str, Known]] = defaultdict(dict)  # by group and identity
+        self._suspected: dict[str, dict[str, Known]] = defaultdict(dict)  # the same
+        self._searched: set[str] = set()  # the groups in which a search has ended
         self._groups: dict[str, set[str]] = defaultdict(set)  # by target
 
     def take_job(self, job: Job) -> None:
@@ -61,20 +63,26 @@ class Screening:
             self._waiting[job.group][job.job] = job.ranking
         elif job.job in self._waiting.get(job.group, ()):
             del self._waiting[job.group][job.job]
-        if job.cause is not None:
+        if job.state in ("done", "not-certified"):
+            self._searched.add(job.group)
+        if cause := job.cause or job.suspected:
             self._groups[job.target].add(job.group)
-            self._refresh(job.group, Known(job.cause.identity(), job.cause, job.job))
+            causes = (self._known if job.cause else self._suspected)[job.group]
+            _refresh(causes, Known(cause.identity(), cause, job.job))
         elif job.duplicate_of is not None:
             for known in self.known(job.group):
                 if known.job == job.duplicate_of:
-                    self._refresh(job.group, known)
+                    _refresh(self._known[job.group], known)
 
     def known(self, group: str) -> list[Known]:
         return list(self._known.get(group, {}).values())
 
-    def known_of_target(self, target: str) -> list[Known]:
+    def to_steer_round(self, target: str) -> list[Known]:
+        """Also what was never certified. That settles no failure, but would keep coming."""
         return [
-            each for group in sorted(self._groups.get(target, ())) for each in self.known(group)
+            each
+            for group in sorted(self._groups.get(target, ()))
+            for each in (*self.known(group), *self._suspected[group].values())
         ]
 
     def admit(self, held: Iterable[Job], most_probes: int, most_searches: int) -> dict[str, Lane]:
@@ -96,7 +104,9 @@ class Screening:
                 else:
                     probed.append((_TURNS.index(ranking.line if ranking else "unprobed"), job))
             probed.sort(key=lambda each: each[0])
-            for _, job in probed[: max(most_searches - searches[group], 0)]:
+            # A group's first failures are mostly all of its commonest bug.
+            room = most_searches if group in self._searched else max(most_searches // 4, 1)
+            for _, job in probed[: max(room - searches[group], 0)]:
                 admitted[job] = "ordinary"
         return admitted
 
@@ -108,9 +118,9 @@ class Screening:
             if any(job not in admitted for job in waiting)
         ]
 
-    def _refresh(self, group: str, cause: Known) -> None:
-        known = self._known[group]
-        known.pop(cause.identity, None)
-        known[cause.identity] = cause
-        if len(known) > MOST_CAUSES:
-            del known[next(iter(known))]
+
+def _refresh(causes: dict[str, Known], cause: Known) -> None:
+    causes.pop(cause.identity, None)
+    causes[cause.identity] = cause
+    if len(causes) > MOST_CAUSES:
+        del causes[next(iter(causes))]

@@ -125,7 +125,9 @@ class Certifying:
         for trial in (preferred, *self._bench.evidence.flaky, *self._bench.evidence.leads):
             if trial.logged_hit is not None:
                 size = trial.size.inputs, trial.ordering_count
-                return Uncertified(trial.logged_hit, *size, _rate_of([trial]))
+                return Uncertified(
+                    trial.logged_hit, *size, _rate_of([trial]), trial.subsequence.inputs
+                )
         return None
 
 
