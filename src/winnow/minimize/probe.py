@@ -29,9 +29,10 @@ from winnow.replay.attempt import Subsequence
 
 # Only the causes that fit the trace best are replayed, however many its group has.
 _MOST_CAUSES_TRIED = 4
-# Which match is replayed after the first try of the best, and for which time. The best is seldom
-# wrong, and a bug that misses three times in ten should still be known again.
-_LATER_TURNS = ((0, 2), (1, 1), (0, 3), (2, 1))
+# Which candidate is replayed after the first try of the best match, and for which time. 0 is the
+# best match, 1 the same in its scenery, and 2 the next best. The best is seldom wrong, and a bug
+# that misses three times in ten should still be known again.
+_LATER_TURNS = ((0, 2), (1, 1), (2, 1), (0, 3))
 _MOST_CAUSES_TRIED_AGAIN = 2
 _MOST_TRIES_WITHOUT = 4
 _MOST_INCONCLUSIVE = 3
@@ -70,10 +71,9 @@ class Probe:
                 return self._confirm(found[0], at)
             if hit := next(filter(self._has_hit, found), None):
                 return self._confirm(hit, at)
-        # With its scenery a match is nearly as cheap, and fails wherever it would have by itself.
-        for candidate in staged.values():
-            if self._is_due(candidate, 1):
-                return candidate
+        for found in matches.values():
+            if self._is_due(found[0], 1):
+                return found[0]
         for candidate in self._without_any_of(
             [causes[at] for at in positions] or causes[:_MOST_CAUSES_TRIED]
         ):
@@ -83,7 +83,7 @@ class Probe:
                 return candidate
         for rank, times in _LATER_TURNS:
             for at in positions[:_MOST_CAUSES_TRIED_AGAIN]:
-                found = [staged[at], *matches[at][1:]]
+                found = [matches[at][0], staged[at], *matches[at][1:]]
                 if rank < len(found) and self._is_due(found[rank], times):
                     return found[rank]
         for position, cause in enumerate(causes):
