@@ -3,7 +3,7 @@ BIN := .venv/bin
 # A test may run three controller replicas beside Winnow, so each gets four cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: chaos demo dev dist install lint lock quick test
+.PHONY: chaos demo dev dist install lint lock quick site test
 
 # The command, and only what it needs to run.
 install: .venv/installed
@@ -24,7 +24,7 @@ dev: .venv/dev-installed
 
 # A wheel, and the versions and hashes of all that it needs.
 dist: install
-	rm -rf dist build
+	rm -rf dist build/lib
 	$(BIN)/pip wheel --quiet --no-deps --no-build-isolation --wheel-dir dist .
 	cp requirements.txt dist/
 
@@ -41,6 +41,12 @@ quick: dev
 
 test: lint
 	$(BIN)/pytest --numprocesses $(TEST_JOBS) $(PYTEST_FLAGS)
+
+# The documents as a site, in build/site. It needs no network, and fails on a broken link.
+site: dev
+	rm -rf build/pages && mkdir -p build/pages
+	git ls-files '*.md' LICENSE docs journal targets deploy | xargs cp --parents -t build/pages
+	$(BIN)/mkdocs build --quiet --strict
 
 # The main job from start to finish, on a farm on this machine, in under three minutes.
 demo: install

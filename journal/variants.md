@@ -14,7 +14,7 @@ We read all 110 shapes. Nothing volatile was in them: each bug had one violation
 
 ## The rule
 
-A new shape joins an earlier bug if one does all that the other does, and the harm is the same ([the details](../docs/morning.md#variants)).
+A new shape joins an earlier bug if one does all that the other does, and the harm is the same ([the details](../docs/morning.md)).
 Containment alone was turned down before, because a link that flaps twice contains one that flaps once. What is new is to ask first what was done *to the thing
 that is hurt*, and to let results differ only elsewhere. Where that says little (fewer than three steps, and no stack), only holds may differ: "link down"
 is contained in nearly everything.

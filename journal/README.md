@@ -1,0 +1,85 @@
+# The journal
+
+Why things are as they are. Each entry has a problem and how we knew of it, the options with their numbers, and what failed.
+Its figures are those of its day; [docs/performance.md](../docs/performance.md) has the current ones.
+
+## Replay
+
+- [One causal graph](one-causal-graph.md)
+- [Knowing when a black box has finished](knowing-when-it-is-done.md)
+- [When "no violation" means nothing](runs-with-no-verdict.md)
+- [Following one cause](following-one-cause.md)
+- [What a starved replay may prove](starved-replays.md)
+- [Long turns on one core](long-turns.md)
+- [What one replay costs a one-core worker](cost-of-a-replay.md)
+
+## The search, and its results
+
+- [Dependable first](dependable-first.md)
+- [One simplest form](one-simplest-form.md)
+- [Checking a fix](checking-a-fix.md)
+- [Builds, and what reopens a bug](builds-and-reopening.md)
+- [The page that says why it fails](why-it-fails.md)
+- [The pages of a bug](bug-pages.md)
+
+## Fuzzing and nights
+
+- [A fuzzer that learns](a-fuzzer-that-learns.md)
+- [A rare bug behind 1,000 duplicates](floods.md)
+
+## The testbed
+
+- [A switch that is cheap, and that behaves like a real one](switch-emulation.md)
+- [One process for all switches, or one each](switch-processes.md)
+- [Checking the invariants without following every frame again](incremental-checking.md)
+- [Sitting between processes that all have the same addresses](sitting-between-processes.md)
+- [Faults between processes](faults-between-processes.md)
+- [Saying what a network is asked to do](stating-a-policy.md)
+- [A host that nobody could have heard](late-ports.md)
+- [The trace file: large blocks, and limits that are checked first](trace-file.md)
+- [A trace carries the recipe for its controller, not the software](software-that-travels.md)
+- [Large builds](large-builds.md)
+
+## Controllers to test on
+
+- [A controller that mends everything, and still has bugs](sample-controller.md)
+- [Races that timing alone does not bring back](planted-races.md)
+- [Noise that looks like the cause and is not one](corpus-noise.md)
+- [What a second controller showed](second-controller.md)
+- [What real controllers needed that the sample did not](real-controllers.md)
+
+## Storage
+
+- [Blobs without consensus](blobs-without-consensus.md)
+- [A ledger that waits when it cannot know](a-ledger-that-waits.md)
+
+## The farm
+
+- [Sharing workers among jobs](sharing-workers.md)
+- [How a replay is kept from starting after its verdict](fencing-replays.md)
+- [Not taking a worker at its word](not-trusting-workers.md)
+- [Breaking the farm](breaking-the-farm.md)
+- [The baseline](baseline.md)
+- [Following the bottleneck](following-the-bottleneck.md)
+- [What an attempt costs a coordinator](what-an-attempt-costs.md)
+- [Gaps between a worker's tasks](gaps-between-tasks.md)
+- [Tokens, names and secrets on a running farm](operating.md)
+
+## Designs that have been replaced
+
+Their code is in commit 4488833.
+
+- [Gated replay](gated-replay.md)
+- [Searching with a noisy, dear test](searching-with-a-noisy-test.md)
+- [Making many slots count](wide-rounds.md)
+- [Telling bugs apart](grouping.md)
+- [One bug, many shapes](variants.md)
+- [Aiming the fuzzer](aiming-the-fuzzer.md)
+- [When a store that returns may vote](returning-stores.md)
+- [Reads that are never stale, and workers that cannot delete](reading-the-stores.md)
+- [One flipped bit erased blobs on all five stores](damage-in-the-stores.md)
+- [Writes that were overruled, and NATS's slow way of undoing them](overruled-writes.md)
+- [A power cut in the middle of catching up](unfinished-catch-ups.md)
+- [The stores under load, and under faults](storage-under-load.md)
+- [The stores on separate machines](storage-on-separate-machines.md)
+- [What the check found on the first storage](checking-the-first-storage.md)

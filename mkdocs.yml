@@ -1,0 +1,54 @@
+# `make site` gathers the repository's pages in build/pages, so that their links work as they are.
+site_name: Winnow
+docs_dir: build/pages
+site_dir: build/site
+use_directory_urls: false  # so that it can be read from a disk
+theme:
+  name: readthedocs
+  highlightjs: false  # it would come from the network
+  navigation_depth: 2
+validation:
+  links: { anchors: warn }
+  nav: { omitted_files: warn }
+not_in_nav: |
+  /journal/*
+  /targets/*
+
+nav:
+  - Winnow: README.md
+  - Tutorial: docs/tutorial.md
+  - Guides:
+      - docs/your-controller.md
+      - docs/several-processes.md
+      - docs/policy.md
+      - docs/farm.md
+      - docs/nights.md
+      - docs/morning.md
+      - docs/builds.md
+      - docs/python.md
+      - docs/operations.md
+  - The method:
+      - docs/replay.md
+      - docs/minimization.md
+      - docs/fuzzing.md
+      - docs/testbed.md
+      - docs/blobs.md
+      - docs/guarantees.md
+      - docs/performance.md
+  - Case studies:
+      - docs/case-studies/README.md
+      - docs/case-studies/an-hour-of-faucet.md
+      - docs/case-studies/faucet-reports.md
+  - Reference:
+      - docs/reference.md
+      - docs/invariants.md
+      - docs/faults.md
+      - docs/switch.md
+      - docs/trace-format.md
+  - The project:
+      - docs/architecture.md
+      - CONTRIBUTING.md
+      - docs/corpus.md
+      - The journal: journal/README.md
+      - CHANGELOG.md
+      - SECURITY.md
