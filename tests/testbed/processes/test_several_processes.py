@@ -35,7 +35,11 @@ ready = { log = "ready to serve client requests" }
 [[process]]
 name = "watcher"
 needs = ["etcd"]
-command = ["etcdctl", "--endpoints", "{store_address}", "watch", "--rev=1", "news"]
+# etcd ends a watch once its member has had no leader for a while. Any other end is still a crash.
+command = ["sh", "-c", '''while etcdctl --endpoints {store_address} watch --rev=1 news \\
+                            2> {data_dir}/errors
+                          grep "no leader" {data_dir}/errors
+                          do sleep 0.2; done; exit 1''']
 state = [{ name = "read", pattern = '^(?P<value>v\\d)$' }]
 """
 
