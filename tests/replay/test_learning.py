@@ -4,6 +4,7 @@ import struct
 from collections.abc import Callable
 
 import pytest
+from msgspec.structs import replace
 
 from tests.replay.stage import (
     ACK,
@@ -16,9 +17,19 @@ from tests.replay.stage import (
     openflow,
     recording,
 )
-from winnow.replay.learn.fingerprints import ChatterFilter, Fingerprinter
+from winnow.replay.learn.fingerprints import ChatterFilter, ControllerProfile, Fingerprinter
 from winnow.replay.learn.profile import learn_profile
-from winnow.trace.events import NO_CAUSE, Fate, Header, Input, Message, Record, Summary, Trace
+from winnow.trace.events import (
+    NO_CAUSE,
+    Fate,
+    Header,
+    Input,
+    Message,
+    Record,
+    Route,
+    Summary,
+    Trace,
+)
 from winnow.trace.lines import SETTLE, Line
 from winnow.trace.selecting import selects
 from winnow.trace.target import Fingerprints, Target
@@ -146,3 +157,39 @@ def test_two_restarts_do_not_make_the_handshakes_of_many_switches_periodic() -> 
     header = Header("run", "fuzz", 0.0, Target("made-up", ("true",), replicas=3), TOPOLOGY)
     trace = Trace(header, records, Summary(0, 0, 10.0, 0.0, 0.02))
     assert not learn_profile(trace, Fingerprints()).periodic
+
+
+def test_a_stream_that_cannot_be_read_is_all_chatter() -> None:
+    """Its reads begin anywhere, so a word that happens to be in one is no kind."""
+    trace, rng = _trace(as_binary), random.Random(1)
+    route = Route("peer", "controller", "controller", 0, is_reply=False)
+    records = [
+        replace(each, data=rng.randbytes(40) + b"lease", route=route)
+        if isinstance(each, Message)
+        else each
+        for each in trace.records
+    ]
+    profile = learn_profile(replace(trace, records=records), Fingerprints())
+    forms = {
+        Fingerprinter(profile).form_of(each).name for each in records if isinstance(each, Message)
+    }
+    assert forms == profile.periodic == {"peer"}
+
+
+def test_a_read_that_follows_at_once_on_an_answer_to_work_is_work() -> None:
+    def sent(at_us: int, source: int, dest: int, name: str, cause: int = NO_CAUSE) -> Message:
+        return Message(at_us, source, dest, openflow(name), cause, Fate.DELIVERED)
+
+    records = [
+        sent(0, ~0, 1, "BARRIER_REQUEST"),
+        sent(0, 1, ~0, "BARRIER_REPLY", cause=0),
+        sent(1000, ~0, 1, "MULTIPART_REQUEST"),
+        sent(1000, ~0, 2, "MULTIPART_REQUEST"),
+        sent(90_000, ~0, 1, "MULTIPART_REQUEST"),
+    ]
+    profile = ControllerProfile(probes=frozenset({"MULTIPART_REQUEST desc"}))
+    chatter, fingerprinter = ChatterFilter(records, profile, 0.1), Fingerprinter(profile)
+    verdicts = [
+        chatter.is_chatter(at, fingerprinter.form_of(each)) for at, each in enumerate(records)
+    ]
+    assert verdicts == [False, False, False, True, True]

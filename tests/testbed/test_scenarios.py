@@ -1,15 +1,18 @@
 from pathlib import Path
 from typing import Literal
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, TO_SWITCH_1, all_of, flow_mods, run, toy
+from winnow.testbed.channels.poller import Wire
 from winnow.testbed.options import Options
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Settle, StateChange
 from winnow.trace.output import output_of
 from winnow.trace.target import TargetFile
 
+PORT_STATUS_BYTES = 80
 LINK_UP = LINK_DOWN | {"do": "link-up"}
 
 
@@ -145,3 +148,22 @@ def test_no_input_goes_in_before_the_warm_up_is_over(tmp_path: Path) -> None:
     target = replace(toy(), check=replace(toy().check, warmup_s=1.0))
     trace = run(tmp_path, target, LINK_DOWN)
     assert all_of(trace, Input)[0].time_us - all_of(trace, Connection)[0].time_us >= 1e6
+
+
+def test_master_backup_and_other_are_three_replicas(tmp_path: Path) -> None:
+    names = ("master", "backup", "other")
+    cuts = [{"do": "channel-down", "switch": 1, "replica": name} for name in names]
+    trace = run(tmp_path, toy(replicas=3), *cuts)
+    assert [each.line.replica for each in all_of(trace, Input)] == [0, 1, 2]
+
+
+def test_inputs_that_go_in_together_are_written_to_each_socket_at_once(tmp_path: Path) -> None:
+    flush, sizes = Wire.flush, []
+
+    def counting(wire: Wire) -> None:
+        sizes.append(len(wire._unsent))
+        flush(wire)
+
+    with patch.object(Wire, "flush", counting):
+        run(tmp_path, toy(), LINK_DOWN, LINK_UP, LINK_DOWN)
+    assert sizes.count(3 * PORT_STATUS_BYTES) == 2
