@@ -207,6 +207,15 @@ def test_a_drop_finds_its_message_in_a_shuffled_batch_with_other_cookies() -> No
         assert set(range(8)) - matches == {lost.data[-1]}
 
 
+def test_a_hold_lasts_until_the_crash_that_ended_the_recording() -> None:
+    """The crash came during the settle's wait, so that line is not in the trace."""
+    scenario = [Line("hold", selector=UPDATES), link_down(1), replace(SETTLE, wait_s=0.2)]
+    trace = recording(scenario, two_timers(0.04, 0.005))
+    crashed = replace(trace, records=[each for each in trace.records if each.time_us < 100_000])
+    heard = replayed(plan_of(crashed), two_timers(0.06, 0.005)).heard
+    assert heard == [0, 1, flow_mod(1), UPDATE]
+
+
 def test_a_drop_that_caught_nothing_catches_nothing() -> None:
     trace = recording([Line("drop", selector=TO_SWITCH), link_down(1)], answers())
     assert flow_mod(1) in replayed(plan_of(trace), two_timers(0.002, 0.005)).heard

@@ -18,11 +18,11 @@ dropped or added whatever else a candidate keeps, and be written in a scenario a
 Inputs have their numbers in the original trace, and so do replicas.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct, msgpack
-from msgspec.structs import force_setattr, replace
+from msgspec.structs import force_setattr
 
 from winnow.trace.lines import Selector
 
@@ -51,14 +51,3 @@ class Edge(Struct, frozen=True, array_like=True, cache_hash=True):
 def sorted_edges(edges: Iterable[Edge]) -> tuple[Edge, ...]:
     """In one order and with no repeats, so that the same edges give the same identity."""
     return tuple(sorted(set(edges), key=lambda each: (each.line, msgpack.encode(each))))
-
-
-def renamed_edge(edge: Edge, switches: Mapping[int, int]) -> Edge:
-    """For a renumbered topology, or an input that is now aimed at another switch."""
-
-    def renamed(selector: Selector | None) -> Selector | None:
-        if selector is None or selector.switch is None:
-            return selector
-        return replace(selector, switch=switches.get(selector.switch, selector.switch))
-
-    return replace(edge, first=renamed(edge.first), then=renamed(edge.then))

@@ -18,6 +18,8 @@ from winnow.trace.lines import SETTLE, Line, Selector
 from winnow.trace.selecting import selects
 
 _FLOW_MOD_MATCH_AT = 48
+_CRASH_MARGIN = 1.5
+_CRASH_SLACK_US = 50_000
 
 
 class Mark(Struct, frozen=True, array_like=True):
@@ -44,11 +46,18 @@ def find_bursts(records: Sequence[Record]) -> list[list[Mark]]:
             if type(record) is Settle:
                 bursts.append([])
     if bursts[-1]:
-        last = bursts[-1][-1].record
-        bursts[-1].append(
-            Mark(len(records), Settle(last.time_us, SETTLE, last.time_us, last.master))
-        )
+        bursts[-1].append(Mark(len(records), _lost_settle(bursts[-1], records[-1].time_us)))
     return [burst for burst in bursts if burst]
+
+
+def _lost_settle(marks: list[Mark], end_us: int) -> Settle:
+    """The crash came while a line waited, with the holds in force. They must last until then."""
+    last = marks[-1].record
+    waited_us = 0
+    if any(mark.record.line.do == "hold" for mark in marks):
+        waited_us = round(_CRASH_MARGIN * (end_us - last.time_us)) + _CRASH_SLACK_US
+    began_us = last.time_us + waited_us
+    return Settle(began_us, replace(SETTLE, wait_s=waited_us / 1e6), began_us, last.master)
 
 
 def switches_named_by(line: Line) -> set[int]:
