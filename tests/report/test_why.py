@@ -12,6 +12,7 @@ from tests.report.examples import BARRIER_REQUEST, HOSTILE, result_of, trace_of
 from tests.report.test_page import report
 from winnow.farm.worker.performer import MAX_EXPLANATION_BYTES
 from winnow.report.page.explanation import Explanation, explain
+from winnow.report.page.render import page_of
 from winnow.report.why.wording import Wording
 from winnow.trace.events import NO_CAUSE, Fate, Input, Message, Record, Trace
 from winnow.trace.file import encode_trace, parse_trace
@@ -122,6 +123,13 @@ def test_the_entry_leads_to_the_last_write_that_took_effect_and_to_what_came_bef
         (1, ""),
         (1, "lost"),
     ]
+
+
+def test_two_inputs_at_one_instant_are_not_called_free_of_timing() -> None:
+    pages = [
+        page_of(explain(parse_trace(result_of(run_of(*lines)))), "") for lines in ([UP], [UP, DOWN])
+    ]
+    assert ["timing does not matter" in page for page in pages] == [True, False]
 
 
 def test_ids_and_clocks_are_hidden_and_the_value_that_decides_is_not() -> None:

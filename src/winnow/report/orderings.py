@@ -30,6 +30,22 @@ def orderings_in_words(trace: Trace) -> list[str]:
     return [*(each.words for each in (*planned, *_in_flight(trace))), *_last_timer(trace)]
 
 
+def has_a_burst(trace: Trace) -> bool:
+    """Whether an input follows another with no settle between. That alone may be the race.
+
+    A drop or a hold does nothing by itself, so what follows one does not count.
+    """
+    is_busy = False
+    for record in trace.records:
+        if isinstance(record, Input) and record.line.selector is None:
+            if is_busy:
+                return True
+            is_busy = True
+        elif isinstance(record, Settle):
+            is_busy = False
+    return False
+
+
 def marks_of(trace: Trace) -> list[OrderingMark]:
     """The edges of a replay, and what the holds of any run did."""
     return [*_planned(trace), *_in_flight(trace), *_aimed(trace)]

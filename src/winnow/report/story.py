@@ -5,7 +5,7 @@ import shlex
 from msgspec.structs import replace
 
 from winnow.minimize.entries import Certificate
-from winnow.report.orderings import orderings_in_words
+from winnow.report.orderings import has_a_burst, orderings_in_words
 from winnow.trace.events import Input, Settle, Trace
 from winnow.trace.words import describe_evidence, describe_line, describe_speed, describe_violation
 
@@ -21,7 +21,7 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
         f"Inputs ({certificate.inputs} of {original.inputs:,}, on {switches:,} switches):",
         *(_input_lines(result) or ["  none: it happens at start-up"]),
         "",
-        "Order and timing:" if orderings else "Order and timing do not matter.",
+        "Order and timing:" if orderings else _without_orderings(result),
         *(f"  - {ordering}" for ordering in orderings),
         "",
         "Violation:",
@@ -48,6 +48,12 @@ def rate_in_words(certificate: Certificate) -> list[str]:
         measured,
         "No order of events made it dependable, so it seems to be random inside the controller.",
     ]
+
+
+def _without_orderings(result: Trace) -> str:
+    if has_a_burst(result):
+        return "No ordering is needed. Inputs with no settle between them go in at one instant."
+    return "Order and timing do not matter."
 
 
 def _input_lines(result: Trace) -> list[str]:

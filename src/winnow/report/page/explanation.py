@@ -16,7 +16,7 @@ from winnow.minimize.certificate import Verified, read_certificate, verified
 from winnow.minimize.entries import NumberedAttempt
 from winnow.replay.attempt import Attempt
 from winnow.report.listing import Filter, nodes_of, rows_of
-from winnow.report.orderings import orderings_in_words
+from winnow.report.orderings import has_a_burst, orderings_in_words
 from winnow.report.page.sketch import Sketch, sketch_of, switches_of
 from winnow.report.page.timeline import Timeline, timeline_of
 from winnow.report.shape import shape_of
@@ -84,6 +84,7 @@ class Explanation(Struct, frozen=True):
     violation: Violation | None
     steps: list[Step]  # the last ones, if there are too many
     orderings: list[str]
+    has_a_burst: bool
     timeline: Timeline
     sketch: Sketch | None  # None if the target brings its own switches
     log_tails: list[str]
@@ -159,6 +160,7 @@ def _explanation_of(
         unjudged=summary.unjudged,
         steps=_steps_from(trace, start),
         orderings=orderings,
+        has_a_burst=has_a_burst(trace),
         timeline=timeline_of(run, suspects, steps, switches, blame),
         sketch=sketch_of(trace, list(inputs.values()), len(inputs) - len(shown))
         if trace.header.topology.switches
