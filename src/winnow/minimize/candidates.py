@@ -1,6 +1,6 @@
 """Makes candidates out of one another, so that each has just one spelling."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from functools import lru_cache
 
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from winnow.minimize.evidence.trials import Size
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Subsequence
 from winnow.replay.graph import END
-from winnow.trace.kinds import FAILURE_OF, KINDS
+from winnow.trace.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of
 from winnow.trace.lines import Action, Line
 
 # The simplest first. Each of these does less than the next of its sort, or is easier to picture.
@@ -50,12 +50,26 @@ class Candidates:
         )
         switches = len(candidate.switches or self._topology.switches)
         gaps_s = sum(gap.seconds for gap in candidate.gaps)
-        return Size(len(candidate.inputs), complexity, switches, gaps_s, len(candidate.added))
+        added = len(candidate.added)
+        is_ordered = candidate.orderings != () or added > 0
+        return Size(len(candidate.inputs), complexity, switches, gaps_s, is_ordered, added)
 
     def lines_of(self, candidate: Subsequence) -> dict[int, Line]:
         """Its inputs by number, with every move still aimed where it was recorded."""
         rewritten = {n: line for n, line in candidate.rewrites if n not in self._moves}
         return {n: rewritten.get(n) or self.inputs[n].line for n in candidate.inputs}
+
+    def idle_in(self, candidate: Subsequence) -> list[int]:
+        """Inputs that do nothing there: they mend what is sound, or fail what has failed."""
+        in_force: set[Hashable] = set()
+        idle = []
+        for number, line in self.lines_of(candidate).items():
+            if line.selector is None and (line.do in FAILURE_OF or line.do in RECOVERY_OF):
+                if (subject_of(line) in in_force) == (line.do in RECOVERY_OF):
+                    idle.append(number)
+                else:
+                    in_force ^= {subject_of(line)}
+        return idle
 
     def tidied(self, candidate: Subsequence) -> Subsequence:
         """Without what bore on inputs that are gone, and with each move sent to a free port."""
@@ -69,8 +83,6 @@ class Candidates:
         added = tuple(edge for edge in candidate.added if edge.line == END or edge.line in kept)
         return replace(
             candidate,
-            # If the added orderings stood for the recorded ones, those are back once they are gone.
-            orderings=candidate.orderings if added else None,
             added=added,
             gaps=tuple(gap for gap in candidate.gaps if gap.before == END or gap.before in kept),
             rewrites=tuple(sorted(rewrites.items())),

@@ -19,20 +19,21 @@ Whenever a small lead proves shaky, making it dependable comes before all of the
 """
 
 import math
+from collections.abc import Iterator
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.minimize.entries import Ended, Entry, Finished, Sealed, Started
+from winnow.minimize.entries import BATCH_SIZE, Ended, Entry, Finished, Sealed, Started
 from winnow.minimize.evidence.agenda import Agenda, Ask
 from winnow.minimize.evidence.leads import Lead, choose_lead
-from winnow.minimize.evidence.rates import DEPENDABLE
+from winnow.minimize.evidence.rates import DEPENDABLE, proven_rate
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.ledger import Ledger, Standing
 from winnow.minimize.outline import Outline
 from winnow.minimize.passes.certifying import REPLAYS_TO_CERTIFY, Certifying
 from winnow.minimize.passes.inputs import InputPass
-from winnow.minimize.passes.orderings import OrderingPass
+from winnow.minimize.passes.orderings import OrderingPass, ask_for_no_orderings
 from winnow.minimize.passes.rewriting import ask_for_simpler_faults
 from winnow.minimize.passes.steadying import Steadying
 from winnow.minimize.passes.switches import ask_for_far_fewer_switches, ask_for_fewer_switches
@@ -42,6 +43,10 @@ from winnow.trace.words import describe_doubt
 _REPLAYS_KEPT_FOR_THE_END = REPLAYS_TO_CERTIFY + 2
 # Weighing rates is dear, so after so many replays the search keeps the inputs that it has.
 _MOST_REPLAYS_IF_STRICT = 600
+_REPLAYS_TO_LOSE_HOPE = 300
+_SPARE_TIME = 1.3
+_SELDOM = "it comes back too seldom for more to be cut"
+_MEASURING, _CERTIFYING = "measuring its rate", "certifying"
 _INCONCLUSIVE_TO_GIVE_UP = 40
 _MISSES_FOR_A_VERDICT = 2
 
@@ -78,7 +83,7 @@ class Search:
         self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
         self._spent_at_last_batch_s = 0.0
         self._reason_to_wrap_up: str | None = None
-        self._is_out_of_time = False
+        self._left_s, self._slots = math.inf, 1
         self._progress = Progress("looking for a first hit", len(outline.inputs), None)
 
     def record(self, entry: Entry) -> None:
@@ -94,20 +99,38 @@ class Search:
         elif isinstance(entry, Sealed):
             self._unsealed.pop(entry.subsequence, None)
 
-    def wrap_up(self, reason: str, *, at_once: bool = False) -> None:
-        """From now on, plans try nothing new: they certify the best lead, and finish."""
-        if not self._is_out_of_time:
-            self._reason_to_wrap_up, self._is_out_of_time = reason, at_once
+    def wrap_up(self, reason: str, left_s: float = math.inf, slots: int = 1) -> None:
+        """From now on, plans certify the best lead that they can in so long, and finish.
+
+        If the time is too short for any, they go on shrinking, since a smaller lead is quicker.
+        """
+        if self._left_s > 0:
+            self._reason_to_wrap_up, self._left_s, self._slots = reason, left_s, slots
 
     def time_to_wrap_up_s(self, slots: int) -> float:
         """About how long that would take."""
-        lead = choose_lead(self._evidence)
-        if lead is None:
-            return 0.0
-        measuring = max(0, DEPENDABLE.tries_to_trust(lead.trial) - lead.trial.tries)
-        # The batch cannot start before the rate is known. One round is spare.
-        rounds = math.ceil(min(measuring, 8) / slots) + math.ceil(5 / slots) + 1
-        return rounds * self._bench.cost_s(lead.trial)
+        trial = next(self._hopeful_leads(), None)
+        # Some is spare, since the lead may miss once.
+        return 0.0 if trial is None else _SPARE_TIME * self._time_to_certify_s(trial, slots)
+
+    def _time_to_certify_s(self, trial: Trial, slots: int) -> float:
+        """The batch cannot start before the rate is known."""
+        standing = self.ledger.standings[trial.subsequence]
+        measuring = 0 if trial.has_batch else DEPENDABLE.tries_to_trust(trial) - trial.tries
+        rounds = math.ceil(measuring / slots) + math.ceil(
+            (BATCH_SIZE - len(standing.batch)) / slots
+        )
+        return rounds * self._bench.cost_s(trial)
+
+    def _hopeful_leads(self) -> Iterator[Trial]:
+        """Those that may yet be certified as they stand, from the smallest up."""
+        for lead in self._evidence.leads:
+            if not DEPENDABLE.rules_out(lead):
+                narrowed = OrderingPass(self._bench, lead).best
+                is_begun = narrowed.has_batch or DEPENDABLE.trusts(narrowed)
+                for each in (narrowed, lead) if is_begun else (lead,):
+                    if not DEPENDABLE.rules_out(each) and self._certifying.improves(each):
+                        yield each
 
     @property
     def is_wrapping_up(self) -> bool:
@@ -136,7 +159,7 @@ class Search:
         else:
             entries = self._report_along_the_way(lead, agenda) or self._improve(lead, agenda)
         is_spent = not ledger.running and ledger.replays >= self._limits.replays
-        if not entries and (is_spent or self._is_out_of_time):
+        if not entries and (is_spent or self._left_s <= 0):
             entries = self._finish(reason or "", lead.trial if lead else None)
         if entries:
             return Plan(entries=entries)
@@ -163,7 +186,11 @@ class Search:
         inputs = InputPass(bench, trial, lead.floor if lead.is_strict else None)
         has_given_up = lead.is_strict and self.ledger.replays >= _MOST_REPLAYS_IF_STRICT
 
+        if self.ledger.replays >= _REPLAYS_TO_LOSE_HOPE and steadying.has_only_failed:
+            return self._conclude(max(self._evidence.leads, key=proven_rate), [], agenda, _SELDOM)
+
         is_open = ask_for_far_fewer_switches(bench, trial, agenda)
+        is_open |= ask_for_no_orderings(bench, trial, agenda)
         is_first = steadying.is_first_trouble
         if steadying.ask_for_proof(agenda) or (is_first and steadying.ask_for_remedies(agenda)):
             return self._busy("making it dependable", trial)
@@ -182,13 +209,13 @@ class Search:
         # The checks seldom find anything, so the rest need not wait for them, up to the batch.
         orderings = OrderingPass(bench, trial)
         best = orderings.best
-        if not self._certifying.has_batch(best):
+        if not best.has_batch:
             if orderings.ask(agenda):
                 return self._busy("shrinking the orderings", best)
             is_measured = best is trial and DEPENDABLE.rules_out(trial)
             standard = DEPENDABLE if best is trial else orderings.standard
             if not is_measured and agenda.want(best, standard.tries_to_trust(best)):
-                return self._busy("measuring its rate", best)
+                return self._busy(_MEASURING, best)
             if is_checking:
                 return self._busy("checking each input", best)
         near = [*orderings.each_less_one()[:2], *self._less_first_input(best)]
@@ -197,7 +224,7 @@ class Search:
 
     def _conclude(self, best: Trial, near: list[Trial], agenda: Agenda, why: str) -> list[Entry]:
         certifying = self._certifying
-        self._busy("certifying", best)
+        self._busy(_CERTIFYING, best)
         if certifying.improves(best):
             is_open = certifying.ask_for_batch(best, agenda)
             if is_open or best.verdict == "certified":
@@ -215,17 +242,17 @@ class Search:
 
     def _make_do(self, lead: Lead, agenda: Agenda, reason: str) -> list[Entry]:
         """Certifies the smallest lead that is dependable as it stands."""
-        hopeful = (each for each in self._evidence.leads if not DEPENDABLE.rules_out(each))
-        for trial in hopeful:
-            narrowed = OrderingPass(self._bench, trial).best
-            for each in (narrowed, trial):
-                if not self._certifying.has_batch(each):
-                    if DEPENDABLE.rules_out(each) or not self._certifying.improves(each):
-                        continue
-                    if agenda.want(each, DEPENDABLE.tries_to_trust(each)):
-                        self._certifying.ask_for_a_log(each, agenda)
-                        return self._busy("measuring its rate", each)
-                return self._conclude(each, [], agenda, reason)
+        for trial in self._hopeful_leads():
+            # A replay that is running has been counted in full.
+            needed_s = self._time_to_certify_s(trial, self._slots) - self._bench.cost_s(trial)
+            if needed_s > self._left_s:
+                continue
+            if not trial.has_batch and agenda.want(trial, DEPENDABLE.tries_to_trust(trial)):
+                return self._busy(_MEASURING, trial)
+            return self._conclude(trial, [], agenda, reason)
+        if self.ledger.best is None and self._left_s < math.inf:
+            self._certifying.ask_for_a_log(lead.trial, agenda)
+            return self._improve(lead, agenda)
         if self.ledger.best is None and self._certifying.ask_for_a_log(lead.trial, agenda):
             return []
         return self._finish(reason, lead.trial)
@@ -237,7 +264,7 @@ class Search:
             return []
         if report := certifying.report(trial):
             return [report]
-        if certifying.has_batch(trial) or not agenda.want(trial, DEPENDABLE.tries_to_trust(trial)):
+        if trial.has_batch or not agenda.want(trial, DEPENDABLE.tries_to_trust(trial)):
             certifying.ask_for_batch(trial, agenda)
         return []
 
@@ -250,16 +277,17 @@ class Search:
     def _overtaken(self, lead: Trial) -> list[int]:
         """Never by what a batch has shown so far, which would be a way to cheat it."""
         most_s = self._bench.most_worthwhile_s(lead)
+        is_ending = self.is_wrapping_up and self._progress.doing in (_MEASURING, _CERTIFYING)
         overtaken = []
         for number, trial in self._evidence.running.items():
             # One that was stopped and then asked for again is wanted, whatever it costs.
             if trial is lead or trial.lost:
                 continue
             is_dear = self._bench.timeline.cost_s(trial.subsequence) > most_s
-            if self._certifying.has_batch(trial):
+            if trial.has_batch:
                 is_over = is_dear and not self._certifying.improves(trial)
             else:
-                is_over = is_dear or (self.is_wrapping_up and not trial.hits)
+                is_over = is_dear or (is_ending and not trial.hits)
             if is_over:
                 overtaken.append(number)
         return overtaken

@@ -37,6 +37,7 @@ class Timeline:
         starts_s = list(began_s.values())
         self._settled_s = dict(zip(began_s, [*starts_s[1:], self.end_s], strict=False))
         self.empty_cost_s = outline.startup_s + outline.grace_s / 2 + 0.25
+        self.empty_hit_s = outline.grace_s + min(outline.startup_s, outline.grace_s / 2) + 0.25
         # Inputs that are far apart each take a burst's time.
         self._timed_inputs = _INPUTS_IN_THE_FIRST_ESTIMATE
         self._timed_s = self._timed_inputs * self.end_s / max(1, len(began_s)) / 2
@@ -136,6 +137,14 @@ def longest_gap_s(subsequence: Subsequence) -> float:
 def with_gaps_capped(subsequence: Subsequence, cap_s: float) -> Subsequence:
     gaps = (Gap(gap.before, min(gap.seconds, cap_s)) for gap in subsequence.gaps)
     return replace(subsequence, gaps=tuple(gap for gap in gaps if gap.seconds))
+
+
+def with_gaps_halved(subsequence: Subsequence) -> Subsequence:
+    """But for the one at the end, which cannot be too long."""
+    gaps = (
+        gap if gap.before == END else Gap(gap.before, gap.seconds / 2) for gap in subsequence.gaps
+    )
+    return replace(subsequence, gaps=tuple(gaps))
 
 
 def _position(gap: Gap) -> int:

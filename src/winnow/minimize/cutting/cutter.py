@@ -29,6 +29,7 @@ _UNMASKED_SHARE = 0.8
 _SAFE_AT = 0.7
 _MOST_AT_ONCE = 4  # of the same cut
 _MOST_REFUSALS = 30
+_MISSES_TO_NARROW = 2
 # A part that has this much blame to itself explains every other miss without it.
 _EXPLAINS_AT = 4.0
 
@@ -46,7 +47,7 @@ class Cutter:
     ) -> None:
         """Each trial comes with the members that it kept. A replay of no members costs 1."""
         self._parts = parts
-        self._standard = standard
+        self.standard = standard
         self._member_cost = member_cost
         self.trial_of = trial_of
         self._belief, self._to_suppose = self._weigh(trials)
@@ -68,24 +69,30 @@ class Cutter:
         """Its next cut, once `worth` has shown that there is one."""
         assert self._next is not None
         (cut, kept), self._next = self._next, None
-        self._to_suppose = [(cut.left_out, 1)]
-        return self.trial_of(kept)
+        left_out, trial = cut.left_out, self.trial_of(kept)
+        # A belief keeps one chance for each part, so it cannot hold "one of these, but who knows
+        # which". It may then ask for the same wide cut for ever.
+        while len(left_out) > 1 and trial.misses >= _MISSES_TO_NARROW and not trial.hits:
+            left_out = left_out[: len(left_out) // 2]
+            trial = self.trial_of(self._parts.without(left_out))
+        self._to_suppose = [(left_out, 1)]
+        return trial
 
-    def ask_to_trust_widest(self, agenda: Agenda) -> bool:
+    def ask_to_trust_widest(self, agenda: Agenda, pinned_at: float = _PINNED_AT) -> bool:
         """Where one hit proves little, many cuts together may clear parts that none did alone."""
-        cut = self._belief.widest_cut(_PINNED_AT) if self._standard.strict else None
+        cut = self._belief.widest_cut(pinned_at) if self.standard.strict else None
         if cut is None or cut.chance < _SAFE_AT:
             return False
         trial = self.trial_of(self._parts.without(cut.left_out))
-        if self._standard.rules_out(trial):
+        if self.standard.rules_out(trial):
             return False
-        return agenda.want(trial, self._standard.tries_to_trust(trial))
+        return agenda.want(trial, self.standard.tries_to_trust(trial))
 
     def _choose(self) -> tuple[Cut, Bits] | None:
         if self.is_done:
             return None
         for left_out, misses in self._to_suppose:
-            self._belief.suppose(left_out, self._standard.blame(0, misses))
+            self._belief.suppose(left_out, self.standard.blame(0, misses))
         self._to_suppose = []
         members_each = len(self._parts.members) / len(self._parts)
         cut = self._belief.best_cut(_PINNED_AT, self._member_cost * members_each)
@@ -96,14 +103,14 @@ class Cutter:
     ) -> tuple[Belief, list[tuple[Indices, int]]]:
         """The belief, and what the running attempts leave out."""
         parts, members = self._parts, self._parts.members.mask
-        masked = Standard(self._standard.rate * _UNMASKED_SHARE, self._standard.strict)
+        masked = Standard(self.standard.rate * _UNMASKED_SHARE, self.standard.strict)
         # By the mask of the members that were lacking.
         blames: dict[int, float] = {}
         running: dict[int, int] = {}
         for kept, trial in trials:
             shared = members & kept.mask
             if lacking := members ^ shared:
-                standard = self._standard if shared == kept.mask else masked
+                standard = self.standard if shared == kept.mask else masked
                 blames[lacking] = blames.get(lacking, 0) + standard.blame(trial.hits, trial.misses)
                 if trial.running:
                     running[lacking] = running.get(lacking, 0) + trial.running
@@ -145,7 +152,11 @@ def ask_for_cuts(cutters: Sequence[Cutter], agenda: Agenda, most: int | None = N
             break
         trial = cutter.take()
         before = agenda.pending(trial)
-        is_open |= agenda.want(trial, trial.tries + min(before + 1, _MOST_AT_ONCE), agenda.is_wide)
+        # The belief may not have been told of its misses: it had lost a gap with its input, say.
+        tries = (
+            0 if cutter.standard.rules_out(trial) else trial.tries + min(before + 1, _MOST_AT_ONCE)
+        )
+        is_open |= agenda.want(trial, tries, agenda.is_wide)
         added = agenda.pending(trial) - before
         asked += added
         refused += not added

@@ -24,7 +24,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.kinds import FAILURE_OF
 
 _OPENING_SIZES = (3, 6, 10, 16, 26)
-_MOST_ON_ONE_OBJECT = 64
+_MOST_ON_ONE_OBJECT = 24
 # So many parts of any lead are expected to be needed for no reason that a guess can see.
 _UNFORESEEN_INPUTS, _UNFORESEEN_OBJECTS, _UNFORESEEN_KINDS = 0.7, 1.0, 1.5
 _MOST_PRIOR = 0.6

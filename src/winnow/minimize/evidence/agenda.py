@@ -51,8 +51,8 @@ class Agenda:
         """Asks for a trial to have had so many tries in all. True if that is yet to come."""
         lacking = 0 if trial.is_spent else min(tries, MOST_TRIES) - trial.tries
         if lacking > 0:
-            # If a lead that has missed is never certified, a hit's log is all that there is.
-            keep_log = bool(trial.hits and trial.misses) and trial.logged_hit is None
+            # If a lead is never certified, a hit's log is all that there is to show.
+            keep_log = trial.hits > 0 and trial.logged_hit is None
             self._add(trial, lacking - self.pending(trial), False, speculative, keep_log)
         return lacking > 0
 

@@ -23,8 +23,10 @@ from winnow.minimize.evidence.rates import (
 )
 from winnow.minimize.evidence.trials import Evidence, Trial
 
-# A candidate that comes back less often than this could not be certified anyway.
-_LOWEST_FLOOR = 0.3
+# Enough to tell a shaky lead's rate roughly, and to compare its hits with its misses.
+TRIES_TO_MEASURE = 12
+# Every batch is one more go at passing by luck. A candidate at 30% passes one time in six.
+_LOWEST_FLOOR, _LEAST_RATE_FOR_ANOTHER_BATCH = 0.3, 0.5
 
 
 @dataclass(frozen=True)
@@ -61,12 +63,17 @@ def choose_lead(evidence: Evidence) -> Lead | None:
 
 
 def may_have_batch(trial: Trial, evidence: Evidence) -> bool:
-    """A failed batch also counts against the same inputs under another name.
+    """Not if it seldom hits, nor if the same inputs have failed one under another name.
 
     Otherwise a candidate could be given another go at passing by luck, with other switches, a
     rewritten input, or an ordering that never makes anything wait.
     """
-    return trial.verdict == "certified" or not any(
+    if trial.verdict == "certified":
+        return True
+    least = _LEAST_RATE_FOR_ANOTHER_BATCH if evidence.flaky else _LOWEST_FLOOR
+    if trial.tries >= TRIES_TO_MEASURE and measured_rate([trial]) < least:
+        return False
+    return not any(
         failed.inputs == trial.inputs
         and trial.size.gaps_s <= failed.size.gaps_s
         and (failed.orderings is None or trial.binding <= failed.orderings)

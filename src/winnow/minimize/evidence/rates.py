@@ -54,10 +54,10 @@ class Standard(Struct, frozen=True):
 
     def tries_to_trust(self, trial: Trial) -> int:
         """How many tries it will have had when it is trusted, if the rest all hit."""
-        return self._tries_for_credit(trial, _DECIDED)
+        return self.tries_for_credit(trial, _DECIDED)
 
     def tries_to_build_on(self, trial: Trial) -> int:
-        return self._tries_for_credit(trial, _PROMISING)
+        return self.tries_for_credit(trial, _PROMISING)
 
     def tries_to_rule_out(self, trial: Trial) -> int:
         """How many tries it will have had when it is ruled out, if the rest all miss."""
@@ -68,7 +68,7 @@ class Standard(Struct, frozen=True):
     def _ruled_out_at(self) -> float:
         return _DECIDED if self.strict else _SURELY_NEEDED
 
-    def _tries_for_credit(self, trial: Trial, credit: float) -> int:
+    def tries_for_credit(self, trial: Trial, credit: float) -> int:
         lacking = credit + self.blame(trial.hits, trial.misses)
         return trial.tries + max(0, math.ceil(lacking / -self.blame(1, 0)))
 
@@ -101,6 +101,10 @@ def measured_rate(trials: Iterable[Trial], least: float = 0.0, most: float = 1.0
 def is_beyond_luck(trial: Trial) -> bool:
     """Whether it is so plainly dependable that smaller leads must be so too."""
     return -DEPENDABLE.blame(trial.hits, trial.misses) >= _BEYOND_LUCK
+
+
+def tries_to_be_beyond_luck(trial: Trial) -> int:
+    return DEPENDABLE.tries_for_credit(trial, _BEYOND_LUCK)
 
 
 def proven_rate(trial: Trial) -> float:

@@ -20,12 +20,13 @@ _MOST_UNTRIED = 64
 
 
 class Size(NamedTuple):
-    """The one definition of "smaller". Orderings are shrunk last, for the smallest lead alone."""
+    """The one definition of "smaller". Single orderings go last, for the smallest lead alone."""
 
     inputs: int
     complexity: int  # of its faults, against that of the recorded ones
     switches: int
     gaps_s: float
+    is_ordered: bool  # False if it has no orderings at all, and so is the quickest to replay
     added: int
 
 
@@ -42,6 +43,7 @@ class Trial:
     inconclusive: int = 0
     running: int = 0
     lost: int = 0
+    has_batch: bool = False  # begun or ended
     verdict: Verdict | None = None
     last_reason: str = ""  # for its latest miss
     spent_s: float = 0.0
@@ -77,7 +79,7 @@ class Trial:
 
 class Evidence:
     def __init__(self, size_of: Callable[[Subsequence], Size]) -> None:
-        self.input_trials: list[Trial] = []  # those that keep all their orderings
+        self.input_trials: list[Trial] = []  # those that keep all recorded orderings, or none
         self.narrowed_trials: list[Trial] = []  # those that keep some
         self.leads: list[Trial] = []  # the input trials that have hit, from the smallest up
         self.flaky: list[Trial] = []  # those that failed their batch
@@ -108,6 +110,7 @@ class Evidence:
             case Started(number, subsequence):
                 trial = self._trials.get(subsequence) or self._add(subsequence)
                 trial.running += 1
+                trial.has_batch |= entry.in_batch
                 self.running[number] = trial
                 if entry.keep_log:
                     self._logged.add(number)
@@ -174,5 +177,4 @@ class Evidence:
 
 
 def _is_narrowed(subsequence: Subsequence) -> bool:
-    """One that has orderings added may have none of the recording's, and is an input trial."""
-    return subsequence.orderings is not None and not subsequence.added
+    return bool(subsequence.orderings)

@@ -67,8 +67,9 @@ class Driver:
     def _mind_the_time(self, budget_s: float, spent_s: float, slots: int) -> None:
         """The certificate has to fit into the budget too."""
         left_s = budget_s - spent_s - _TIME_TO_STOP_S
-        if left_s <= min(self._search.time_to_wrap_up_s(slots), 0.75 * budget_s):
-            self._search.wrap_up("its time ran out", at_once=left_s <= 0)
+        needed_s = min(self._search.time_to_wrap_up_s(slots), budget_s / 2)
+        if left_s <= needed_s or self._search.is_wrapping_up:
+            self._search.wrap_up("its time ran out", left_s, slots)
 
     def _hand_over(self) -> None:
         """The best trace of a search that certified nothing. It never takes the result's name."""
@@ -119,7 +120,7 @@ class Driver:
             self._crowding.learn(answer.was_starved, len(self._ledger.running))
             if self._crowding.is_hopeless:
                 # A farm would wait. A command must end, and can be run again.
-                self._search.wrap_up("this machine is too busy to judge a replay", at_once=True)
+                self._search.wrap_up("this machine is too busy to judge a replay", left_s=0)
             attempt = for_a_batch(answer) if started.in_batch else answer
             log = self._folder.log_path(number)
             if self._ledger.is_new_finding(attempt):

@@ -6,22 +6,25 @@ that nothing would make it so.
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from winnow.minimize.entries import BATCH_SIZE, Certificate, Original, Rate, Reported, Uncertified
 from winnow.minimize.evidence.agenda import Agenda
 from winnow.minimize.evidence.leads import may_have_batch
-from winnow.minimize.evidence.rates import DEPENDABLE, is_beyond_luck, measured_rate
+from winnow.minimize.evidence.rates import DEPENDABLE, is_beyond_luck
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.ledger import Ledger
 from winnow.minimize.passes.workbench import Workbench
 
-# Every further batch is one more go at passing by luck. One at 30% passes one time in six.
-_LEAST_RATE_FOR_A_BATCH, _LEAST_RATE_FOR_ANOTHER = 0.3, 0.5
 _MOST_FAILED_BATCHES = 4
 _MOST_REPLACED = 15
 # What a lead costs from its first hit to its certificate, if it never misses.
 REPLAYS_TO_CERTIFY = 8 + BATCH_SIZE
 # Results along the way may take about one part in so many of the work.
 _WORK_FOR_EACH_INTERIM = 6
+_ORDERINGS_TO_SPARE = 8
+# With a lead this small, a result along the way would come hardly sooner than the last.
+_NEAR_THE_END = 10
 _MOST_PASSING_RUNS = 3
 _TRIES_FOR_A_LOG = 8
 
@@ -39,21 +42,14 @@ class Certifying:
         is_smaller = trial.subsequence != best.subsequence
         return is_smaller and self._ledger.may_report(trial.size.inputs, trial.ordering_count)
 
-    def has_batch(self, trial: Trial) -> bool:
-        standing = self._ledger.standings.get(trial.subsequence)
-        return standing is not None and standing.batch_places < BATCH_SIZE
-
     def ask_for_batch(self, trial: Trial, agenda: Agenda) -> bool:
         """False if it has its verdict, or can get none."""
         standing, evidence = self._ledger.standings[trial.subsequence], self._bench.evidence
         if trial.verdict is not None:
             return False
-        if not self.has_batch(trial):
-            least = _LEAST_RATE_FOR_ANOTHER if evidence.flaky else _LEAST_RATE_FOR_A_BATCH
-            if len(evidence.flaky) >= _MOST_FAILED_BATCHES or measured_rate([trial]) < least:
-                return False
-            if not may_have_batch(trial, evidence):
-                return False
+        has_turn = len(evidence.flaky) < _MOST_FAILED_BATCHES and may_have_batch(trial, evidence)
+        if not (trial.has_batch or has_turn):
+            return False
         if sum(not each.attempt.was_starved for each in standing.replaced) >= _MOST_REPLACED:
             return False
         agenda.want_batch(trial, standing.batch_places)
@@ -98,24 +94,28 @@ class Certifying:
     def interim(self, lead: Trial, spent_s: float) -> Trial | None:
         """A lead to certify along the way, if the search has spent so long since its last batch.
 
-        It is well above the lead in inputs, and so leaves room for whatever that may yet need.
+        It has inputs and orderings to spare, and so leaves room for what the lead may yet need.
         """
         least = min(2 * lead.size.inputs + 2, FEW_INPUTS)
         best = self._ledger.best
-        leads = [
-            each
-            for each in self._bench.evidence.leads
-            if each.size.inputs >= least and not DEPENDABLE.rules_out(each) and self.improves(each)
-        ]
-        if begun := next(filter(self.has_batch, leads), None):
+        large = [each for each in self._bench.evidence.leads if each.size.inputs >= least]
+        large = [each for each in large if not DEPENDABLE.rules_out(each) and self.improves(each)]
+        if begun := next((each for each in large if each.has_batch), None):
             return begun
-        leads = [each for each in leads if best is None or 3 * each.size.inputs <= best.inputs]
+        large = [each for each in large if best is None or 3 * each.size.inputs <= best.inputs]
+        if not large or lead.size.inputs <= _NEAR_THE_END:
+            return None
         # Leads come fast, so stay with one that has been started on.
-        chosen = next((each for each in leads if each.tries + each.running > 3), None)
-        for each in [chosen] if chosen else leads[:1]:
-            cost_s = REPLAYS_TO_CERTIFY * self._bench.cost_s(each)
-            return each if spent_s >= _WORK_FOR_EACH_INTERIM * cost_s else None
-        return None
+        begun = next((each for each in large if each.tries + each.running > 3), None)
+        trial = self._with_orderings(begun or large[0])
+        is_due = spent_s >= _WORK_FOR_EACH_INTERIM * REPLAYS_TO_CERTIFY * self._bench.cost_s(trial)
+        has_room = trial.ordering_count >= _ORDERINGS_TO_SPARE or not trial.hits
+        return trial if is_due and has_room and not DEPENDABLE.rules_out(trial) else None
+
+    def _with_orderings(self, lead: Trial) -> Trial:
+        if lead.size.is_ordered:
+            return lead
+        return self._bench.trial(replace(lead.subsequence, orderings=None), lead.inputs)
 
     def ask_for_a_log(self, trial: Trial, agenda: Agenda) -> bool:
         """Of a hit, to hand over in place of a result."""

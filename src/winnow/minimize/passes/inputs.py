@@ -14,7 +14,7 @@ import math
 from msgspec.structs import replace
 
 from winnow.minimize.clues.network import Network
-from winnow.minimize.clues.pacing import longest_gap_s, with_gaps_capped
+from winnow.minimize.clues.pacing import longest_gap_s, with_gaps_capped, with_gaps_halved
 from winnow.minimize.cutting.bits import Bits
 from winnow.minimize.cutting.cutter import Cutter, ask_for_cuts
 from winnow.minimize.cutting.parts import Parts
@@ -27,11 +27,12 @@ from winnow.replay.attempt import Subsequence
 # The whole trace is the dearest replay, so it waits until so many other candidates have been tried.
 _TRIALS_BEFORE_WHOLE = 16
 WHOLE_TRIES = 8
+_FEW_PAIRS = 6
 _TRIES_PAST_ANOTHER_BUG = 150
-# One cut in so many is paced, in case the bug needs time.
-_PACED_EVERY, _PACED_EVERY_WHILE_GUESSING = 12, 4
+# One cut in so many is paced, in case the bug needs time. More are, once so many have all missed.
+_PACED_EVERY, _PACED_EVERY_WHEN_STUCK, _STUCK_AFTER = 12, 3, 4
 # Such cuts get this much time at first, and twice as much each time that so many have missed.
-_FIRST_PACE_S, _MISSES_FOR_EACH_PACE = 4.0, 6
+_FIRST_PACE_S, _MISSES_FOR_EACH_PACE = 6.0, 6
 _SHORT_LEAD_S = 20.0  # its cuts get all the time that it takes
 _GAP_CAPS_S = (0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0)
 # One hit is one draw of a timer's jitter, and the next may be several times as long.
@@ -86,15 +87,18 @@ class InputPass:
         return is_open
 
     def ask_for_checks(self, agenda: Agenda) -> bool:
-        """Each check is tried with ample time too, since an input may be there only to pass it."""
+        """Each is tried with ample time and all orderings too: an input may stand in for them."""
         lenient = Standard(measured_rate([self._lead], least=0.4, most=0.9), strict=False)
         standard = self._strict or lenient
+        idle_inputs = self._bench.candidates.idle_in(self._lead.subsequence)
+        idle = {self._lead.inputs - Bits.of([number]) for number in idle_inputs}
         is_open = False
         for kept in self._groups.each_less_one:
             plain = self._trial_of(kept, self._is_paced)
-            patient = self._bench.trial(
-                self._timeline.with_its_last_timers(self._cut(kept, is_paced=True))
-            )
+            patient = self._patient(kept)
+            if kept in idle:
+                # Its only use can be to pass the time, and a generous gap may overshoot a window.
+                is_open |= agenda.want(self._bench.trial(with_gaps_halved(patient.subsequence)), 1)
             is_open |= agenda.want(patient, 1)
             # Misses of the same inputs on more switches, or with more time, count too.
             alike = (each for each in self._trials if each.inputs == kept and not each.hits)
@@ -103,10 +107,21 @@ class InputPass:
             is_open |= agenda.want(plain, standard.tries_to_rule_out(plain) - missed)
         return is_open
 
+    def _patient(self, kept: Bits) -> Trial:
+        lead, cut = self._lead, self._cut(kept, is_paced=True)
+        if lead.size.is_ordered or lead.size.gaps_s or lead.size.inputs <= _FEW_PAIRS:
+            cut = cut if cut.added else replace(cut, orderings=None)
+        else:
+            # So many inputs that hit with no waits at all pass little time, and are no race.
+            gaps = self._timeline.gaps_at_same_pace(lead.subsequence, cut.inputs, _GAP_CAPS_S[1])
+            cut = replace(cut, gaps=gaps)
+        return self._bench.trial(self._timeline.with_its_last_timers(cut))
+
     def _opening_guesses(self) -> list[Trial]:
         """First on a few switches, where a replay starts sooner."""
         bench = self._bench
         guesses = [self._trial_of(kept, is_paced=False) for kept in self._groups.most_suspect]
+        guesses += [self._trial_of(kept, is_paced=True) for kept in self._groups.most_suspect[1:2]]
         small = [
             bench.trial(bench.candidates.on_switches(guess.subsequence, Network.as_recorded))
             for guess in (guesses if bench.shrinks_topology else ())
@@ -132,9 +147,13 @@ class InputPass:
         """The pass does not wait for these."""
         if self._is_paced or agenda.is_full:
             return
-        every = _PACED_EVERY if self._lead.hits else _PACED_EVERY_WHILE_GUESSING
-        paced = sum(each.size.gaps_s > 0 for each in self._trials)
-        lacking = (len(self._trials) + agenda.free_slots) // every - paced
+        lead, trials, every = self._lead, self._trials, _PACED_EVERY
+        later = [each for each in trials if each.rank > lead.rank or not lead.hits]
+        is_stuck = lead.size.is_ordered and sum(each.misses for each in later) >= _STUCK_AFTER
+        if is_stuck or not lead.hits:
+            trials, every = later, _PACED_EVERY_WHEN_STUCK
+        paced = sum(each.size.gaps_s > 0 for each in trials)
+        lacking = (len(trials) + agenda.free_slots) // every - paced
         if lacking > 0:
             ask_for_cuts(self._cutters(is_paced=True), agenda, most=lacking)
 
@@ -167,19 +186,24 @@ class InputPass:
         return _FIRST_PACE_S * 2.0 ** min(10, misses // _MISSES_FOR_EACH_PACE)
 
     def _bears(self, trial: Trial) -> bool:
-        """A miss on fewer switches, or before the lead was steadied, may be due to that."""
+        """A miss on fewer switches, with no orderings, or before a repair may be due to that."""
         ours, theirs = self._lead.subsequence, trial.subsequence
         if trial.hits:
             return True
         if ours.added and trial.rank < self._lead.rank and not theirs.added:
             return False
+        if self._lead.size.is_ordered and not trial.size.is_ordered:
+            return False
         return trial.size.switches >= self._lead.size.switches
 
     def _cutters(self, is_paced: bool) -> list[Cutter]:
         groups = self._groups
-        ways = [groups.pairs]
-        if self._lead.size.inputs > FEW_INPUTS:
-            ways += [each for each in (groups.objects, groups.kinds) if len(each) > 1]
+        # A coarser way of dividing them is worth weighing only if it is much coarser.
+        coarse = (groups.objects, groups.kinds) if len(groups.pairs) > _FEW_PAIRS else ()
+        ways = [
+            groups.pairs,
+            *(each for each in coarse if 1 < len(each) <= 0.7 * len(groups.pairs)),
+        ]
         return [self._cutter(parts, is_paced) for parts in ways]
 
     def _cutter(self, parts: Parts, is_paced: bool) -> Cutter:

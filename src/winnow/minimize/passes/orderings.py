@@ -1,8 +1,8 @@
 """Shrinks a lead's orderings, its gaps among them, to those that the race needs.
 
 Without an ordering that it needs, a race is left to chance, and still hits now and then. Once that
-has been seen, a candidate needs a few hits in a row before more is cut from it. One that misses
-where the lead did not is given up.
+has been seen, a candidate must be trusted before more is cut from it. One that misses where
+the lead did not is given up.
 """
 
 from collections import Counter
@@ -24,10 +24,24 @@ Kept = frozenset[Edge | Gap]
 _EXPECTED = {(True, True): 1.5, (True, False): 0.2, (False, True): 1.0, (False, False): 0.2}
 # A reader can take in this many, so fewer replays are spent on going below it.
 _FEW_ORDERINGS = 4
-_MOST_REPLAYS_FOR_FEW, _MOST_REPLAYS = 130, 200
+_MOST_REPLAYS_FOR_FEW, _MOST_REPLAYS = 130, 260
+# After so many replays, an ordering that is at all in doubt stays, and the rest go at once.
+_REPLAYS_TO_SETTLE, _IN_DOUBT_AT = 200, 0.1
 # Below this rate, no loss of an ordering could be seen.
 _LEAST_RATE = 0.4
 _NEIGHBOURS = 3
+_SLOW_IN_EMPTY_REPLAYS = 1.4
+_MOST_EARLY_MISSES = 2
+
+
+def ask_for_no_orderings(bench: Workbench, lead: Trial, agenda: Agenda) -> bool:
+    """Tried early if replays are slow. Many a bug is no race, and needs none of the time either."""
+    is_slow = bench.cost_s(lead) > _SLOW_IN_EMPTY_REPLAYS * bench.timeline.empty_hit_s
+    unordered = (each for each in bench.evidence.input_trials if not each.size.is_ordered)
+    misses = sum(each.misses for each in unordered if each.inputs >= lead.inputs)
+    if not (is_slow and lead.size.is_ordered) or misses >= _MOST_EARLY_MISSES:
+        return False
+    return agenda.want(bench.trial(replace(lead.subsequence, orderings=(), added=())), 1)
 
 
 class OrderingPass:
@@ -39,26 +53,28 @@ class OrderingPass:
         self.standard = _standard_of(full)
         self._trials = [
             (kept, trial)
-            for trial in bench.evidence.narrowed_trials
+            for trial in (*bench.evidence.narrowed_trials, *bench.evidence.input_trials)
+            if trial is not full and (trial.subsequence.orderings or not trial.size.is_ordered)
             if _has_same_setting(trial.subsequence, full.subsequence)
             if (kept := _kept_by(trial.subsequence)) <= self._all
         ]
+        is_left_to_chance = any(trial.hits and trial.misses for _, trial in self._trials)
         standing = [
             (kept, trial)
             for kept, trial in self._trials
-            if trial.hits and not self.standard.rules_out(trial)
+            if trial.hits and trial.size.is_ordered and not self.standard.rules_out(trial)
             if may_have_batch(trial, bench.evidence)
+            if trial.has_batch or self.standard.trusts(trial) or not is_left_to_chance
         ]
-        # The candidate with the fewest orderings that is not known to do worse.
+        # The one with the fewest orderings that is not known to do worse, until one has its batch.
         self._kept, self.best = min(
-            standing, key=lambda pair: len(pair[0]), default=(self._all, full)
+            standing,
+            key=lambda pair: (not pair[1].has_batch, len(pair[0])),
+            default=(self._all, full),
         )
 
     def ask(self, agenda: Agenda) -> bool:
         best, full = self.best, self._full
-        is_left_to_chance = any(trial.hits and trial.misses for _, trial in self._trials)
-        if is_left_to_chance and agenda.want(best, self.standard.tries_to_build_on(best)):
-            return True
         replays = sum(trial.tries for _, trial in self._trials)
         most = _MOST_REPLAYS_FOR_FEW if best.ordering_count <= _FEW_ORDERINGS else _MOST_REPLAYS
         if not best.ordering_count or replays >= most or measured_rate([full]) < _LEAST_RATE:
@@ -68,6 +84,8 @@ class OrderingPass:
         if full.orderings is None or not self._kept:
             return False
         cutter = cutter_of_singles(self._priors(), self._trials, self.standard, self._trial_of)
+        if replays >= _REPLAYS_TO_SETTLE:
+            return cutter.ask_to_trust_widest(agenda, pinned_at=_IN_DOUBT_AT)
         return ask_for_cuts([cutter], agenda)
 
     def each_less_one(self) -> list[Trial]:
@@ -83,7 +101,12 @@ class OrderingPass:
             untried = _in_order(self._full.binding.difference(*failed))
             guesses += [failed[0] | {each} for each in untried[-_NEIGHBOURS:]]
         fewer = (each for each in guesses if len(each) < self.best.ordering_count)
-        is_open = [agenda.want(self._trial_of(guess), 1) for guess in dict.fromkeys(fewer)]
+        trials = (self._trial_of(guess) for guess in dict.fromkeys(fewer))
+        hopeful = (each for each in trials if not each.misses and each is not self.best)
+        is_open = [
+            agenda.want(each, self.standard.tries_to_trust(each) if each.hits else 1)
+            for each in hopeful
+        ]
         return any(is_open)
 
     def _priors(self) -> dict[Edge | Gap, float]:

@@ -9,6 +9,7 @@ If it proves shaky, there are three remedies, in this order:
 3. If neither helps, the controller decides by chance. The lead stays, and its rate is stated.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -16,8 +17,14 @@ from msgspec.structs import replace
 
 from winnow.minimize.clues.pacing import with_time_at_the_end
 from winnow.minimize.evidence.agenda import Agenda
-from winnow.minimize.evidence.leads import Lead
-from winnow.minimize.evidence.rates import DEPENDABLE, is_beyond_luck, measured_rate
+from winnow.minimize.evidence.leads import TRIES_TO_MEASURE, Lead
+from winnow.minimize.evidence.rates import (
+    DEPENDABLE,
+    is_beyond_luck,
+    measured_rate,
+    proven_rate,
+    tries_to_be_beyond_luck,
+)
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.passes.workbench import Workbench
 from winnow.replay.attempt import Subsequence
@@ -28,13 +35,14 @@ from winnow.replay.graph import sorted_edges
 _MOST_INPUTS_TO_STEADY_FIRST = 12
 # The lead is replayed once for so many misses of later candidates.
 _MISSES_FOR_EACH_CONTROL = 3
-# Enough to tell a shaky lead's rate roughly, and to compare its hits with its misses.
-_TRIES_TO_MEASURE = 12
 # Replays for the candidates that have the same faults, and for all such sets together.
 _MOST_FOR_ONE_REPAIR, _MOST_FOR_ALL_REPAIRS = 40, 100
 _ADDED_AT_ONCE = (1, 3)
 # A larger lead is replayed so many at a time, for as long as it looks this much better.
 _LARGER_AT_ONCE, _MOST_TRIES_OF_LARGER, _CLEARLY_BETTER = 3, 18, 0.15
+# Below this, the lead would most likely fail its batch.
+_RATE_TO_SPARE_NO_COST = 0.5
+_SHAKY_TO_LOSE_HOPE = 8
 
 
 class Steadying:
@@ -51,6 +59,14 @@ class Steadying:
         is_small = self._lead.size.inputs <= _MOST_INPUTS_TO_STEADY_FIRST
         return is_small and len({each.faults for each in small}) <= 1
 
+    @property
+    def has_only_failed(self) -> bool:
+        """Many leads have been tried, and together they hit too seldom to pass a batch."""
+        leads = self._bench.evidence.leads
+        hits, misses = sum(each.hits - 1 for each in leads), sum(each.misses for each in leads)
+        has_none_better = max(map(proven_rate, leads)) < _RATE_TO_SPARE_NO_COST
+        return len(self._shaky) >= _SHAKY_TO_LOSE_HOPE and 2 * hits < misses and has_none_better
+
     def ask_for_proof(self, agenda: Agenda) -> bool:
         """Once something as small has proved shaky, a lead needs a few hits to be built on."""
         lead = self._lead
@@ -62,6 +78,9 @@ class Steadying:
             return hopeful is not None and agenda.want(hopeful, strict.tries_to_trust(hopeful))
         if lead in self._shaky or all(each.size[:2] > lead.size[:2] for each in self._shaky):
             return False
+        # A random bug has many remedies tried on it, and one of them is apt to be lucky.
+        if any(each.faults == lead.faults and each.size < lead.size for each in self._shaky):
+            return agenda.want(lead, min(lead.tries + 6, tries_to_be_beyond_luck(lead)))
         return agenda.want(lead, DEPENDABLE.tries_to_build_on(lead))
 
     def ask_for_control(self, agenda: Agenda) -> bool:
@@ -80,7 +99,7 @@ class Steadying:
             return True
         if self._lead not in self._shaky or self._strict:
             return False
-        is_open = agenda.want(self._lead, _TRIES_TO_MEASURE)
+        is_open = agenda.want(self._lead, TRIES_TO_MEASURE)
         for larger in self._larger_leads():
             is_open |= self._ask_whether_better(larger, agenda)
         return is_open
@@ -104,12 +123,14 @@ class Steadying:
                 repairs = map(self._bench.trial, self._repairs(best, alike))
                 is_open = [agenda.want(repair, 1) for repair in repairs]
                 # More hits and misses make for better proposals.
-                if any(is_open) or (best is self._lead and agenda.want(best, _TRIES_TO_MEASURE)):
+                if any(is_open) or (best is self._lead and agenda.want(best, TRIES_TO_MEASURE)):
                     return True
         return False
 
     def _repairs(self, best: Trial, alike: list[Trial]) -> Iterator[Subsequence]:
         candidate = best.subsequence
+        if not best.size.is_ordered:
+            yield replace(candidate, orderings=None)
         of_hit, proposals = self._bench.lessons_of(alike)
         proposals = [each for each in proposals if each not in candidate.added]
         for count in _ADDED_AT_ONCE if proposals else ():
@@ -123,7 +144,8 @@ class Steadying:
     def _larger_leads(self) -> list[Trial]:
         """The next larger one, and the largest that is not too dear, with all of its bursts."""
         bench, lead = self._bench, self._lead
-        most_s = 0.8 * bench.most_worthwhile_s(lead)
+        is_desperate = bench.evidence.flaky or measured_rate([lead]) < _RATE_TO_SPARE_NO_COST
+        most_s = math.inf if is_desperate else 0.8 * bench.most_worthwhile_s(lead)
         larger = [
             each
             for each in bench.evidence.leads
