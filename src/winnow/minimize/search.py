@@ -27,7 +27,7 @@ from msgspec.structs import replace
 from winnow.minimize.entries import BATCH_SIZE, Ended, Entry, Finished, Sealed, Started
 from winnow.minimize.evidence.agenda import Agenda, Ask
 from winnow.minimize.evidence.leads import Lead, choose_lead
-from winnow.minimize.evidence.rates import DEPENDABLE, proven_rate
+from winnow.minimize.evidence.rates import DEPENDABLE, measured_rate, proven_rate
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.ledger import Ledger, Standing
 from winnow.minimize.outline import Outline
@@ -45,6 +45,7 @@ _REPLAYS_KEPT_FOR_THE_END = REPLAYS_TO_CERTIFY + 2
 _MOST_REPLAYS_IF_STRICT = 600
 _REPLAYS_TO_LOSE_HOPE = 300
 _SPARE_TIME = 1.3
+_RATE_TO_MAKE_DO = 2 / 3
 _SELDOM = "it comes back too seldom for more to be cut"
 _MEASURING, _CERTIFYING = "measuring its rate", "certifying"
 _INCONCLUSIVE_TO_GIVE_UP = 40
@@ -110,13 +111,16 @@ class Search:
     def time_to_wrap_up_s(self, slots: int) -> float:
         """About how long that would take."""
         trial = next(self._hopeful_leads(), None)
+        if trial is None and (lead := choose_lead(self._evidence)):
+            trial = lead.trial
         # Some is spare, since the lead may miss once.
         return 0.0 if trial is None else _SPARE_TIME * self._time_to_certify_s(trial, slots)
 
     def _time_to_certify_s(self, trial: Trial, slots: int) -> float:
         """The batch cannot start before the rate is known."""
         standing = self.ledger.standings[trial.subsequence]
-        measuring = 0 if trial.has_batch else DEPENDABLE.tries_to_trust(trial) - trial.tries
+        is_measured = trial.has_batch or DEPENDABLE.rules_out(trial)
+        measuring = 0 if is_measured else DEPENDABLE.tries_to_trust(trial) - trial.tries
         rounds = math.ceil(measuring / slots) + math.ceil(
             (BATCH_SIZE - len(standing.batch)) / slots
         )
@@ -187,6 +191,8 @@ class Search:
         has_given_up = lead.is_strict and self.ledger.replays >= _MOST_REPLAYS_IF_STRICT
 
         if self.ledger.replays >= _REPLAYS_TO_LOSE_HOPE and steadying.has_only_failed:
+            if steadying.ask_for_proof(agenda) or steadying.ask_for_remedies(agenda):
+                return self._busy("making it dependable", trial)
             return self._conclude(max(self._evidence.leads, key=proven_rate), [], agenda, _SELDOM)
 
         is_open = ask_for_far_fewer_switches(bench, trial, agenda)
@@ -230,7 +236,7 @@ class Search:
             if is_open or best.verdict == "certified":
                 if certifying.ask_for_passing_runs(near, agenda) or is_open:
                     return []
-                if report := certifying.report(best, near):
+                if report := certifying.report(best, near, was_steadied=not self.is_wrapping_up):
                     return [report]
         if self.ledger.best is None:
             if certifying.ask_for_a_log(best, agenda):
@@ -250,6 +256,11 @@ class Search:
             if not trial.has_batch and agenda.want(trial, DEPENDABLE.tries_to_trust(trial)):
                 return self._busy(_MEASURING, trial)
             return self._conclude(trial, [], agenda, reason)
+        # Nothing can come after this report, so one that is shaky stands in no later one's way.
+        fits = self._time_to_certify_s(lead.trial, self._slots) <= self._left_s
+        is_likely = lead.trial.tries >= 8 and measured_rate([lead.trial]) >= _RATE_TO_MAKE_DO
+        if self.ledger.best is None and (lead.trial.has_batch or (fits and is_likely)):
+            return self._conclude(lead.trial, [], agenda, reason)
         if self.ledger.best is None and self._left_s < math.inf:
             self._certifying.ask_for_a_log(lead.trial, agenda)
             return self._improve(lead, agenda)

@@ -21,7 +21,7 @@ _SWEEPS = 3
 # The miss of a longer shot would hardly move the belief, so it would be tried again and again.
 _LEAST_CHANCE = 0.2
 # Keeps exp() finite, and leaves every conclusion open to further evidence.
-_MOST_BLAME = 30.0
+_MOST_BLAME, _MOST_ODDS = 30.0, 1e100
 # Spares the logarithms a chance of exactly 1.
 _NEARLY = 1 - 1e-12
 # Parts whose log-odds are about this close are drawn at random, for cuts that run beside others.
@@ -108,7 +108,7 @@ class Belief:
         all_needless = float(np.multiply.reduce(needless))
         # Of each part, all_needless / needless is the chance that none of the others is needed.
         divisors: Floats = _ONE + all_needless * (1 / ratio - 1) / needless
-        self._odds[left_out] = odds_without / divisors
+        self._odds[left_out] = np.minimum(odds_without / divisors, _MOST_ODDS)
         return divisors
 
 

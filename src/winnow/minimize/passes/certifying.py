@@ -60,7 +60,10 @@ class Certifying:
         is_open = [agenda.want_logs(each, 1) for each in near[:_MOST_PASSING_RUNS]]
         return any(is_open)
 
-    def report(self, trial: Trial, near: Sequence[Trial] = ()) -> Reported | None:
+    def report(
+        self, trial: Trial, near: Sequence[Trial] = (), was_steadied: bool = True
+    ) -> Reported | None:
+        """Only if every remedy has had its turn may a low rate be put down to the controller."""
         if trial.verdict != "certified" or not self.improves(trial):
             return None
         standing = self._ledger.standings[trial.subsequence]
@@ -75,7 +78,7 @@ class Certifying:
             replaced=tuple(standing.replaced),
             original=self._original,
             rate=pooled if is_random else _rate_of([trial]),
-            is_random=is_random,
+            is_random=is_random and was_steadied,
             passing=tuple(each.logged_pass for each in near if each.logged_pass is not None),
         )
         return Reported(certificate)

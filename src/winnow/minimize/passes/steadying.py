@@ -35,8 +35,8 @@ from winnow.replay.graph import sorted_edges
 _MOST_INPUTS_TO_STEADY_FIRST = 12
 # The lead is replayed once for so many misses of later candidates.
 _MISSES_FOR_EACH_CONTROL = 3
-# Replays for the candidates that have the same faults, and for all such sets together.
-_MOST_FOR_ONE_REPAIR, _MOST_FOR_ALL_REPAIRS = 40, 100
+# Replays of candidates with added orderings: for one set of faults, and for all together.
+_MOST_FOR_ONE_REPAIR, _MOST_FOR_ALL_REPAIRS = 30, 70
 _ADDED_AT_ONCE = (1, 3)
 # A larger lead is replayed so many at a time, for as long as it looks this much better.
 _LARGER_AT_ONCE, _MOST_TRIES_OF_LARGER, _CLEARLY_BETTER = 3, 18, 0.15
@@ -113,13 +113,13 @@ class Steadying:
         for each in self._bench.evidence.input_trials if by_faults else ():
             if each.faults in by_faults:
                 by_faults[each.faults].append(each)
-        has_budget = sum(map(_tries_of, by_faults.values())) < _MOST_FOR_ALL_REPAIRS
+        has_budget = sum(map(_tries_of_repairs, by_faults.values())) < _MOST_FOR_ALL_REPAIRS
         for alike in by_faults.values():
             leads = [each for each in alike if each.hits]
-            best = max(leads, key=lambda each: measured_rate([each]))
+            best = max(leads, key=lambda each: (each.size.is_ordered, measured_rate([each])))
             is_wanted = best.size[:2] <= self._lead.size[:2] and set(leads) <= set(self._shaky)
             is_wanted &= has_budget or best.faults == self._lead.faults
-            if is_wanted and _tries_of(alike) < _MOST_FOR_ONE_REPAIR:
+            if is_wanted and _tries_of_repairs(alike) < _MOST_FOR_ONE_REPAIR:
                 repairs = map(self._bench.trial, self._repairs(best, alike))
                 is_open = [agenda.want(repair, 1) for repair in repairs]
                 # More hits and misses make for better proposals.
@@ -165,5 +165,5 @@ class Steadying:
         return agenda.want(larger, min(larger.tries + _LARGER_AT_ONCE, _MOST_TRIES_OF_LARGER))
 
 
-def _tries_of(trials: list[Trial]) -> int:
-    return sum(each.tries for each in trials)
+def _tries_of_repairs(trials: list[Trial]) -> int:
+    return sum(each.tries for each in trials if each.size.added)
