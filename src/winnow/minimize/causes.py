@@ -55,12 +55,12 @@ class Cause(Struct, frozen=True, omit_defaults=True):
 
 def _only_times(kind: str) -> bool:
     """A hold only arranges the timing, which another run of the bug may get in another way."""
-    return kind.split()[0] in ("hold", "release")
+    return kind.partition(" ")[0] in ("hold", "release")
 
 
 def _is_trap(kind: str) -> bool:
     """One waits for its message, so it makes no difference where in its burst it is laid."""
-    return kind.split()[0] in ("hold", "drop")
+    return kind.partition(" ")[0] in ("hold", "drop")
 
 
 def cause_of(outline: Outline, result: Subsequence) -> Cause | None:
