@@ -16,7 +16,7 @@ from bench.corpus import Case
 from winnow.minimize.local.driver import Driver
 from winnow.minimize.local.work_folder import WorkFolder
 from winnow.minimize.outline import outline_of
-from winnow.minimize.search import Limits, Search
+from winnow.minimize.search import Search
 from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.file import read_trace
@@ -85,7 +85,7 @@ def measure_unguided(case: Case, jobs: int, cap_s: float, folder: Path) -> Rival
     trace = read_trace(case.path)
     outline = outline_of(trace)
     inputs = tuple(replace(each, suspicion=2 / case.inputs) for each in outline.inputs)
-    search = Search(replace(outline, inputs=inputs), Limits(topology=False))
+    search = Search(replace(outline, inputs=inputs))
     out = folder / f"{case.path.stem}.trace"
     with closing(WorkFolder(out.with_suffix(".work"), trace.header.run_id)) as work:
         driver = Driver(search, work, Replayer(trace).attempt, out)

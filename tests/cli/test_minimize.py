@@ -35,9 +35,9 @@ def stop_when_it_has(entries: Path, text: str, command: list[str], how: signal.S
 
 def test_a_search_that_is_stopped_twice_still_ends_at_the_cause(case: Case, tmp_path: Path) -> None:
     out, entries = tmp_path / "minimal.trace", tmp_path / "minimal.trace.work" / "entries.jsonl"
-    arguments = ["minimize", str(case.path), "-o", str(out), "--jobs", JOBS, "--no-topology"]
+    arguments = ["minimize", str(case.path), "-o", str(out), "--jobs", JOBS]
     stop_when_it_has(entries, '"reproduced"', [WINNOW, *arguments], signal.SIGKILL)
-    said = stop_when_it_has(entries, '"reported"', [WINNOW, *arguments], signal.SIGINT)
+    said = stop_when_it_has(entries, '"in_batch":true', [WINNOW, *arguments], signal.SIGINT)
     assert "Carrying on" in said
     assert "The same command carries on" in said
 
