@@ -72,6 +72,7 @@ class Night(Struct, frozen=True, kw_only=True):
     book: str  # the blob of its night.book.Book
     earlier_book: str | None = None  # workers may still be fetching it
     booked_up_to: int = 0  # the book has every job of the night that ended by this ledger version
+    workers: int = 0  # that it could count on, when it was last saved
     # From the book, for those who only ask for the job.
     runs: int = 0
     faults: int = 0

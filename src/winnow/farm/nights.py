@@ -51,7 +51,8 @@ logger = logging.getLogger(__name__)
 
 MAX_NAME_LENGTH = 200
 START_AT_ONCE = 64
-FETCH_AT_ONCE = 16
+BOOK_AT_ONCE = 48
+DELETE_AT_ONCE = 16
 # The book is saved after this part of a shift's length, or as soon as a new cause is known.
 SAVE_AFTER_SHARE = 0.15
 # A night in which so many campaigns have failed, and no run came to a verdict, gives up.
@@ -65,7 +66,9 @@ def shift_seconds(job: Job, now_unix_s: float) -> float:
     left_s = job.night.fuzz_until_unix_s - now_unix_s
     if job.night.most_campaigns is not None:  # each is one run, which has its count of events
         return max(left_s, 0.0)
-    return max(min(shift_length_s(now_unix_s - job.submitted_unix_s), left_s), 0.0)
+    return max(
+        min(shift_length_s(now_unix_s - job.submitted_unix_s, job.night.workers), left_s), 0.0
+    )
 
 
 def settlement_of(job: Job, sorter: Sorter) -> Settlement:
@@ -89,6 +92,7 @@ class _Draft:
     lessons: list[str]  # blobs that can go once it is saved
     failed: Job | None = None  # the latest campaign that did
     failed_count: int = 0
+    workers: int = 0
 
 
 class Nights:
@@ -197,18 +201,19 @@ class Nights:
             self.open.discard(night_id)
             return
         draft, unsettled = await self._draft_of(job), len(self._open_in(night_id, "minimize"))
-        await self._book_what_has_ended(draft, night_id)
+        draft.workers = workers
+        is_behind = await self._book_what_has_ended(draft, night_id)
         triggers_before = len(draft.book.triggers)
         self._steer(draft.book, job.target)
 
         is_used_up = night.most_campaigns is not None and draft.campaigns >= night.most_campaigns
         is_fuzzing = now_unix_s < night.fuzz_until_unix_s and not is_used_up
         is_hopeless = not draft.book.runs and draft.failed_count >= FAILURES_TO_GIVE_UP
-        is_late = now_unix_s > night.until_unix_s + (LAST_CALL_S if campaigns else 0)
-        if is_hopeless or is_late or not (is_fuzzing or campaigns or unsettled):
+        is_late = now_unix_s > night.until_unix_s + (LAST_CALL_S if campaigns or is_behind else 0)
+        if is_hopeless or is_late or not (is_fuzzing or campaigns or unsettled or is_behind):
             await self._save(job, draft, now_unix_s, *_ending(draft, unsettled))
             return
-        due_s = SAVE_AFTER_SHARE * shift_length_s(now_unix_s - job.submitted_unix_s)
+        due_s = SAVE_AFTER_SHARE * shift_length_s(now_unix_s - job.submitted_unix_s, workers)
         is_due = now_unix_s - draft.saved_unix_s > due_s and draft.booked_up_to > night.booked_up_to
         if is_due or len(draft.book.triggers) != triggers_before or job.state == "queued":
             await self._save(job, draft, now_unix_s, "running")
@@ -234,16 +239,16 @@ class Nights:
             draft.campaigns += 1
         return draft
 
-    async def _book_what_has_ended(self, draft: _Draft, night_id: str) -> None:
+    async def _book_what_has_ended(self, draft: _Draft, night_id: str) -> bool:
+        """Only some at each look, so that free workers never wait for it. True if more are left."""
         changed = self._catalog.parts_of(night_id, draft.booked_up_to)
         ended = [(job, version) for job, version in changed if not (job.is_open or job.owner)]
-        for start in range(0, len(ended), FETCH_AT_ONCE):
-            some = ended[start : start + FETCH_AT_ONCE]
-            lessons = await asyncio.gather(*(self._lesson_of(job) for job, _ in some))
-            for (job, version), lesson in zip(some, lessons, strict=True):
-                self._book(draft, job, lesson)
-                draft.booked_up_to = version
-                await asyncio.sleep(0)
+        lessons = await asyncio.gather(*(self._lesson_of(job) for job, _ in ended[:BOOK_AT_ONCE]))
+        for (job, version), lesson in zip(ended, lessons, strict=False):
+            self._book(draft, job, lesson)
+            draft.booked_up_to = version
+            await asyncio.sleep(0)
+        return len(ended) > BOOK_AT_ONCE
 
     def _book(self, draft: _Draft, job: Job, lesson: Lesson | None) -> None:
         if job.campaign is None:
@@ -290,6 +295,7 @@ class Nights:
             book=await self._storage.blobs.put(await asyncio.to_thread(pack, book)),
             earlier_book=before.night.book,
             booked_up_to=draft.booked_up_to,
+            workers=draft.workers,
             runs=book.runs,
             faults=sum(book.faults.values()),
             situations=len(book.reached),
@@ -313,9 +319,9 @@ class Nights:
             return  # another coordinator's book counts, and we start again from that
         used_up, draft.lessons = [*draft.lessons, before.night.earlier_book], []
         draft.blob, draft.saved_unix_s = night.book, now_unix_s
-        for start in range(0, len(used_up), FETCH_AT_ONCE):
+        for start in range(0, len(used_up), DELETE_AT_ONCE):
             with suppress(StoreError):
-                some = filter(None, used_up[start : start + FETCH_AT_ONCE])
+                some = filter(None, used_up[start : start + DELETE_AT_ONCE])
                 await asyncio.gather(*map(self._storage.blobs.delete, some))
 
     async def _start_campaigns(

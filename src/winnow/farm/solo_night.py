@@ -118,7 +118,9 @@ class SoloNight:
                 if elapsed_s >= seconds or is_hopeless or should_stop():
                     _stop.set()
                 else:
-                    shift_s = min(shift_length_s(elapsed_s), fuzzing_seconds(seconds) - elapsed_s)
+                    shift_s = min(
+                        shift_length_s(elapsed_s, cores), fuzzing_seconds(seconds) - elapsed_s
+                    )
                     self._start_tasks(pool, cores, shift_s)
                 if not self._tasks:
                     break

@@ -3,8 +3,10 @@
 # The end of a night is kept free of fuzzing, so that what it found last can still be certified.
 _RESERVE_SHARE, _LONGEST_RESERVE_S = 0.1, 900.0
 # Early on, every lesson is news and should be shared soon. Later, long shifts keep the jobs few:
-# 600 workers make about 45,000 in eight hours.
+# 600 workers make about 30,000 in eight hours.
 _SHIFT_SHARE, _SHORTEST_SHIFT_S, _LONGEST_SHIFT_S = 0.1, 20.0, 900.0
+# One coordinator books them all, and a large one takes it some tens of milliseconds.
+_LESSONS_A_SECOND = 5
 _LEAST_FUZZING_SHARE = 0.1
 
 
@@ -12,8 +14,9 @@ def fuzzing_seconds(night_s: float) -> float:
     return night_s - min(_RESERVE_SHARE * night_s, _LONGEST_RESERVE_S)
 
 
-def shift_length_s(elapsed_s: float) -> float:
-    return min(max(_SHIFT_SHARE * elapsed_s, _SHORTEST_SHIFT_S), _LONGEST_SHIFT_S)
+def shift_length_s(elapsed_s: float, workers: int) -> float:
+    shortest_s = max(_SHORTEST_SHIFT_S, workers / _LESSONS_A_SECOND)
+    return min(max(_SHIFT_SHARE * elapsed_s, shortest_s), _LONGEST_SHIFT_S)
 
 
 def fuzzers_allowed(workers: int, unsettled: int) -> int:
