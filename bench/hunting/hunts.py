@@ -19,7 +19,6 @@ from msgspec import Struct
 
 from bench.found.subjects import SUBJECTS, UNKNOWN, Heron, Subject
 from bench.second_controller.cases import Case
-from winnow.cli.keep_going import minimize_apart
 from winnow.farm.jobs import Job
 from winnow.farm.nights import settlement_of
 from winnow.farm.solo_night import SoloNight, SoloPlan
@@ -151,9 +150,7 @@ class Hunt:
             certified = {each.noted for each in failures.values() if each.shape}
             return bool(self.bugs) and certified >= set(self.bugs)
 
-        plan = SoloPlan(
-            target, topologies, self.seed, 200_000, self.folder, minimize_apart, self._noting
-        )
+        plan = SoloPlan(target, topologies, self.seed, 200_000, self.folder, self._noting)
         night = SoloNight(plan, take)
         night.book.uses_feedback = self.fuzzer != "no-feedback"
         if self.fuzzer == "one-run-a-core":

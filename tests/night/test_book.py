@@ -40,12 +40,12 @@ def test_a_bug_that_keeps_coming_is_let_through_less_often_but_never_not_at_all(
     book, shares = Book.opened(["ring"]), []
     for _ in range(20):
         book.take_failure("duplicate", FLAP, worker_s=10)
-        book.steer_round([FLAP, FLAP])
+        book.steer_round([(FLAP, 0), (FLAP, 0)])
         shares += [trigger.share_let_through for trigger in book.triggers]
     assert shares == sorted(shares, reverse=True) and 0 < shares[-1] < 0.01 < shares[0]
     for _ in range(120):  # two hours in which it did not come
         book.take_lesson("ring", _lesson())
-    book.steer_round([FLAP])
+    book.steer_round([(FLAP, 0)])
     assert book.triggers[0].share_let_through > 0.2
 
 

@@ -1,14 +1,9 @@
 """`winnow fuzz --keep-going`: a night on this machine."""
 
-import json
 import math
 import os
-import signal
-import subprocess
-import sys
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -21,12 +16,10 @@ from winnow.farm.solo_night import SoloNight, SoloPlan
 from winnow.fuzz.drawing import usable_weights
 from winnow.night.coverage import coverage_of
 from winnow.night.topologies import with_smaller
-from winnow.trace.errors import BadInputError
 from winnow.trace.target import Target
 from winnow.trace.topology_file import load_topology
 
 _PROGRESS_EVERY_S = 60.0
-_LOOK_EVERY_S = 0.25
 
 
 def keep_going(
@@ -63,7 +56,7 @@ def keep_going(
             )
         return is_interrupted()
 
-    night = SoloNight(SoloPlan(target, topologies, seed, events, folder, minimize_apart), tell)
+    night = SoloNight(SoloPlan(target, topologies, seed, events, folder), tell)
     note(
         f"Fuzzing {target.name} on {', '.join(topologies)}, "
         f"with {counted(cores, 'core')}. Ctrl-C ends it."
@@ -102,36 +95,3 @@ def keep_going(
     }
     status = Status.DONE if coverage.is_telling else Status.NOT_CERTIFIED
     finish("\n".join(lines), result, as_json, Status.VIOLATION if bugs else status)
-
-
-def minimize_apart(trace: Path, result: Path, should_stop: Callable[[], bool]) -> int | None:
-    """By `winnow minimize`, which can be stopped at any moment and carries on the next time."""
-    command = [
-        sys.executable,
-        "-m",
-        "winnow",
-        "minimize",
-        str(trace),
-        "-o",
-        str(result),
-        "-j1",
-        "--json",
-    ]
-    with subprocess.Popen(
-        command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, preexec_fn=_heed_interrupts
-    ) as search:
-        while not should_stop():
-            with suppress(subprocess.TimeoutExpired):
-                answer = json.loads(search.communicate(timeout=_LOOK_EVERY_S)[0] or "{}")
-                if search.returncode == Status.INTERRUPTED or search.returncode < 0:
-                    return None
-                if "replays" not in answer:
-                    raise BadInputError(answer.get("error", "its search ended with no answer"))
-                return int(answer["replays"])
-        search.send_signal(signal.SIGINT)
-        search.communicate()
-    return None
-
-
-def _heed_interrupts() -> None:
-    signal.signal(signal.SIGINT, signal.SIG_DFL)  # the worker that starts it ignores them

@@ -128,7 +128,7 @@ class Job(Struct, frozen=True, kw_only=True):
     night: Night | None = None
     part_of: str | None = None  # the night, of a campaign or of what it found
     lesson: str | None = None  # the blob of what a night's campaign learned, until it is booked
-    suspected: Cause | None = None  # of its uncertified trace. Nights steer round it all the same
+    suspected: Cause | None = None  # of its smallest hit. Nights steer round it until it is done
     may_be_duplicate: bool = False  # whether a probe may settle it, with no search of its own
     duplicate_of: str | None = None  # the job whose result explains it
     submitted_by: str

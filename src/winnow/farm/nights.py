@@ -203,7 +203,7 @@ class Nights:
         draft, unsettled = await self._draft_of(job), len(self._open_in(night_id, "minimize"))
         draft.workers = workers
         is_behind = await self._book_what_has_ended(draft, night_id)
-        triggers_before = len(draft.book.triggers)
+        patterns_before = {trigger.inputs for trigger in draft.book.triggers}
         self._steer(draft.book, job.target)
 
         is_used_up = night.most_campaigns is not None and draft.campaigns >= night.most_campaigns
@@ -215,7 +215,8 @@ class Nights:
             return
         due_s = SAVE_AFTER_SHARE * shift_length_s(now_unix_s - job.submitted_unix_s, workers)
         is_due = now_unix_s - draft.saved_unix_s > due_s and draft.booked_up_to > night.booked_up_to
-        if is_due or len(draft.book.triggers) != triggers_before or job.state == "queued":
+        has_new_trigger = any(each.inputs not in patterns_before for each in draft.book.triggers)
+        if is_due or has_new_trigger or job.state == "queued":
             await self._save(job, draft, now_unix_s, "running")
         if is_fuzzing:
             # A few more than that, so that no worker waits for our next look.
@@ -278,10 +279,12 @@ class Nights:
     def _steer(self, book: Book, target: str) -> None:
         """Round every known bug, muted or not, but for those that were fixed and may be back."""
         known = self._screening.to_steer_round(target)
-        bugs = [self._sorter.bug_of(each.job) for each in known]
+        bugs = [self._sorter.bug_of(each.job) for each, _ in known]
         fixed = {bug for bug in set(bugs) if bug and self._sorter.bug(bug, 0).state == "fixed"}
         book.steer_round(
-            each.cause for each, bug in zip(known, bugs, strict=True) if bug not in fixed
+            (each.cause, waiting)
+            for (each, waiting), bug in zip(known, bugs, strict=True)
+            if bug not in fixed
         )
 
     async def _save(

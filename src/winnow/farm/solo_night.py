@@ -9,13 +9,14 @@ in a file, and each of its tasks (a shift, a probe, a whole search) is one proce
     DIR/results/JOB.trace   certified, for each failure that was no duplicate
 """
 
+import math
 import multiprocessing
 import random
 import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -29,30 +30,26 @@ from winnow.farm.jobs import Job, group_of, job_id_for
 from winnow.farm.nights import settlement_of
 from winnow.farm.triage.records import Bug
 from winnow.farm.triage.sorting import Sorter
-from winnow.minimize.causes import cause_of
+from winnow.minimize.causes import Suspicion, cause_of
 from winnow.minimize.certificate import verified
 from winnow.minimize.entries import Ended, Started
-from winnow.minimize.local.driver import uncertified_path
+from winnow.minimize.local.driver import Driver
+from winnow.minimize.local.work_folder import WorkFolder
 from winnow.minimize.outline import outline_of
 from winnow.minimize.probe import Conclusion, Probe
+from winnow.minimize.search import Limits, Search
 from winnow.night.book import Book, pack, unpack
 from winnow.night.pace import fuzzers_allowed, fuzzing_seconds, shift_length_s
 from winnow.night.shift import Briefing, Lesson, Shift
-from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.report.form import form_of
 from winnow.report.page.explanation import explain_result
 from winnow.testbed.options import Options
 from winnow.trace.build import build_of
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Input
 from winnow.trace.file import parse_cover, read_trace
 from winnow.trace.target import Target
 from winnow.trace.topology import Topology
-
-# Minimizes a trace into a result, on one core. Once the third argument gives True, it must stop.
-# It gives the count of its replays, or None if it was stopped.
-Minimizer = Callable[[Path, Path, Callable[[], bool]], int | None]
 
 _LOOK_EVERY_S = 0.25
 _COMPLAINTS_TO_GIVE_UP = 3
@@ -65,7 +62,6 @@ class SoloPlan:
     seed: int
     events: int  # of one run, at most
     folder: Path
-    minimize: Minimizer
     # For each run, given the path that its trace will have until it is handed in.
     options_for: Callable[[Path], Options] = lambda _trace: Options()
 
@@ -73,6 +69,11 @@ class SoloPlan:
 # The workers are forked, so they have these without their being sent.
 _plan: SoloPlan
 _stop: Any
+_suspicions: Any  # a queue, from the searches that are under way
+
+
+class _NightIsOverError(Exception):
+    pass
 
 
 class SoloNight:
@@ -102,14 +103,18 @@ class SoloNight:
         return self._plan.folder / "results" / f"{job}.trace"
 
     def bugs(self) -> list[Bug]:
-        """Those that came tonight."""
-        return [bug for bug in self.sorter.bugs(self.began_unix_s) if bug.recent_failures]
+        """Those that came tonight, or with a failure that an earlier night had left unsettled."""
+        tonight = (
+            job for job in self.jobs.values() if (job.ended_unix_s or math.inf) >= self.began_unix_s
+        )
+        ids = {self.sorter.bug_of(job.job) for job in tonight}
+        return [bug for bug in self.sorter.bugs(self.began_unix_s) if bug.bug in ids]
 
     def run(self, seconds: float, cores: int, should_stop: Callable[[], bool]) -> None:
         """What is unsettled when it ends is taken up by the next night in the same folder."""
-        global _plan, _stop
+        global _plan, _stop, _suspicions
         processes = multiprocessing.get_context("fork")
-        _plan, _stop = self._plan, processes.Event()
+        _plan, _stop, _suspicions = self._plan, processes.Event(), processes.SimpleQueue()
         began_s = time.monotonic()
         with ProcessPoolExecutor(cores, processes, _ignore_interrupts) as pool:
             while True:
@@ -124,7 +129,11 @@ class SoloNight:
                     self._start_tasks(pool, cores, shift_s)
                 if not self._tasks:
                     break
-                for task in wait(self._tasks, _LOOK_EVERY_S, FIRST_COMPLETED).done:
+                ended = wait(self._tasks, _LOOK_EVERY_S, FIRST_COMPLETED).done
+                while not _suspicions.empty():
+                    job, cause = _suspicions.get()
+                    self._take(replace(self.jobs[job], suspected=cause))
+                for task in ended:
                     self._shifts.discard(task)
                     self._tasks.pop(task)(task.result())
         if self.complaints and not self.book.runs:
@@ -145,7 +154,8 @@ class SoloNight:
         allowed = fuzzers_allowed(cores, sum(job.is_open for job in self.jobs.values()))
         while shift_s > 0 and len(self._tasks) < cores and len(self._shifts) < allowed:
             self.book.steer_round(
-                each.cause for each in self._screening.to_steer_round(self._plan.target.name)
+                (each.cause, waiting)
+                for each, waiting in self._screening.to_steer_round(self._plan.target.name)
             )
             topology, seed = self.book.pick_topology(self._chance), self._chance.getrandbits(48)
             briefing = self.book.briefing(topology, shift_s)
@@ -268,16 +278,28 @@ def _probe(job: Job, path: Path, known: list[Known]) -> Job:
 
 
 def _search(job: Job, path: Path, result: Path) -> Job:
-    replays = _plan.minimize(path, result, _stop.is_set)
-    if replays is None:
-        return job
-    job = replace(job, replays=job.replays + replays)
-    if not result.exists():
-        best = uncertified_path(result)
-        records = read_trace(best).records if best.exists() else ()
-        kept = Subsequence(tuple(each.number for each in records if isinstance(each, Input)))
-        suspected = cause_of(outline_of(read_trace(path)), kept)
-        return replace(job, state="not-certified", suspected=suspected)
+    """If the night ends first, the next one carries on from the search's folder."""
+    trace, suspicion = read_trace(path), Suspicion()
+    search = Search(outline_of(trace), Limits())
+
+    def watch() -> None:
+        if suspicion.follow(search.outline, search.ledger.smallest_hit):
+            _suspicions.put((job.job, suspicion.cause))
+        if _stop.is_set():
+            raise _NightIsOverError
+
+    with closing(WorkFolder(result.with_suffix(".work"), trace.header.run_id)) as folder:
+        try:
+            Driver(search, folder, Replayer(trace).attempt, result).run(1, None, watch)
+        except _NightIsOverError:
+            return replace(job, suspected=suspicion.cause)
+        folder.remove()
+    assert search.ledger.finished is not None
+    job = replace(
+        job, replays=job.replays + search.ledger.replays, reason=search.ledger.finished.reason
+    )
+    if search.ledger.best is None:
+        return replace(job, state="not-certified", suspected=suspicion.cause)
     checked = verified(read_trace(result))
     certificate = checked.certificate
     return replace(
@@ -287,5 +309,5 @@ def _search(job: Job, path: Path, result: Path) -> Job:
         orderings=certificate.orderings,
         shape=explain_result(checked).shape,
         form=form_of(checked.result),
-        cause=cause_of(outline_of(read_trace(path)), certificate.subsequence),
+        cause=cause_of(search.outline, certificate.subsequence),
     )

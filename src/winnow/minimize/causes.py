@@ -78,6 +78,22 @@ def cause_of(outline: Outline, result: Subsequence) -> Cause | None:
     return Cause(tuple(deeds), gaps_s.get(END, 0.0))
 
 
+class Suspicion:
+    """The cause of a search's smallest hit so far. It proves nothing, but a night can steer by it
+    long before the search has its orderings and its certificate, and also if it never does."""
+
+    def __init__(self) -> None:
+        self.cause: Cause | None = None
+        self._hit: Subsequence | None = None
+
+    def follow(self, outline: Outline, hit: Subsequence | None) -> bool:
+        """True if the cause has changed."""
+        if hit is None or hit is self._hit or len(hit.inputs) > MOST_DEEDS:
+            return False
+        self._hit, self.cause = hit, cause_of(outline, hit)
+        return True
+
+
 def _named_by_witnesses(outline: Outline) -> set[str]:
     witnesses = outline.original.violation.witnesses
     hosts = {f"host {host}" for witness in witnesses for host in witness.hosts}

@@ -43,7 +43,6 @@ class Uncertified(Struct, frozen=True):
     inputs: int
     orderings: int
     rate: Rate
-    kept: tuple[int, ...] = ()  # the numbers of its inputs
 
 
 class Certificate(Struct, frozen=True):

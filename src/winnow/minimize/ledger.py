@@ -82,6 +82,7 @@ class Ledger:
         self.finished: Finished | None = None
         self.replays = 0  # attempts that were started, whatever became of them
         self.next_number = 0
+        self.smallest_hit: Subsequence | None = None  # with the fewest inputs
         self._by_identity: dict[str, Standing] = {}
         self._used_numbers: set[int] = set()
 
@@ -152,6 +153,11 @@ class Ledger:
         standing, started = self._take_running(number)
         standing.hits += attempt.outcome == "reproduced"
         standing.misses += attempt.outcome == "missed"
+        smallest = self.smallest_hit
+        if standing.hits and (
+            not smallest or len(started.subsequence.inputs) < len(smallest.inputs)
+        ):
+            self.smallest_hit = started.subsequence
         if started.in_batch:
             place = standing.replaced if attempt.outcome == "inconclusive" else standing.batch
             place.append(NumberedAttempt(number, attempt))

@@ -138,17 +138,18 @@ class Book(Struct):
             identity = cause.identity()
             self.times_by_cause[identity] = self.times_by_cause.get(identity, 0) + 1
 
-    def steer_round(self, causes: Iterable[Cause]) -> None:
+    def steer_round(self, causes: Iterable[tuple[Cause, int]]) -> None:
         """Each time that a bug comes back before its turn, half as many runs may meet its trigger.
 
         So a trigger that nearly always fails is nearly always avoided. One that seldom fails
-        stays open to many runs, and so hides little else.
+        stays open to many runs, and so hides little else. With each cause comes the count of
+        failures that look like it and are not yet settled, which may be the same again.
         """
-        by_identity = {cause.identity(): cause for cause in causes}
+        by_identity = {cause.identity(): (cause, waiting) for cause, waiting in causes}
         allowed = _CHECKS_PER_HOUR * self.fuzzing_s / 3600 / max(len(by_identity), 1)
         triggers = []
-        for identity, cause in by_identity.items():
-            excess = max(self.times_by_cause.get(identity, 0) - allowed, 0)
+        for identity, (cause, waiting) in by_identity.items():
+            excess = max(self.times_by_cause.get(identity, 0) - allowed, 0) + waiting
             share = max(0.5 ** (1 + excess), _LEAST_LET_THROUGH)
             triggers.append(Trigger(_pattern_of(cause), round(share, 4)))
         self.triggers = tuple(triggers)

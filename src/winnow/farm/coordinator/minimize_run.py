@@ -37,11 +37,11 @@ from winnow.farm.messages import (
     unpack_outline,
 )
 from winnow.minimize import entries
-from winnow.minimize.causes import cause_of
+from winnow.minimize.causes import Suspicion, cause_of
 from winnow.minimize.entries import Certificate, Ended, Reported, Sealed, Started
 from winnow.minimize.evidence.agenda import NEEDED_WIDTH, Ask
 from winnow.minimize.search import Limits, Search
-from winnow.replay.attempt import Subsequence, for_a_batch
+from winnow.replay.attempt import for_a_batch
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +62,7 @@ class MinimizeRun(LoggedRun):
         self._trace = job.trace
         self._study: str | None = None
         self._limits = limits
+        self._suspicion = Suspicion()
         self._search: Search | None = None
         self._searched: list[entries.Entry] = []  # all that it has been told
         self._most_asks = 0
@@ -330,7 +331,8 @@ class MinimizeRun(LoggedRun):
         ledger = self._search.ledger
         best, result = self._published or (None, None)
         uncertified = ledger.finished.uncertified if ledger.finished else None
-        kept = uncertified.kept if uncertified else ()
+        if self.job.may_be_duplicate:
+            self._suspicion.follow(self._search.outline, ledger.smallest_hit)
         state, reason, cause = self._open_state(), "", None
         if ledger.finished is not None and best is ledger.best:
             state, reason = "done" if best else "not-certified", ledger.finished.reason
@@ -344,7 +346,7 @@ class MinimizeRun(LoggedRun):
             shape=result.shape if result else None,
             form=result.form if result else None,
             cause=cause,
-            suspected=cause_of(self._search.outline, Subsequence(kept)) if kept else None,
+            suspected=self._suspicion.cause,
             explanation=result.explanation if result else None,
             uncertified=self._logs.get(uncertified.attempt_number) if uncertified else None,
             replays=ledger.replays,

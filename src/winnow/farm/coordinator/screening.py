@@ -54,7 +54,7 @@ class Screening:
     def __init__(self) -> None:
         self._waiting: dict[str, dict[str, Ranking | None]] = defaultdict(dict)  # by group and job
         self._known: dict[str, dict[str, Known]] = defaultdict(dict)  # by group and identity
-        self._suspected: dict[str, dict[str, Known]] = defaultdict(dict)  # the same
+        self._suspected: dict[str, dict[str, Known]] = defaultdict(dict)  # by group and job
         self._searched: set[str] = set()  # the groups in which a search has ended
         self._groups: dict[str, set[str]] = defaultdict(set)  # by target
 
@@ -65,24 +65,29 @@ class Screening:
             del self._waiting[job.group][job.job]
         if job.state in ("done", "not-certified"):
             self._searched.add(job.group)
-        if cause := job.cause or job.suspected:
+        if job.cause or job.suspected:
             self._groups[job.target].add(job.group)
-            causes = (self._known if job.cause else self._suspected)[job.group]
-            _refresh(causes, Known(cause.identity(), cause, job.job))
+            self._suspected[job.group].pop(job.job, None)
+        if job.cause is not None:
+            known = Known(job.cause.identity(), job.cause, job.job)
+            _refresh(self._known[job.group], known.identity, known)
+        elif job.suspected is not None and job.state != "duplicate":
+            known = Known(job.suspected.identity(), job.suspected, job.job)
+            _refresh(self._suspected[job.group], job.job, known)
         elif job.duplicate_of is not None:
             for known in self.known(job.group):
                 if known.job == job.duplicate_of:
-                    _refresh(self._known[job.group], known)
+                    _refresh(self._known[job.group], known.identity, known)
 
     def known(self, group: str) -> list[Known]:
         return list(self._known.get(group, {}).values())
 
-    def to_steer_round(self, target: str) -> list[Known]:
-        """Also what was never certified. That settles no failure, but would keep coming."""
+    def to_steer_round(self, target: str) -> list[tuple[Known, int]]:
+        """Each with the count of its look-alikes that wait. Suspected causes are among them."""
         return [
-            each
+            (each, len(self._waiting.get(group, ())))
             for group in sorted(self._groups.get(target, ()))
-            for each in (*self.known(group), *self._suspected[group].values())
+            for each in (*self._suspected[group].values(), *self.known(group))
         ]
 
     def admit(self, held: Iterable[Job], most_probes: int, most_searches: int) -> dict[str, Lane]:
@@ -119,8 +124,8 @@ class Screening:
         ]
 
 
-def _refresh(causes: dict[str, Known], cause: Known) -> None:
-    causes.pop(cause.identity, None)
-    causes[cause.identity] = cause
+def _refresh(causes: dict[str, Known], key: str, cause: Known) -> None:
+    causes.pop(key, None)
+    causes[key] = cause
     if len(causes) > MOST_CAUSES:
         del causes[next(iter(causes))]

@@ -128,9 +128,7 @@ class Certifying:
         for trial in (preferred, *self._bench.evidence.flaky, *self._bench.evidence.leads):
             if trial.logged_hit is not None:
                 size = trial.size.inputs, trial.ordering_count
-                return Uncertified(
-                    trial.logged_hit, *size, _rate_of([trial]), trial.subsequence.inputs
-                )
+                return Uncertified(trial.logged_hit, *size, _rate_of([trial]))
         return None
 
 
