@@ -49,3 +49,9 @@ row is now a line of HTML with a narrow strip of lanes beside it. Text wraps, fo
 
 `python -m bench.morning.blind` makes numbered pages with the planted bugs' names struck out. The pages were developed on `lost-update`, `half-handshake`, `assumed-master`, `stale-retirement`,
 `leaked-grant`, `stuck-handover`, `thin-digest` and `late-sweep`, on Osprey's `early-repair` and on a loop of Faucet's. So the measure takes none of these.
+
+Its ten are `takeover-gap`, `tenth-move`, `cached-trees`, `single-claim` and `torn-write` as the fuzzer found them, and `damping-expiry`, `rollback-order`, `retired-group`, `early-move`
+and `spent-guards` from their scripted triggers. The fuzzer's traces of three of those were not minimized in the four minutes on one core that each was given.
+
+One thing was changed after a look at these pages, because it was false. A result with no ordering said "timing does not matter", also when its two inputs go in at one instant and that is the
+whole race.
