@@ -14,6 +14,9 @@ a controller that picks at random has no such link. So the small network is buil
 the same group testing as inputs, after the result, for up to 90 replays: a median of 5 were left, and 293 at worst. Most random sets of switches are not even connected.
 Three networks that are made for the purpose take 2 to 6 replays.
 
+**A small network can fail by itself.** An invariant that asked for four links was violated on every smaller ring before any input, in the very words of the recording. Each such replay
+took a whole `startup`, and would have passed for a hit with no inputs. Such a network is now given up, and a user's own invariant keeps its topology.
+
 **A result on few switches must still be a test on many.** A script that exports a result and records it on the topology that was fuzzed would give the controller its free choice
 back. So the export begins with the switches that it runs on.
 

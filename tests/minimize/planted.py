@@ -16,7 +16,8 @@ from winnow.trace.lines import SETTLE, Line
 from winnow.trace.topology import Link, Topology
 from winnow.trace.violation import Violation, Witness
 
-RECORDED = Violation("loop", (Witness("loop", "link 1-2", "a frame goes round"),))
+AT_START_UP = Violation("loop", (Witness("loop", "link 1-2", "a frame goes round"),))
+RECORDED = Violation("loop", AT_START_UP.witnesses, after_input=0)
 ANOTHER = Violation("blackhole", (Witness("no-entry", "switch 3", "a frame is dropped"),))
 
 INPUT_S = 0.015
@@ -48,6 +49,7 @@ class Bug:
     # Each of these inputs brings another violation, which ends the replay there.
     derailers: frozenset[int] = frozenset()
     switches: frozenset[int] = frozenset([1, 2])
+    least_sound_switches: int = 0  # on fewer, the recorded violation is there from the start
     doubt: str = ""
     objects: int = 0  # if so many, the inputs act on them in turn, two at a time
     unrecorded_race: Edge | None = None  # one more race, whose ordering the recording lacks
@@ -120,6 +122,8 @@ class Bug:
         seconds = (STARTUP_S + _times_s(subsequence, self.slowness)[END]) * chance.uniform(0.8, 1.5)
         if chance.random() < self.inconclusive_rate:
             return Attempt("inconclusive", identity, reason="starved of CPU", seconds=seconds)
+        if subsequence.switches and len(subsequence.switches) < self.least_sound_switches:
+            return Attempt("reproduced", identity, violation=AT_START_UP, seconds=30.0)
         if derailers := self.derailers.intersection(subsequence.inputs):
             stray = msgspec.structs.replace(ANOTHER, after_input=min(derailers))
             return Attempt("missed", identity, "", "another violation came", stray, seconds)

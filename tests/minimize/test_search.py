@@ -329,6 +329,16 @@ def test_a_bug_that_needs_its_whole_network_keeps_it() -> None:
     assert result_of(run).subsequence.switches is None
 
 
+def test_a_small_network_that_fails_with_no_input_is_no_lead_and_is_not_tried_again() -> None:
+    bug = replace(planted(1), least_sound_switches=10)
+    run = Run(bug, seed=1, slots=1, limits=Limits())
+    best = result_of(run).subsequence
+    assert (set(best.inputs), best.switches) == (bug.causes[0], None)
+    assert (
+        sum(isinstance(each, Started) and bool(each.subsequence.switches) for each in run.log) < 3
+    )
+
+
 def test_a_cause_on_one_object_is_found_sooner_than_one_that_is_not() -> None:
     def wait_s(objects: int) -> float:
         causes = [frozenset(range(2 * seed, 2000, 200)) for seed in range(4)]

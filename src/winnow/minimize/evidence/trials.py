@@ -43,6 +43,7 @@ class Trial:
     inconclusive: int = 0
     running: int = 0
     lost: int = 0
+    is_unsound: bool = False  # its small network fails before any input
     has_batch: bool = False  # begun or ended
     verdict: Verdict | None = None
     last_reason: str = ""  # for its latest miss
@@ -69,7 +70,7 @@ class Trial:
 
     @property
     def is_spent(self) -> bool:
-        return self.verdict is not None or self.tries >= MOST_TRIES
+        return self.verdict is not None or self.is_unsound or self.tries >= MOST_TRIES
 
     @property
     def faults(self) -> tuple[int, int]:
@@ -86,6 +87,7 @@ class Evidence:
         self.running: dict[int, Trial] = {}
         self.spent_s = 0.0
         self.has_missed = False
+        self.unsound_switches = 0  # of the largest small network that failed before any input
         self.strayed_after: set[int] = set()  # inputs after which another violation came
         self.last_inconclusive: Attempt | None = None
         self._size_of = size_of
@@ -140,6 +142,15 @@ class Evidence:
     def _count(self, trial: Trial, attempt: Attempt) -> None:
         self._by_identity[attempt.subsequence] = trial
         self.spent_s += attempt.seconds
+        if (
+            trial.subsequence.switches
+            and attempt.violation
+            and attempt.violation.after_input is None
+        ):
+            # Whatever it looks like, that is the small network's doing and not the bug's.
+            self.unsound_switches = max(self.unsound_switches, trial.size.switches)
+            trial.is_unsound = True
+            return
         if attempt.outcome == "inconclusive":
             # A crowded machine says nothing about the candidate, however often it happens.
             trial.inconclusive += not attempt.was_starved

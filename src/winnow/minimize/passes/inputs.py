@@ -127,7 +127,7 @@ class InputPass:
             for guess in (guesses if bench.shrinks_topology else ())
         ]
         return [
-            each for each in small if 2 * each.size.switches <= self._lead.size.switches
+            each for each in small if bench.is_worth_moving(self._lead, each, factor=2)
         ] + guesses
 
     def _detour(self) -> Trial:

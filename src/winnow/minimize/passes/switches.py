@@ -27,7 +27,7 @@ def ask_for_far_fewer_switches(bench: Workbench, lead: Trial, agenda: Agenda) ->
     if not bench.shrinks_topology or lead.size.inputs > _MOST_INPUTS or misses > _MOST_EARLY_MISSES:
         return False
     trial = bench.trial(bench.candidates.on_switches(lead.subsequence, Network.as_recorded))
-    return 2 * trial.size.switches <= lead.size.switches and agenda.want(trial, 1)
+    return bench.is_worth_moving(lead, trial, factor=2) and agenda.want(trial, 1)
 
 
 def ask_for_fewer_switches(bench: Workbench, lead: Trial, agenda: Agenda) -> bool:
@@ -36,7 +36,7 @@ def ask_for_fewer_switches(bench: Workbench, lead: Trial, agenda: Agenda) -> boo
     is_open = False
     for choose in _CHOICES:
         trial = bench.trial(bench.candidates.on_switches(lead.subsequence, choose))
-        is_open |= trial.size.switches < lead.size.switches and agenda.want(trial, _TRIES)
+        is_open |= bench.is_worth_moving(lead, trial) and agenda.want(trial, _TRIES)
     if is_open or lead.size.inputs > FEW_INPUTS:
         return is_open
     # An input may be needed only to close a path that its own switches have opened.
@@ -44,6 +44,7 @@ def ask_for_fewer_switches(bench: Workbench, lead: Trial, agenda: Agenda) -> boo
     for kept in bench.facts.groups_of(lead.subsequence.inputs).each_less_one:
         without = replace(lead.subsequence, inputs=kept.sorted())
         smaller = bench.candidates.on_switches(without, Network.fewest)
-        if smaller.switches not in (fewest, lead.subsequence.switches):
+        is_sound = len(smaller.switches or ()) > bench.evidence.unsound_switches
+        if is_sound and smaller.switches not in (fewest, lead.subsequence.switches):
             is_open |= agenda.want(bench.trial(smaller), 1)
     return is_open

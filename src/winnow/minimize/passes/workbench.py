@@ -15,7 +15,10 @@ Lessons = tuple[tuple[Edge, ...], list[Edge]]
 
 class Workbench:
     def __init__(self, outline: Outline, shrinks_topology: bool) -> None:
-        self.shrinks_topology = shrinks_topology and len(outline.topology.switches) > 1
+        # A user's own invariant may ask for things that only the whole network has.
+        is_users_own = outline.original.violation.witnesses[0].kind in ("custom", "command")
+        has_network = len(outline.topology.switches) > 1
+        self.shrinks_topology = shrinks_topology and has_network and not is_users_own
         self.facts = InputFacts(outline)
         self.timeline = Timeline(outline)
         self.candidates = Candidates(outline)
@@ -24,6 +27,12 @@ class Workbench:
 
     def trial(self, candidate: Subsequence, inputs: Bits | None = None) -> Trial:
         return self.evidence.trial(candidate, inputs)
+
+    def is_worth_moving(self, lead: Trial, smaller: Trial, factor: int = 1) -> bool:
+        """A network that is unsound from the start costs a whole `startup` to find so."""
+        switches = smaller.size.switches
+        is_smaller = switches < lead.size.switches and factor * switches <= lead.size.switches
+        return is_smaller and switches > self.evidence.unsound_switches
 
     def lessons_of(self, alike: list[Trial]) -> Lessons:
         """Of candidates with the same faults: the edges of their first hit, taken as a recording,
