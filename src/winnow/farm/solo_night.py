@@ -151,12 +151,12 @@ class SoloNight:
             paths = self.trace_of(job_id), self.result_of(job_id)
             work = (_probe, paths[0], known) if lane == "probing" else (_search, *paths)
             self._tasks[pool.submit(_timed, job, *work)] = self._settle
+        self.book.steer_round(
+            (each.cause, waiting)
+            for each, waiting in self._screening.to_steer_round(self._plan.target.name)
+        )
         allowed = fuzzers_allowed(cores, sum(job.is_open for job in self.jobs.values()))
         while shift_s > 0 and len(self._tasks) < cores and len(self._shifts) < allowed:
-            self.book.steer_round(
-                (each.cause, waiting)
-                for each, waiting in self._screening.to_steer_round(self._plan.target.name)
-            )
             topology, seed = self.book.pick_topology(self._chance), self._chance.getrandbits(48)
             briefing = self.book.briefing(topology, shift_s)
             task = pool.submit(_work_shift, topology, seed, briefing, self._save_book())
