@@ -333,7 +333,7 @@ def test_a_small_network_that_fails_with_no_input_is_no_lead_and_is_not_tried_ag
     bug = replace(planted(1), least_sound_switches=10)
     run = Run(bug, seed=1, slots=1, limits=Limits())
     best = result_of(run).subsequence
-    assert (set(best.inputs), best.switches) == (bug.causes[0], None)
+    assert (frozenset(best.inputs), best.switches) == (bug.causes[0], None)
     assert (
         sum(isinstance(each, Started) and bool(each.subsequence.switches) for each in run.log) < 3
     )
