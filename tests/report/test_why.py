@@ -101,6 +101,16 @@ def test_a_write_with_another_action_is_different_and_one_elsewhere_is_chance() 
     assert "output:2" in only.passing.text
 
 
+def test_a_message_that_goes_both_ways_is_told_of_one_way() -> None:
+    hello = Message(0, 3, ~0, bytes.fromhex("0400000800000001"), NO_CAUSE, Fate.DELIVERED)
+    failing = run_of(DOWN, hello, replace(hello, source=~0, dest=3))
+    told = explain(parse_trace(with_passing(result_of(failing), run_of(DOWN, violation=None))))
+    assert told.comparisons[0].differences[0].failing == (
+        "switch 3 → replica 0",
+        "HELLO (and 1 like it)",
+    )
+
+
 def test_what_only_some_failing_runs_have_is_no_difference() -> None:
     runs = [run_of(DOWN, "resync", "slow disk", write(1)), run_of(DOWN, "resync", write(1))]
     result = result_of(runs[0], last=runs[1])

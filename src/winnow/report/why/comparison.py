@@ -197,7 +197,8 @@ class Comparer:
         def said(events: list[Happening]) -> Said | None:
             if not events:
                 return None
-            copies = [each for each in events if _content(each) == _content(events[0])]
+            same_way = (each for each in events if (each.source < 0) == (events[0].source < 0))
+            copies = [each for each in same_way if _content(each) == _content(events[0])]
             ending = "" if events[0].ending == "delivered" else f" [{events[0].ending}]"
             more = (
                 f" (and {len(events) - len(copies)} like it)" if len(events) > len(copies) else ""
