@@ -30,6 +30,7 @@ from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
 from winnow.fuzz import campaign
 from winnow.replay.attempt import Attempt
 from winnow.testbed import recorder
+from winnow.testbed.options import Options
 from winnow.trace import file, target_file
 from winnow.trace.build import labelled
 from winnow.trace.errors import BadInputError
@@ -61,6 +62,8 @@ __all__ = [
     "record",
     "replay",
 ]
+
+_WATCHFUL = Options(watches_out_grace=True)
 
 PathLike = str | os.PathLike[str]
 
@@ -114,7 +117,7 @@ def record(
     """Runs a scenario, from its file or as a list of its lines, up to the first violation."""
     target, network = _target(target), load_topology(os.fspath(topology))
     lines = _lines_of(scenario, target, network)
-    return _traced(out, lambda path: recorder.record(target, network, lines, path))
+    return _traced(out, lambda path: recorder.record(target, network, lines, path, _WATCHFUL))
 
 
 def fuzz(
@@ -126,7 +129,7 @@ def fuzz(
 ) -> Trace:
     """Throws faults at the controller, up to the first violation or about `events` events."""
     target, network = _target(target), load_topology(os.fspath(topology))
-    return _traced(out, lambda path: campaign.fuzz(target, network, seed, events, path))
+    return _traced(out, lambda path: campaign.fuzz(target, network, seed, events, path, _WATCHFUL))
 
 
 def replay(

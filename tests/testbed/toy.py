@@ -72,6 +72,8 @@ async def react(writer: asyncio.StreamWriter, changes: int) -> None:
     while time.process_time() < until:
         pass
     await asyncio.sleep(float(os.environ.get("DELAY", 0)))
+    if mode == "resign":
+        writer.write(message(ROLE_REQUEST, struct.pack("!I4xQ", SLAVE, 1)))
     writer.write(flow_mod(changes))
     print(f"rerouted {changes}")
     for peer in peer_writers:

@@ -96,7 +96,8 @@ def record(
         note(f"The scenario runs on {len(lines[0].only)} of the switches, as its first line says.")
     with interrupted_by_sigterm():
         install_aloud(target)
-    summary = recorder.record(target, topology, lines, out, Options(switch_processes))
+    options = Options(switch_processes, watches_out_grace=True)
+    summary = recorder.record(target, topology, lines, out, options)
     _finish_run(summary, out, as_json)
 
 
@@ -184,7 +185,7 @@ def fuzz(
             show(max(count / max(events, 1), (now_s - began_s) / max(end_s - began_s, 0.001)))
             return now_s < end_s and not is_interrupted()
 
-        options = Options(switch_processes)
+        options = Options(switch_processes, watches_out_grace=True)
         summary = campaign.fuzz(target, topology, seed, events, out, options, on_burst)
     _finish_run(summary, out, as_json, is_interrupted(), seed=seed)
 

@@ -54,6 +54,8 @@ class Replayer:
         """With no subsequence, replays all of the trace; a result, just as it was certified."""
         began_s, usage_before = time.monotonic(), Usage.so_far()
         plan = self._plan_for(subsequence)
+        # A build that only puts the violation off for a moment has not fixed it.
+        options = replace(self._options, watches_out_grace=subsequence is None)
         subsequence = subsequence or Subsequence(self.planner.numbers)
         header = new_header("replay", self._target, self.planner.topology_of(subsequence))
         attempt = Attempt(
@@ -67,7 +69,7 @@ class Replayer:
         gate = Gate(roles.number_of, self._target.check.grace_s)
         planned_s = time.monotonic()
         try:
-            with open_run(header, gate, log, self._options, plan.habits.quiet_s) as run:
+            with open_run(header, gate, log, options, plan.habits.quiet_s) as run:
                 player = self._player_for(run, gate, roles, plan)
                 player.keeps_records = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
                 player.play_plan()

@@ -14,3 +14,6 @@ class Options(Struct, frozen=True):
     env: dict[str, str] = {}
     # The inputs, by number, whose commands may fail. If another does, the run gets no verdict.
     may_fail: frozenset[int] | None = None  # None for all
+    # Whether a run that looks sound is watched until `grace` after its last input, since a timer
+    # may yet break something. Whoever says "no violation" needs it. A search's misses do without.
+    watches_out_grace: bool = False

@@ -51,6 +51,7 @@ class Run:
         self._known_quiet_s = quiet_s
         self._burst: list[Line] = []
         self._master_was_cut_off = False
+        self._grace_ends_s = 0.0  # that of the last burst
         self._last_burst: list[tuple[int, Line]] = []  # outlasts the settles after it
         self._makers: dict[tuple[str, str], int] = {}  # by the kind and place of a witness
         self.startup_s = 0.0
@@ -142,6 +143,9 @@ class Run:
         testbed = self.testbed
         began_us, grace_s = testbed.exchange.now_us, testbed.target.check.grace_s
         patience_s = LONGEST_IN_GRACES * grace_s + testbed.target.check.warmup_s
+        if self._burst or (is_last and line.wait_s):
+            self._grace_ends_s = testbed.now_s + grace_s
+        is_watched = is_last and testbed.options.watches_out_grace
         settled = settle(
             testbed,
             self._patient_s() if is_last else self.quiet_s,
@@ -150,6 +154,7 @@ class Run:
             patience_s=grace_s if self._unjudged else patience_s,
             awaits_warmup=is_last,
             awaits_takeover=self._master_was_cut_off,
+            least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
         )
         # After an upset, a pause in the controller's work may be a timeout or an election.
         if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):

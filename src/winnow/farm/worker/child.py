@@ -24,6 +24,7 @@ from winnow.night.shift import Shift
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
 from winnow.report.form import form_of
+from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import encode_trace, parse_cover, parse_trace, skim_trace
@@ -101,7 +102,8 @@ class Child:
             case chores.RunFuzzer(plan, seed, events):
                 _expect_a_burst(0)
                 target, topology = plan.target, plan.topology
-                summary = fuzz(target, topology, seed, events, self._file, on_burst=_expect_a_burst)
+                options = Options(watches_out_grace=True)
+                summary = fuzz(target, topology, seed, events, self._file, options, _expect_a_burst)
                 faulthandler.cancel_dump_traceback_later()
                 trace = self._file.read_bytes() if summary.violation else None
                 return Answer(file=trace, events=summary.events, unjudged=summary.unjudged)

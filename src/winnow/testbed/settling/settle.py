@@ -102,11 +102,13 @@ def settle(
     patience_s: float,
     awaits_takeover: bool = False,
     awaits_warmup: bool = False,
+    least_s: float = 0.0,
 ) -> Settled:
     """`patience_s` is how long to wait for a controller that is still at work.
 
     With `awaits_takeover`, the master has just been cut off, and an election is to come. With
-    `awaits_warmup`, a switch that has connected again gets the target's `warmup` again.
+    `awaits_warmup`, a switch that has connected again gets the target's `warmup` again. However
+    quiet the network is, it is not called sound before `least_s`.
     """
     testbed.await_ready()
     clock = _GraceClock(testbed, max(LONGEST_IN_GRACES * grace_s, 2 * patience_s))
@@ -135,7 +137,7 @@ def settle(
             violated_since_s = elapsed_s
             is_overdue = elapsed_s - sound_since_s >= testbed.target.check.grace_s
             is_finished = is_quiet and not (awaits_takeover and _lacks_master(testbed))
-            if is_finished or is_overdue or elapsed_s >= grace_s:
+            if (is_finished or is_overdue or elapsed_s >= grace_s) and elapsed_s >= least_s:
                 unjudged = _why_unconnected(testbed) or work.why_unfinished(elapsed_s)
                 unjudged = unjudged or (_why_cold(testbed) if awaits_warmup else "")
                 if not unjudged and is_judged(testbed):

@@ -1,0 +1,25 @@
+"""A violation that a timer brings after the network has gone quiet, but within `grace`."""
+
+from msgspec.structs import replace
+
+from tests.testbed.toys import LINK_DOWN, SETTLE, toy
+from winnow import api
+from winnow.replay.driver import Replayer
+from winnow.trace.target import Target
+
+
+def _resigning_after(seconds: float) -> Target:
+    return toy(grace_s=1.0, MODE="resign", DELAY=str(seconds))
+
+
+def test_it_is_recorded_and_comes_back_in_a_replay() -> None:
+    trace = api.record(_resigning_after(0.6), "ring:4", [LINK_DOWN, SETTLE])
+    assert trace.summary.violation is not None
+    assert Replayer(trace).attempt().outcome == "reproduced"
+
+
+def test_a_build_that_only_puts_the_violation_off_has_not_fixed_it() -> None:
+    trace = api.record(_resigning_after(0.0), "ring:4", [LINK_DOWN])
+    assert Replayer(trace, _resigning_after(0.6)).attempt().outcome == "reproduced"
+    mended = replace(trace.header.target, env={})
+    assert Replayer(trace, mended).attempt().outcome == "missed"
