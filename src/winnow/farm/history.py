@@ -38,7 +38,7 @@ class Permitted(_Entry, frozen=True):
 
 
 class Discredited(_Entry, frozen=True):
-    """The search no longer believes in the hits that this worker has reported outside batches."""
+    """The search no longer believes what this worker has reported outside batches."""
 
     worker: str  # as in its Place
 

@@ -101,6 +101,8 @@ class Audit(_Tagged, frozen=True):
     file: str
     replayed: tuple[Subsequence, Attempt] | None = None  # what a log is said to show
     certificate: Certificate | None = None  # what a result is said to hold
+    is_whole: bool = False  # these two are as in the Replay that made a log
+    build: str | None = None
 
 
 class Fuzz(_Tagged, frozen=True):

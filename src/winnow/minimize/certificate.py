@@ -13,8 +13,9 @@ from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, Nu
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
-from winnow.trace.file import Cover, encode_trace, parse_trace
+from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
 from winnow.trace.sameness import same_violation
+from winnow.trace.target import Target
 from winnow.trace.violation import Violation
 
 CERTIFICATE = "certificate"
@@ -103,13 +104,27 @@ def verified(result: Trace) -> Verified:
     return Verified(result, certificate, dict(zip(numbers, logs, strict=True)))
 
 
-def audit_log(original: Cover, subsequence: Subsequence, attempt: Attempt, data: bytes) -> None:
+def audit_log(
+    original: Cover,
+    subsequence: Subsequence,
+    attempt: Attempt,
+    data: bytes,
+    build: Target | None = None,
+) -> None:
     """For one who did not make the log, and has the original trace to hold it against."""
     violation = original.summary.violation
     assert violation is not None
     log = _log_of(data, "its log", subsequence, attempt, violation)
-    _require(log.header.target == original.header.target, "its log is of another controller")
+    target = build or original.header.target
+    _require(log.header.target == target, "its log is of another controller")
     _require(log.header.run_id != original.header.run_id, "its log is not of a fresh run")
+
+
+def audit_whole_log(original: bytes, build: Target | None, attempt: Attempt, data: bytes) -> None:
+    """The same for a replay of all of a trace, on its own build or another."""
+    records = parse_trace(original).records
+    whole = Subsequence(tuple(each.number for each in records if isinstance(each, Input)))
+    audit_log(parse_cover(original), whole, attempt, data, build)
 
 
 def audit_result(original: Cover, certificate: Certificate | None, data: bytes) -> None:

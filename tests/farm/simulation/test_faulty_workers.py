@@ -42,7 +42,9 @@ def _history(world: World, job: str) -> history.JobHistory:
 
 
 @pytest.mark.parametrize("seed", range(5))
-@pytest.mark.parametrize("lie", ["wrong logs", "forged logs", "wrong results", "rejects all"])
+@pytest.mark.parametrize(
+    "lie", ["wrong logs", "forged logs", "false misses", "wrong results", "rejects all"]
+)
 def test_one_faulty_worker_among_four_changes_no_result(
     lie: str, seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -57,6 +59,10 @@ def test_one_faulty_worker_among_four_changes_no_result(
             hit = Attempt("reproduced", work.subsequence.identity(), task.id, violation=RECORDED)
             log = msgspec.json.encode(hit) if lie == "forged logs" else TRACE
             return Replayed(hit, await self._blobs.put(log))
+        if isinstance(work, Replay) and lie == "false misses":
+            await permit()
+            miss = Attempt("missed", work.subsequence.identity(), task.id)
+            return Replayed(miss, await self._blobs.put(TRACE))
         if isinstance(work, Assemble) and lie != "rejects all":
             return Assembled(await self._blobs.put(TRACE))
         if isinstance(work, Audit):

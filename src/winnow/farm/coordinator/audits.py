@@ -8,12 +8,14 @@ Say that worker A answers every replay with "reproduced" and some file for a log
    to pass, A cannot supply the three hits that certify.
 
 False hits outside a batch make no false result, but they would lead the search astray until it gave
-up. So rule 1 also holds for any hit by a worker that has not had a log pass lately. Its misses
-count at once, and are checked afterwards.
+up. False misses would make it give up too. So rule 1 holds for all that comes from a worker which
+has not had a log pass lately. Only its first miss counts at once, and is checked afterwards.
+A worker may also go bad, and one that does no work is always free. So every job checks a worker's
+3rd, 12th, 48th... replay afterwards, and those that follow wait until that one has passed.
 
 When B rejects A's file, nobody knows which of the two is at fault. Once C has disagreed with A too,
 it must be A. So too if A alone hits, again and again, what all the others miss. The job then gives
-A nothing more, and its search carries on as if A's hits had been lost.
+A nothing more, and its search carries on as if A's answers had been lost.
 """
 
 import math
@@ -31,6 +33,7 @@ MOST_DISPUTES = 20
 # Three hits on one worker beside three misses on others come by chance once in 64 at most, and
 # far more seldom to a worker that has never missed. A mistake costs a few replays.
 _TOO_MANY_FOR_LUCK = 3
+_SPOT_CHECKED = frozenset(3 * 4**power for power in range(8))
 
 Answer = tuple[Replay, Replayed] | tuple[Assemble, Assembled]
 
@@ -40,7 +43,12 @@ class Unchecked:
     answer: Answer
     audit: Audit
     maker: Place
+    has_counted: bool = False  # it did not wait for its check
     auditor: Place | None = None  # while one holds the task
+
+    def dispute(self, objection: str) -> str:
+        assert self.auditor is not None
+        return f"{self.auditor.worker} rejected the work of {self.maker.worker}: {objection}"
 
 
 class Audits:
@@ -53,6 +61,7 @@ class Audits:
         self._outcomes: defaultdict[str, list[tuple[str, bool]]] = defaultdict(list)
         self._have_missed: set[str] = set()
         self._outliers: set[str] = set()
+        self._replays: Counter[Place] = Counter()
 
     @property
     def waiting(self) -> list[Unchecked]:
@@ -81,8 +90,19 @@ class Audits:
         if is_split and len(set(hitters)) == 1 and hitters[0] not in self._have_missed:
             self._outliers.add(hitters[0])
 
-    def add(self, answer: Answer, audit: Audit, maker: Place) -> None:
-        self._unchecked.append(Unchecked(answer, audit, maker))
+    def add(self, answer: Answer, audit: Audit, maker: Place, has_counted: bool = False) -> None:
+        self._unchecked.append(Unchecked(answer, audit, maker, has_counted))
+
+    def is_in_doubt(self, maker: Place) -> bool:
+        """Whether its latest file was rejected, or an answer of its has counted unchecked."""
+        has_credit = any(each.maker == maker and each.has_counted for each in self._unchecked)
+        return has_credit or self._census.has_failed(maker)
+
+    def draw_spot_check(self, place: Place) -> bool:
+        """Whether the replay that it is about to get, outside any batch, is to be checked."""
+        self._replays[place] += 1
+        is_due = self._replays[place] in _SPOT_CHECKED
+        return is_due or self.is_in_doubt(place) or not self.is_trusted(place)
 
     def barred_from_checking(self, unchecked: Unchecked) -> frozenset[str]:
         barred = self._census.full([unchecked.maker], 1, 2, self.shunned)
@@ -91,10 +111,15 @@ class Audits:
         has_third = self._census.has_others_than(with_opponents | self.shunned)
         return with_opponents if barred and has_third else barred
 
-    def barred_from_batch(self, makers: Iterable[Place]) -> frozenset[str]:
+    def barred_from_batch(self, makers: Iterable[Place], size: int = BATCH_SIZE) -> frozenset[str]:
         """`makers` are those of the batch's replays so far."""
-        needed = math.ceil(BATCH_SIZE / MOST_OF_A_BATCH)
-        return self._census.full(list(makers), MOST_OF_A_BATCH, needed, self.shunned)
+        most = math.ceil(size * MOST_OF_A_BATCH / BATCH_SIZE)
+        return self._census.full(list(makers), most, math.ceil(size / most), self.shunned)
+
+    def barred_from_all(self, others: Iterable[frozenset[str]]) -> frozenset[str]:
+        """Who can do neither a check that waits, nor any of the tasks that have these bars."""
+        bars = [*map(self.barred_from_checking, self.waiting), *others]
+        return self.shunned | (frozenset.intersection(*bars) if bars else frozenset())
 
     def hand_out(self, place: Place) -> Audit | None:
         for unchecked in self.waiting:
@@ -129,12 +154,12 @@ class Audits:
         return next(each for each in self._unchecked if each.audit is audit)
 
 
-def without_hits(entries: Sequence[Entry], doubtful: Collection[int]) -> Iterator[Entry]:
-    """A search's entries as they would be, had the hits of the `doubtful` attempts been lost.
+def without_answers(entries: Sequence[Entry], doubtful: Collection[int]) -> Iterator[Entry]:
+    """A search's entries as they would be, had the `doubtful` attempts been lost.
 
     A subsequence that has had its batch keeps its hits, since the batch stands. But if it failed
     the batch and has no other hit, it is as good as one that never reproduced. Either verdict
-    keeps it from being run again.
+    keeps it from being run again. For that reason a miss stays if a verdict rests on it.
     """
     started = {each.number: each for each in entries if isinstance(each, Started)}
     ended = [each for each in entries if isinstance(each, Ended)]
@@ -144,13 +169,17 @@ def without_hits(entries: Sequence[Entry], doubtful: Collection[int]) -> Iterato
     flaky = {e.subsequence for e in entries if isinstance(e, Sealed) and e.verdict == "flaky"}
     unfounded = flaky - {identity[number] for number in hits if number not in doubtful}
     standing = {identity[number] for number, each in started.items() if each.in_batch} - unfounded
+    sealed = {each.subsequence for each in entries if isinstance(each, Sealed)}
+    lost = "its worker was found to be faulty"
     for entry in entries:
         match entry:
             case Started(number, subsequence) if identity[number] in unfounded:
                 yield Started(number, subsequence)
             case Ended(number) if number in hits and number in doubtful:
                 is_kept = identity[number] in standing
-                yield entry if is_kept else Lost(number, "its worker was found to be faulty")
+                yield entry if is_kept else Lost(number, lost)
+            case Ended(number) if number in doubtful and identity[number] not in sealed | standing:
+                yield Lost(number, lost)
             case Sealed(subsequence) if subsequence in unfounded:
                 yield Sealed(subsequence, "does-not-reproduce", misses[subsequence])
             case _:

@@ -35,6 +35,10 @@ class Census:
     def is_trusted(self, place: Place) -> bool:
         return self._now_s - self._passed_s.get(place, -math.inf) < TRUSTED_FOR_S
 
+    def has_failed(self, place: Place) -> bool:
+        """Its latest check."""
+        return self._passed_s.get(place) == -math.inf
+
     def note_audit(self, maker: Place, *, has_passed: bool) -> None:
         self._passed_s[maker] = self._now_s if has_passed else -math.inf
 

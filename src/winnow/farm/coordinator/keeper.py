@@ -142,12 +142,13 @@ class Keeper:
         return run
 
     def _new_run(self, job: Job, limits: Limits) -> LoggedRun:
+        census = self._dispatcher.scheduler.census
         if job.kind == "replay":
-            return ReplayRun(job)
+            return ReplayRun(job, census)
         if job.lane == "probing":
             queue = self._backlog.screening if job.may_be_duplicate else self._backlog
-            return ProbeRun(job, queue.known(job.group))
-        return MinimizeRun(job, limits, self._dispatcher.scheduler.census)
+            return ProbeRun(job, queue.known(job.group), census)
+        return MinimizeRun(job, limits, census)
 
     async def _take_lease(self, log: str) -> list[history.Entry]:
         claim = history.encode(history.Claimed(self._session, self._tenure), time.time())

@@ -6,7 +6,7 @@ from collections import deque
 
 from msgspec.structs import replace
 
-from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, without_hits
+from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, without_answers
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Progress
 from winnow.farm.history import (
@@ -143,9 +143,7 @@ class MinimizeRun(LoggedRun):
         shunned = self._audits.shunned
         if self._due_chore() is not None or any(not ask.in_batch for ask in self._asks[False]):
             return shunned, shunned
-        bars = [self._audits.barred_from_checking(each) for each in self._audits.waiting]
-        bars += map(self._barred_from, self._asks[False])
-        return shunned | (frozenset.intersection(*bars) if bars else frozenset()), shunned
+        return self._audits.barred_from_all(map(self._barred_from, self._asks[False])), shunned
 
     def _barred_from(self, ask: Ask) -> frozenset[str]:
         assert self._search is not None
@@ -187,7 +185,7 @@ class MinimizeRun(LoggedRun):
             if not is_barred and ledger.may_start(ask.subsequence, ask.in_batch):
                 number = ledger.next_number
                 self._record(ask.started(number))
-                if not (ask.in_batch or self._audits.is_trusted(place)):
+                if not ask.in_batch and self._audits.draw_spot_check(place):
                     self._spot_checks.add(number)
                 keep_log = ask.keep_log or number in self._spot_checks
                 replay = Replay(self._trace, number, ask.subsequence, keep_log, self._study)
@@ -230,11 +228,11 @@ class MinimizeRun(LoggedRun):
         if replayed.log is None or replayed.attempt.subsequence != replay.subsequence.identity():
             return False
         audit = Audit(self._trace, replayed.log, (replay.subsequence, replayed.attempt))
-        self._audits.add((replay, replayed), audit, self._makers[replay.number])
-        return self._awaits_audit(replay, replayed) or self._count_attempt(replay, replayed)
-
-    def _awaits_audit(self, replay: Replay, replayed: Replayed) -> bool:
-        return self._is_in_batch(replay) or replayed.attempt.outcome == "reproduced"
+        maker = self._makers[replay.number]
+        must_wait = self._is_in_batch(replay) or self._audits.is_in_doubt(maker)
+        counts_now = not must_wait and (is_trusted or replayed.attempt.outcome == "missed")
+        self._audits.add((replay, replayed), audit, maker, counts_now)
+        return not counts_now or self._count_attempt(replay, replayed)
 
     def _count_attempt(self, replay: Replay, replayed: Replayed) -> bool:
         if replayed.log is not None:
@@ -247,12 +245,9 @@ class MinimizeRun(LoggedRun):
 
     def _take_audit(self, audit: Audit, objection: str) -> None:
         checked = self._audits.conclude(audit, is_sound=not objection)
-        assert checked.auditor is not None
-        reason = (
-            f"{checked.auditor.worker} rejected the work of {checked.maker.worker}: {objection}"
-        )
+        reason = checked.dispute(objection)
         match checked.answer:
-            case Replay() as replay, Replayed() as replayed if self._awaits_audit(replay, replayed):
+            case Replay() as replay, Replayed() as replayed if not checked.has_counted:
                 if objection:
                     self._give_back(replay, reason, was_tried=False)
                 else:
@@ -289,7 +284,7 @@ class MinimizeRun(LoggedRun):
                 self._most_asks = max(ASKS_TIMES_INPUTS // (len(outline.inputs) + 1), 1)
             case Discredited(worker):
                 self._audits.discredited |= {worker}
-                self._forget_doubtful_hits()
+                self._forget_doubtful_answers()
             case Logged(number, blob):
                 self._logs[number] = blob
             case Published(subsequence):
@@ -303,11 +298,11 @@ class MinimizeRun(LoggedRun):
                 self._searched.append(entry)
                 self._follow_search(entry)
 
-    def _forget_doubtful_hits(self) -> None:
+    def _forget_doubtful_answers(self) -> None:
         assert self._search is not None
         faulty = self._audits.discredited
         doubtful = {number for number, maker in self._makers.items() if maker.worker in faulty}
-        self._searched = list(without_hits(self._searched, doubtful))
+        self._searched = list(without_answers(self._searched, doubtful))
         self._search = Search(self._search.outline, self._limits)
         for entry in self._searched:
             self._search.record(entry)
@@ -320,7 +315,7 @@ class MinimizeRun(LoggedRun):
                 is_hit = attempt.outcome == "reproduced"
                 self._audits.note_outcome(attempt.subsequence, self._makers[number], is_hit=is_hit)
             case Sealed(verdict="flaky") if self._audits.discredited:
-                self._forget_doubtful_hits()
+                self._forget_doubtful_answers()
             case Reported(certificate):
                 self._reports[certificate.subsequence.identity()] = entry
                 self._to_publish = certificate

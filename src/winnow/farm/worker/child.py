@@ -17,7 +17,7 @@ import msgspec
 from winnow.farm.worker import chores
 from winnow.farm.worker.chores import LENGTH, Answer, Chore
 from winnow.fuzz.campaign import fuzz
-from winnow.minimize.certificate import Verified, assemble, audit_log, audit_result
+from winnow.minimize.certificate import Verified, assemble, audit_log, audit_result, audit_whole_log
 from winnow.minimize.outline import outline_of
 from winnow.night.book import Book, unpack
 from winnow.night.shift import Shift
@@ -95,6 +95,9 @@ class Child:
                 return self._attempt(chore)
             case chores.BuildResult(certificate, logs):
                 return _with_explanation(assemble(certificate, logs))
+            case chores.CheckFile(audit, original, file, target) if audit.is_whole:
+                assert audit.replayed is not None
+                audit_whole_log(original, target, audit.replayed[1], file)
             case chores.CheckFile(audit, original, file) if audit.replayed:
                 audit_log(parse_cover(original), *audit.replayed, file)
             case chores.CheckFile(audit, original, file):

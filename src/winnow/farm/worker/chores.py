@@ -59,6 +59,7 @@ class CheckFile(_Tagged, frozen=True):
     audit: Audit
     trace: bytes
     file: bytes
+    target: Target | None = None  # that a log must be of, in place of the trace's own
 
 
 class RunFuzzer(_Tagged, frozen=True):

@@ -50,6 +50,7 @@ from winnow.report.shape import MAX_SHAPE_LENGTH
 from winnow.trace.build import decode_build
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
+from winnow.trace.target import Target
 
 # A certificate holds several attempts, and must fit in one entry of the ledger.
 MAX_ATTEMPT_BYTES = MAX_APPEND_BYTES // 32
@@ -189,13 +190,18 @@ class SandboxedPerformer:
                 file = await self._blobs.get(audit.file)
             except (DamagedError, NoSuchBlobError) as error:
                 return Audited(str(error))  # it can be made again, and may never have been there
+            target = await self._build_for(trace, audit.build) if audit.build else None
         await self._enter(task)
         try:
-            await self._ask(task, chores.CheckFile(audit, trace, file))
+            await self._ask(task, chores.CheckFile(audit, trace, file, target))
         except ChildFailedError as error:
             self._sandbox.require_room()
             return Audited(str(error)[-MAX_REASON_LENGTH:] or "it gave no reason")
         return Audited()
+
+    async def _build_for(self, trace: bytes, build: str) -> Target:
+        recorded = (await asyncio.to_thread(parse_cover, trace)).header.target
+        return comparable_build(recorded, decode_build(await self._cache.get(build)))
 
     async def _fuzz(self, task: Task, work: Fuzz) -> Outcome:
         campaign = work.campaign
@@ -265,10 +271,8 @@ class SandboxedPerformer:
         with self._meter.during("fetch"):
             data, packed = await asyncio.gather(self._cache.get(trace), self._fetch_study(study))
         with self._meter.during("load"):
-            cover = await asyncio.to_thread(parse_cover, data)
-            recorded, target = cover.header.target, None
-            if build is not None:
-                target = comparable_build(recorded, decode_build(await self._cache.get(build)))
+            recorded = (await asyncio.to_thread(parse_cover, data)).header.target
+            target = await self._build_for(data, build) if build else None
             await self._installer.provide(target or recorded)
             await self._ask(task, chores.Load(data, packed, target))
             self._is_loaded = True
