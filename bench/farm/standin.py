@@ -102,14 +102,16 @@ class StandinPerformer:
                 await asyncio.sleep(seconds)
                 knowledge = Knowledge({f"{task.job} | at last": Reached(times=1)})
                 lesson = Lesson(task.job, knowledge, runs=1, seconds=seconds)
-                return messages.Fuzzed(0, lesson=await self._blobs.put(pack(lesson)))
+                log = await self._blobs.put(_clean_log(0, None)) if task.work.is_one_run else None
+                return messages.Fuzzed(0, lesson=await self._blobs.put(pack(lesson)), log=log)
             case messages.Fuzz(campaign):
                 self.warm_job = None
                 await asyncio.sleep(self._campaign_s)
-                return messages.Fuzzed(campaign.events)
+                log = await self._blobs.put(_clean_log(campaign.events, campaign.seed))
+                return messages.Fuzzed(campaign.events, log=log)
 
     async def _audit(self, audit: messages.Audit) -> Outcome:
-        claimed = audit.replayed[1] if audit.replayed else audit.certificate
+        claimed = audit.replayed[1] if audit.replayed else audit.certificate or audit.clean
         is_sound = await self._blobs.get(audit.file) == msgspec.json.encode(claimed)
         return messages.Audited("" if is_sound else "it is of another run")
 
@@ -136,6 +138,10 @@ class StandinPerformer:
         attempt = replace(attempt, run_id=f"{self._chance.getrandbits(64):x}", seconds=seconds)
         log = await self._blobs.put(msgspec.json.encode(attempt)) if replay.keep_log else None
         return messages.Replayed(attempt, log)
+
+
+def _clean_log(events: int, seed: int | None) -> bytes:
+    return msgspec.json.encode(messages.CleanRun(events, seed))
 
 
 def hungry_trace(replay_s: float, look: str, chance: random.Random) -> bytes:

@@ -94,15 +94,23 @@ class Assemble(_Tagged, frozen=True):
     logs: dict[int, str]  # a blob for each attempt's number
 
 
-class Audit(_Tagged, frozen=True):
-    """Check another worker's file against the original trace: a replay's log, or a result."""
+class CleanRun(Struct, frozen=True):
+    """A fuzzing run with no violation."""
 
-    trace: str
+    least_events: int
+    seed: int | None = None  # None for any
+
+
+class Audit(_Tagged, frozen=True):
+    """Check another worker's file: a replay's log, a result, or the trace of a clean run."""
+
+    trace: str  # the original; for a clean run, the campaign's plan
     file: str
     replayed: tuple[Subsequence, Attempt] | None = None  # what a log is said to show
     certificate: Certificate | None = None  # what a result is said to hold
     is_whole: bool = False  # these two are as in the Replay that made a log
     build: str | None = None
+    clean: CleanRun | None = None
 
 
 class Fuzz(_Tagged, frozen=True):
@@ -110,6 +118,7 @@ class Fuzz(_Tagged, frozen=True):
     # For a shift of a night, which has many runs: the night's book, and how long it lasts.
     book: str | None = None
     seconds: float = 0.0
+    is_one_run: bool = True  # which hands in its trace even if it is clean
 
 
 Work = Survey | Replay | Assemble | Audit | Fuzz
@@ -167,6 +176,11 @@ class Fuzzed(_Tagged, frozen=True):
     receipt: Receipt | None = None
     lesson: BlobId | None = None  # of a shift
     unjudged: str = ""  # why the lack of a violation proves nothing, if it does not
+    log: BlobId | None = None  # the trace of a single run that was clean
+
+    @property
+    def is_clean(self) -> bool:
+        return self.receipt is None and not self.unjudged
 
 
 class Failed(_Tagged, frozen=True):

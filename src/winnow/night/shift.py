@@ -47,6 +47,7 @@ class Briefing(Struct, frozen=True):
     side_by_side: int = 1
     uses_feedback: bool = True
     is_one_run: bool = False  # which lasts until it has its events
+    keeps_clean_trace: bool = False  # the last one is left in the folder
 
 
 class Lesson(Struct):
@@ -134,6 +135,8 @@ class Shift:
         complaints = Counter(each.complaint for each in reports if each.complaint)
         if complaints and not (failing or lesson.runs):
             raise BadInputError(complaints.most_common(1)[0][0])
+        if complaints:
+            lesson.why_unjudged = complaints.most_common(1)[0][0][-_LONGEST_REASON:]
         return lesson, failing
 
     def _await_report(self, pipe: Connection, should_stop: Callable[[], bool]) -> _Report:
@@ -162,7 +165,7 @@ class Shift:
             complaint = str(error)
         if has_failed:
             self._stop[0] = True  # until it is handed in, it would be lost with this worker
-        else:
+        elif not self._briefing.keeps_clean_trace:
             trace.unlink(missing_ok=True)
         pipe.send_bytes(msgspec.msgpack.encode(_Report(lesson, has_failed, complaint)))
 

@@ -1,18 +1,21 @@
 """One lying worker, and the verdicts that are not results: replays, duplicates and clean runs."""
 
+import time
 from collections import Counter
 from typing import Literal
 
 import msgspec
 import pytest
 
-from bench.farm.standin import Planted, StandinPerformer, standin_trace
+from bench.farm.standin import TARGET, TOPOLOGY, Planted, StandinPerformer, standin_trace
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.world import World
 from tests.minimize.planted import RECORDED, Bug
-from winnow.farm.messages import Audit, Audited, Outcome, Replay, Replayed, Task
+from winnow.farm.api.shapes import NightRequest
+from winnow.farm.jobs import CampaignPlan, Job
+from winnow.farm.messages import Audit, Audited, Fuzz, Fuzzed, Outcome, Replay, Replayed, Task
 from winnow.farm.triage.records import ReplayRequest
 from winnow.farm.worker.node import Permit
 from winnow.replay.attempt import Attempt
@@ -23,7 +26,7 @@ Said = Literal["reproduced", "missed"]
 def _lie(
     world: World, monkeypatch: pytest.MonkeyPatch, said: Said, has_good_logs: bool = False
 ) -> None:
-    """The first worker gives every replay this outcome at once, and passes whatever it checks."""
+    """The first worker answers at once: replays so, fuzzing as clean, and checks as passed."""
     honest = StandinPerformer.perform
 
     async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
@@ -36,6 +39,8 @@ def _lie(
             attempt = Attempt(said, work.subsequence.identity(), task.id, violation=violation)
             log = msgspec.json.encode(attempt) if has_good_logs else b"of something else"
             return Replayed(attempt, await self._blobs.put(log))
+        if isinstance(work, Fuzz):
+            return Fuzzed(work.campaign.events, log=await self._blobs.put(b"of something else"))
         return Audited() if isinstance(work, Audit) else await honest(self, task, permit)
 
     monkeypatch.setattr(StandinPerformer, "perform", perform)
@@ -104,5 +109,48 @@ def test_a_liar_makes_no_new_bug_a_duplicate(
             assert world.job(job).duplicate_of != known
             if world.job(job).state != "duplicate":
                 check_answer(world, job, planted.bug.causes[0])
+
+    world.run(story())
+
+
+def _campaigns(world: World) -> list[Job]:
+    ids = (log.removeprefix("job.") for log in world.contents.logs if log.startswith("job."))
+    return [job for job in map(world.job, ids) if job.kind == "campaign"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_campaign_is_clean_only_once_it_has_been_run(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world = World(seed)
+    world.campaign_s = 30
+    _lie(world, monkeypatch, "missed")
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=4)
+        plan = CampaignPlan(TARGET, TOPOLOGY)
+        await world.ask(lambda each: each.desk.start_campaign(plan, range(9), 1000, "key", "me"))
+        await world.until(lambda: not any(job.is_open for job in _campaigns(world)), 400)
+        assert [job.state for job in _campaigns(world)] == ["done"] * 9
+        assert all(job.worker_s >= 30 for job in _campaigns(world))
+
+    world.run(story())
+
+
+def test_a_shift_that_was_not_worked_is_not_counted_as_clean(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world = World(seed=1)
+    monkeypatch.setattr(time, "time", lambda: world.now_s)
+    _lie(world, monkeypatch, "missed")
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=4)
+        request = NightRequest(TARGET, {"only": TOPOLOGY}, 300, seed=1)
+        night = await world.ask(lambda each: each.nights.start(request, "key", "me", world.now_s))
+        await world.until(lambda: not world.job(night.job).is_open, within_s=400)
+        clean = [job for job in _campaigns(world) if job.state == "done"]
+        assert sum(job.worker_s for job in clean) > 2 * 270
+        assert all(job.lesson is not None for job in clean)  # which the liar never gives
 
     world.run(story())

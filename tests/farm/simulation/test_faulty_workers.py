@@ -79,7 +79,9 @@ def test_one_faulty_worker_among_four_changes_no_result(
     world.run(story())
 
 
-@pytest.mark.parametrize(("hosts", "kind"), [("aaaaaabc", "machine"), ("aaa", "worker")])
+@pytest.mark.parametrize(
+    ("hosts", "kind"), [("aaaaaabc", "machine"), ("aaa", "worker"), ("aabb", "worker")]
+)
 def test_a_batch_is_spread_even_if_the_others_are_busy_for_hours(hosts: str, kind: str) -> None:
     world = World(seed=1)
     world.campaign_s = 10_000

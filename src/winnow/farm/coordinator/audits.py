@@ -24,7 +24,7 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from winnow.farm.coordinator.census import Census
-from winnow.farm.messages import Assemble, Assembled, Audit, Place, Replay, Replayed
+from winnow.farm.messages import Assemble, Assembled, Audit, Fuzz, Fuzzed, Place, Replay, Replayed
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Ended, Entry, Lost, Sealed, Started
 
 MOST_OF_A_BATCH = HITS_TO_CERTIFY - 1
@@ -35,7 +35,7 @@ MOST_DISPUTES = 20
 _TOO_MANY_FOR_LUCK = 3
 _SPOT_CHECKED = frozenset(3 * 4**power for power in range(8))
 
-Answer = tuple[Replay, Replayed] | tuple[Assemble, Assembled]
+Answer = tuple[Replay, Replayed] | tuple[Assemble, Assembled] | tuple[Fuzz, Fuzzed]
 
 
 @dataclass(eq=False)

@@ -257,14 +257,19 @@ class Dispatcher:
 
     def _assign(self, worker: Worker, pick: Pick, now_s: float) -> bool:
         claim = pick.claim
-        holding = self._holdings.get(claim.key) or next(
-            each for each in self._holdings.values() if each.claim is claim and each.counted[0]
-        )
-        task = None
-        with holding.run.taking_the_blame:
-            task = holding.run.next_task(pick.speculative, worker.call.where)
-        self._count_wants(holding)
-        if task is None:
+        campaigns = (each for each in self._holdings.values() if each.claim is claim)
+        own = self._holdings.get(claim.key)
+        for holding in [own] if own else (each for each in campaigns if each.counted[0]):
+            task = None
+            with holding.run.taking_the_blame:
+                task = holding.run.next_task(pick.speculative, worker.call.where)
+            self._count_wants(holding)
+            if task is not None:
+                break
+        else:
+            # Each of its tasks may bar the worker in another way, which one set of names cannot
+            # say. Without this, the scheduler would pick it again and again.
+            claim.barred |= {worker.call.where.worker}
             return False
         is_hurried = claim.precedence > 0
         worker.duty = Duty(worker, task, holding.run, pick.speculative, now_s, is_hurried)

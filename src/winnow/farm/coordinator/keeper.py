@@ -14,11 +14,12 @@ from winnow.farm import history
 from winnow.farm.catalog import Catalog
 from winnow.farm.coordinator.admission import is_first_of_group
 from winnow.farm.coordinator.backlog import Backlog
+from winnow.farm.coordinator.campaign_run import CampaignRun
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.minimize_run import MinimizeRun
 from winnow.farm.coordinator.probe_run import ProbeRun
 from winnow.farm.coordinator.replay_run import ReplayRun
-from winnow.farm.coordinator.runs import CampaignRun, LoggedRun, Progress, Run
+from winnow.farm.coordinator.runs import LoggedRun, Progress, Run
 from winnow.farm.jobs import OPEN_STATES, Job, Lane, Ranking
 from winnow.farm.messages import PERMIT_S
 from winnow.farm.store.interface import EMPTY, MAX_APPEND_BYTES, ConflictError, Ledger, StoreError
@@ -92,7 +93,7 @@ class Keeper:
             self._is_claimed = True
             is_first = is_first_of_group(job, self._catalog.held.values())
             run = (
-                CampaignRun(job, self._catalog.get)
+                CampaignRun(job, self._catalog.get, self._dispatcher.scheduler.census)
                 if job.campaign
                 else await self._resume(job, limits)
             )

@@ -5,9 +5,8 @@ an entry may leave the coordinator until that entry is saved: no permit, and no 
 """
 
 import logging
-import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Literal
@@ -19,9 +18,9 @@ from winnow.farm.history import Entry, Logged, Permitted, Timed
 from winnow.farm.jobs import OPEN_STATES, Job, Ranking, State
 from winnow.farm.messages import (
     Assemble,
+    Audit,
     Failed,
     Fuzz,
-    Fuzzed,
     Outcome,
     Place,
     Replay,
@@ -29,7 +28,6 @@ from winnow.farm.messages import (
     Task,
     Work,
 )
-from winnow.farm.nights import shift_seconds
 from winnow.farm.replay_counts import count_replay
 from winnow.minimize.causes import Cause
 from winnow.minimize.entries import Ended, Lost
@@ -70,7 +68,8 @@ class Absence:
 def _needs_of(work: Work) -> Needs:
     if isinstance(work, Assemble):
         return "logs"
-    return "plan" if isinstance(work, Fuzz) else "trace"
+    is_campaigns = isinstance(work, Fuzz) or (isinstance(work, Audit) and work.clean is not None)
+    return "plan" if is_campaigns else "trace"
 
 
 class Progress(Struct, frozen=True):
@@ -328,57 +327,3 @@ class LoggedRun(Run):
         self._apply(entry)
         self.unsaved.append(entry)
         self.recorded += 1
-
-
-class CampaignRun(Run):
-    """One fuzzing run, or one shift of a night. If it is lost, it starts again from its seed."""
-
-    def __init__(self, job: Job, look_up: Callable[[str], Job | None]) -> None:
-        super().__init__(job)
-        self._look_up = look_up
-        self._outcome: Fuzzed | None = None
-
-    @property
-    def is_over(self) -> bool:
-        return self._outcome is not None or self.failure is not None
-
-    def _wants(self) -> tuple[int, int]:
-        return int(not self.tasks and not self.is_over and self._may_try("plan")), 0
-
-    def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float]:
-        campaign = self.job.campaign
-        assert campaign is not None
-        # Only now, since it may have waited long for a worker, while the night learned more.
-        night = self._look_up(self.job.part_of) if self.job.part_of else None
-        if night and night.night:
-            seconds = shift_seconds(night, time.time())
-            return Fuzz(campaign, night.night.book, seconds), CHORE_LIMIT_S + seconds
-        # A controller with slow timers may make only a few events a second.
-        return Fuzz(campaign), CHORE_LIMIT_S + campaign.events
-
-    def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
-        if isinstance(outcome, Fuzzed):
-            self._outcome = outcome
-        return self._outcome is not None
-
-    def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
-        """With no task out, it wants one."""
-
-    def _progress(self) -> Progress:
-        outcome = self._outcome
-        if outcome is None:
-            return Progress(self._open_state())
-        if outcome.receipt is None and outcome.unjudged:
-            return Progress("failed", f"no verdict: {outcome.unjudged}", lesson=outcome.lesson)
-        if outcome.receipt is None:
-            return Progress(
-                "done", f"no violation in {outcome.events} events", lesson=outcome.lesson
-            )
-        return Progress(
-            "done",
-            f"{outcome.invariant} was violated after {outcome.events} events",
-            trace=outcome.receipt.trace,
-            invariant=outcome.invariant,
-            found_job=outcome.receipt.job,
-            lesson=outcome.lesson,
-        )

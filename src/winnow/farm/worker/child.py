@@ -13,7 +13,10 @@ from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
+from msgspec.structs import replace
 
+from winnow.farm.jobs import CampaignPlan
+from winnow.farm.messages import CleanRun
 from winnow.farm.worker import chores
 from winnow.farm.worker.chores import LENGTH, Answer, Chore
 from winnow.fuzz.campaign import fuzz
@@ -95,6 +98,8 @@ class Child:
                 return self._attempt(chore)
             case chores.BuildResult(certificate, logs):
                 return _with_explanation(assemble(certificate, logs))
+            case chores.CheckFile(audit, packed_plan, file) if audit.clean:
+                _audit_clean_run(packed_plan, audit.clean, file)
             case chores.CheckFile(audit, original, file, target) if audit.is_whole:
                 assert audit.replayed is not None
                 audit_whole_log(original, target, audit.replayed[1], file)
@@ -108,8 +113,10 @@ class Child:
                 options = Options(watches_out_grace=True)
                 summary = fuzz(target, topology, seed, events, self._file, options, _expect_a_burst)
                 faulthandler.cancel_dump_traceback_later()
-                trace = self._file.read_bytes() if summary.violation else None
-                return Answer(file=trace, events=summary.events, unjudged=summary.unjudged)
+                answer = Answer(events=summary.events, unjudged=summary.unjudged)
+                if summary.violation:
+                    return replace(answer, file=self._file.read_bytes())
+                return replace(answer, clean_trace=self._file.read_bytes())
             case chores.WorkShift():
                 return self._work_shift(chore)
         return Answer()
@@ -118,12 +125,18 @@ class Child:
         plan, campaign = chore.plan, chore.campaign
         book = unpack(chore.book, Book) if chore.book else Book.opened([campaign.topology])
         briefing = book.briefing(campaign.topology, chore.seconds)
+        if chore.is_one_run:  # even if the book that says so was lost
+            briefing = replace(briefing, side_by_side=1, is_one_run=True, keeps_clean_trace=True)
         shift = Shift(plan.target, plan.topology, campaign.events, briefing, book.knowledge)
         lesson, failing = shift.work(campaign.seed, self._file.parent)
         first, *more = [path.read_bytes() for path in failing] or [b""]
         for path in failing:
             path.unlink()
-        return Answer(file=first or None, more_traces=tuple(more), lesson=lesson)
+        clean = None
+        for path in list(self._file.parent.glob(f"{campaign.seed}-*.trace")):
+            clean = path.read_bytes()
+            path.unlink()
+        return Answer(file=first or None, more_traces=tuple(more), lesson=lesson, clean_trace=clean)
 
     def _attempt(self, chore: chores.RunAttempt) -> Answer:
         assert self._replayer is not None
@@ -140,6 +153,20 @@ class Child:
         return Answer(
             attempt=attempt, file=self._file.read_bytes() if self._file.exists() else None
         )
+
+
+def _audit_clean_run(packed_plan: bytes, claim: CleanRun, data: bytes) -> None:
+    plan, cover = msgspec.msgpack.decode(packed_plan, type=CampaignPlan), parse_cover(data)
+    header, summary = cover.header, cover.summary
+    is_this_run = (header.made_by, header.target, header.topology) == (
+        "fuzz",
+        plan.target,
+        plan.topology,
+    )
+    if not is_this_run or claim.seed not in (None, header.seed):
+        raise BadInputError("its trace is of another run")
+    if summary.violation or summary.unjudged or summary.events < claim.least_events:
+        raise BadInputError(f"its trace does not show {claim.least_events} clean events")
 
 
 def _expect_a_burst(events: int) -> bool:

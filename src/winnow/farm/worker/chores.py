@@ -73,6 +73,7 @@ class WorkShift(_Tagged, frozen=True):
     campaign: Campaign
     book: bytes | None  # packed
     seconds: float
+    is_one_run: bool
 
 
 class Abort(_Tagged, frozen=True):
@@ -92,6 +93,7 @@ class Answer(Struct, frozen=True, omit_defaults=True):
     events: int = 0
     lesson: Lesson | None = None
     more_traces: tuple[bytes, ...] = ()  # of a shift's runs that failed at the same time
+    clean_trace: bytes | None = None  # of a single run with no violation
     unjudged: str = ""
     complaint: str | None = None  # of the trace, the target or the controller
     was_cut_short: bool = False

@@ -211,17 +211,25 @@ class SandboxedPerformer:
         if work.book is not None:
             return await self._work_shift(task, work, plan)
         answer = await self._ask(task, chores.RunFuzzer(plan, campaign.seed, campaign.events))
-        return await self._hand_in(task, answer.file, answer.events, answer.unjudged)
+        outcome = await self._hand_in(task, answer.file, answer.events, answer.unjudged)
+        return await self._with_log(outcome, answer)
+
+    async def _with_log(self, outcome: Fuzzed, answer: Answer) -> Fuzzed:
+        if not (outcome.is_clean and answer.clean_trace):
+            return outcome
+        return replace(outcome, log=await self._save(answer.clean_trace))
 
     async def _work_shift(self, task: Task, work: Fuzz, plan: CampaignPlan) -> Outcome:
         book = None
         with suppress(StoreError):  # then this one shift starts from nothing
             book = await self._blobs.get(work.book or "")
-        answer = await self._ask(task, chores.WorkShift(plan, work.campaign, book, work.seconds))
+        shift = chores.WorkShift(plan, work.campaign, book, work.seconds, work.is_one_run)
+        answer = await self._ask(task, shift)
         lesson = answer.lesson
         if lesson is None:
             raise ChildFailedError("it did not say what it had done")
-        unjudged = "" if lesson.runs else lesson.why_unjudged or "no run ended"
+        is_whole = lesson.runs and (work.is_one_run or lesson.seconds >= work.seconds)
+        unjudged = "" if is_whole else lesson.why_unjudged or "no run ended"
         # The traces first, since they cannot be made again.
         outcomes = await asyncio.gather(
             *(
@@ -230,9 +238,10 @@ class SandboxedPerformer:
             )
         )
         lesson.name = task.job
+        outcome = await self._with_log(outcomes[0], answer)
         with suppress(StoreError):
-            return replace(outcomes[0], lesson=await self._save(pack(lesson)))
-        return outcomes[0]
+            return replace(outcome, lesson=await self._save(pack(lesson)))
+        return outcome
 
     async def _hand_in(self, task: Task, trace: bytes | None, events: int, unjudged: str) -> Fuzzed:
         if trace is None:
