@@ -6,6 +6,7 @@ hold it, or has been silent for longer than any permit lasts. So no replay start
 
 import math
 from collections.abc import Callable
+from itertools import islice
 
 from winnow.farm.coordinator.census import sample_of
 from winnow.farm.coordinator.duties import Duty, Holding, Worker
@@ -38,6 +39,9 @@ OVERHEAD_S = 1.5
 # For this long after a loss, a job that has waited long goes first, whatever its share. It cannot
 # be so at all times, or a flood of look-alikes would get a turn for each of its jobs.
 RECOVERY_S = 60.0
+# Campaigns take their turns together, oldest first, and a worker may not check its own clean run.
+# With this many of those waiting, it makes way for another, or their verdicts would never come.
+MOST_UNCHECKED_RUNS = 2
 
 
 def _earned_s(outcome: Outcome) -> float:
@@ -257,9 +261,11 @@ class Dispatcher:
 
     def _assign(self, worker: Worker, pick: Pick, now_s: float) -> bool:
         claim = pick.claim
-        campaigns = (each for each in self._holdings.values() if each.claim is claim)
+        waiting = (
+            each for each in self._holdings.values() if each.claim is claim and each.counted[0]
+        )
         own = self._holdings.get(claim.key)
-        for holding in [own] if own else (each for each in campaigns if each.counted[0]):
+        for holding in [own] if own else islice(waiting, MOST_UNCHECKED_RUNS):
             task = None
             with holding.run.taking_the_blame:
                 task = holding.run.next_task(pick.speculative, worker.call.where)
