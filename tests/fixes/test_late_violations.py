@@ -2,8 +2,9 @@
 
 from msgspec.structs import replace
 
-from tests.testbed.toys import LINK_DOWN, SETTLE, toy
+from tests.testbed.toys import LINK_DOWN, toy
 from winnow import api
+from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.target import Target
 
@@ -13,9 +14,11 @@ def _resigning_after(seconds: float) -> Target:
 
 
 def test_it_is_recorded_and_comes_back_in_a_replay() -> None:
-    trace = api.record(_resigning_after(0.6), "ring:4", [LINK_DOWN, SETTLE])
+    trace = api.record(_resigning_after(0.6), "ring:4", [LINK_DOWN])
     assert trace.summary.violation is not None
     assert Replayer(trace).attempt().outcome == "reproduced"
+    # A search's replays do not watch out the grace, so they must know how long to wait.
+    assert Replayer(trace).attempt(Subsequence((0,))).outcome == "reproduced"
 
 
 def test_a_build_that_only_puts_the_violation_off_has_not_fixed_it() -> None:

@@ -59,6 +59,7 @@ class Run:
         self._violation: Violation | None = None
         self._earlier: Violation | None = None
         self.violation_seen_s: float | None = None
+        self._is_late = False
         self._was_starved = False
         self._unjudged = ""
         self._failed_inputs: list[int] = []
@@ -175,6 +176,7 @@ class Run:
         testbed.recording.add(Settle(testbed.exchange.now_us, line, began_us, master))
         testbed.recording.begin_step()
         self._violation, self.violation_seen_s = settled.violation, settled.seen_s
+        self._is_late = settled.is_late
         self._was_starved |= settled.was_starved
         unjudged = settled.unjudged or testbed.spin_watch.doubt
         if unjudged and not (self._unjudged or settled.violation):
@@ -200,6 +202,7 @@ class Run:
             quiet_s=self.quiet_s,
             violation=self.violation,
             unjudged=self._unjudged,
+            late_violation_s=self.violation_seen_s if self._is_late else None,
             failed_inputs=tuple(self._failed_inputs),
             warnings=testbed.warnings,
             log_tails=tuple(machine.log_tail for machine in testbed.machines),

@@ -128,6 +128,7 @@ class Summary(Struct, frozen=True):
     doubt: str = ""  # why the violation may be the work of a starved machine, if it may
     unjudged: str = ""  # why a settle came to no verdict, so that "no violation" proves nothing
     failed_inputs: tuple[int, ...] = ()  # those whose commands failed, by number
+    late_violation_s: float | None = None  # when it came, if the network had seemed sound by then
 
 
 class Trace(Struct, frozen=True):

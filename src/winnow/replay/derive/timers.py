@@ -105,7 +105,7 @@ class Onset(Struct, frozen=True):
 
     ago_s: dict[int, float] = {}  # from each input to the violation, the latest first
     named: frozenset[int] = frozenset()  # the last inputs that touched what the witness names
-    # A crash, or a flow that timed out, came this long after the last input, with a margin.
+    # A crash, a flow's timeout or another timer came this long after the last input, with a margin.
     after_last_input_s: float = 0.0
 
 
@@ -134,10 +134,11 @@ def find_onset(trace: Trace, marks: list[Mark]) -> Onset:
     if not (violation and marks[1:]):
         return Onset()
     is_crash = violation.invariant == "crash"
-    end_s = trace.summary.seconds if is_crash else _onset_s(trace, *marks[-2:])
+    known_s = trace.summary.seconds if is_crash else trace.summary.late_violation_s
+    end_s = known_s or _onset_s(trace, *marks[-2:])
     inputs = {mark.number: mark for mark in reversed(marks) if mark.number is not None}
     ago_s = {number: end_s - mark.time_us / 1e6 for number, mark in inputs.items()}
-    crashed_after_s = min(ago_s.values(), default=0.0) if is_crash else 0.0
+    came_after_s = min(ago_s.values(), default=0.0) if known_s else 0.0
     lifetime_s = _expired_lifetime_s(trace, end_s - _JUST_BEFORE_IN_GRACES * grace_s, end_s)
     for_expiry_s = min(_EXPIRY_MARGIN * lifetime_s, _LONGEST_IN_GRACES * grace_s)
 
@@ -152,7 +153,7 @@ def find_onset(trace: Trace, marks: list[Mark]) -> Onset:
     # A dead link is the fault itself. A switch may only be where the path happened to end.
     at_the_fault = [number for name, number in latest.items() if name.startswith("link")]
     named = frozenset(at_the_fault or latest.values())
-    return Onset(ago_s, named, max(_CRASH_MARGIN * crashed_after_s, for_expiry_s))
+    return Onset(ago_s, named, max(_CRASH_MARGIN * came_after_s, for_expiry_s))
 
 
 def _onset_s(trace: Trace, since: Mark, last: Mark) -> float:

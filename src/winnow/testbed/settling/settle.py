@@ -34,6 +34,7 @@ class Settled:
     was_starved: bool = False  # so badly that even the lengthened grace was not a fair one
     seen_s: float | None = None  # when a violation that outlasted `grace` was first seen as it is
     unjudged: str = ""  # why the lack of a violation proves nothing, if it does not
+    is_late: bool = False  # the violation came after all had seemed sound, within `least_s`
 
 
 def start_up(testbed: Testbed, quiet_s: float) -> Settled:
@@ -115,7 +116,7 @@ def settle(
     work = _WorkWatch(testbed, quiet_s)
     violation: Violation | None = None
     newcomers = _Newcomers(testbed)
-    looked_at = None
+    looked_at, has_seemed_sound = None, False
     violated_since_s = sound_since_s = seen_s = 0.0
     while not testbed.crash:
         testbed.turn()
@@ -137,7 +138,9 @@ def settle(
             violated_since_s = elapsed_s
             is_overdue = elapsed_s - sound_since_s >= testbed.target.check.grace_s
             is_finished = is_quiet and not (awaits_takeover and _lacks_master(testbed))
-            if (is_finished or is_overdue or elapsed_s >= grace_s) and elapsed_s >= least_s:
+            if elapsed_s < least_s:
+                has_seemed_sound |= is_finished
+            elif is_finished or is_overdue or elapsed_s >= grace_s:
                 unjudged = _why_unconnected(testbed) or work.why_unfinished(elapsed_s)
                 unjudged = unjudged or (_why_cold(testbed) if awaits_warmup else "")
                 if not unjudged and is_judged(testbed):
@@ -148,7 +151,7 @@ def settle(
             sound_since_s = elapsed_s
             fair_s = testbed.target.check.grace_s / 2
             if elapsed_s >= max(grace_s, violated_since_s + fair_s):
-                return Settled(violation, seen_s=seen_s)
+                return Settled(violation, seen_s=seen_s, is_late=has_seemed_sound)
         if clock.is_exhausted():
             return Settled(violation, was_starved=True, unjudged=_STARVED)
     return Settled(testbed.crash)
