@@ -13,7 +13,7 @@ import aiohttp
 from msgspec import structs
 
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.config import Bucket
+from winnow.farm.config import BucketConfig
 from winnow.farm.operate import configure
 from winnow.farm.operate.ports import claim_block
 
@@ -22,7 +22,11 @@ STORES = ("store1", "store2", "store3", "store4", "store5")
 
 class BlobRig:
     def __init__(
-        self, folder: Path, bucket: Bucket | None = None, tls: bool = False, reserve_bytes: int = 0
+        self,
+        folder: Path,
+        bucket: BucketConfig | None = None,
+        tls: bool = False,
+        reserve_bytes: int = 0,
     ) -> None:
         self.folder = folder
         folder.mkdir(parents=True, exist_ok=True)
@@ -70,7 +74,7 @@ class BlobRig:
 
 @contextlib.asynccontextmanager
 async def blob_servers(
-    folder: Path, bucket: Bucket | None = None, tls: bool = False
+    folder: Path, bucket: BucketConfig | None = None, tls: bool = False
 ) -> AsyncIterator[BlobRig]:
     with contextlib.closing(BlobRig(folder, bucket, tls)) as rig:
         await rig.start(*STORES)
@@ -86,7 +90,7 @@ class S3Server:
         self._first_port = claim_block(folder)
         self._process: subprocess.Popen[bytes] | None = None
         endpoint = f"http://127.0.0.1:{self._first_port}"
-        self.bucket = Bucket("s3://winnow/farm", endpoint, "us-east-1", "winnow", "no-secret")
+        self.bucket = BucketConfig("s3://winnow/farm", endpoint, "us-east-1", "winnow", "no-secret")
 
     async def start(self) -> None:
         keys = {"accessKey": self.bucket.access_key, "secretKey": self.bucket.secret_key}

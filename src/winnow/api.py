@@ -49,7 +49,7 @@ __all__ = [
     "Input",
     "Message",
     "NotCertifiedError",
-    "Replayed",
+    "ReplaySummary",
     "StateChange",
     "Target",
     "Trace",
@@ -74,7 +74,7 @@ class NotCertifiedError(Exception):
     """The violation did not come back often enough for any result to be certified."""
 
 
-class Replayed(Struct, frozen=True):
+class ReplaySummary(Struct, frozen=True):
     """Each replay is counted once: as reproduced, clean, another violation, or inconclusive."""
 
     attempts: list[Attempt]
@@ -137,7 +137,7 @@ def replay(
     times: int = 1,
     target: Target | PathLike | None = None,
     jobs: int = 1,
-) -> Replayed:
+) -> ReplaySummary:
     """Replays a failing trace on the build that it carries, or on `target`, `jobs` at a time.
 
     Another build is judged by the trace's invariants and grace, whatever its own file says.
@@ -148,7 +148,7 @@ def replay(
         failing = FailingTrace(os.fspath(trace), file.read_trace_bytes(Path(trace)))
     order = ReplayOrder(failing, None if target is None else _target(target))
     attempts = LocalReplays(jobs).run([order] * times)
-    return Replayed(attempts, count(attempts))
+    return ReplaySummary(attempts, count(attempts))
 
 
 def minimize(

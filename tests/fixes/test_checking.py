@@ -4,12 +4,12 @@ from collections import Counter
 import pytest
 
 from tests.fixes.builds import FakeBuild
-from winnow.fixes.checking import Finding, check_fix
+from winnow.fixes.checking import FixReport, check_fix
 
 BAD, GOOD = FakeBuild(1.0), FakeBuild()
 
 
-def check(*pairs: tuple[FakeBuild, FakeBuild], seed: int = 0) -> Finding:
+def check(*pairs: tuple[FakeBuild, FakeBuild], seed: int = 0) -> FixReport:
     """An old and a new build for each trace."""
     chance = random.Random(seed)
     rounds = dict(zip(("minimal trace", "original")[: len(pairs)], (10, 3), strict=False))

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tests.fuzz.test_fuzzer import TARGET, lines_of, run
 from winnow.fuzz.signs import selector_for, sign_of
-from winnow.trace.events import NO_CAUSE, Fate, Message, Route
+from winnow.trace.events import NO_CAUSE, Fate, Message, MessageRoute
 from winnow.trace.generators import generate
 from winnow.trace.kinds import KINDS, undo_of
 from winnow.trace.processes import ChannelSpec, ProcessSpec
@@ -71,7 +71,7 @@ def test_a_partial_partition_outlasts_its_burst_only_if_asked_for(is_asked_for: 
 
 def test_a_call_is_aimed_at_by_its_label_and_its_port() -> None:
     def call(label: str, channel: str = "rpc") -> Message:
-        route = Route(channel, "controller", "store", 0, False)
+        route = MessageRoute(channel, "controller", "store", 0, False)
         return Message(0, ~0, ~0, b"\0\1", NO_CAUSE, Fate.DELIVERED, route, label)
 
     aim = selector_for(sign_of(call("PUT /v3/lease/*")) or "")

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from winnow.onboarding.sniffing import as_toml, suggest_framing
-from winnow.trace.events import NO_CAUSE, Fate, Message, Route
+from winnow.trace.events import NO_CAUSE, Fate, Message, MessageRoute
 
 WRITERS: dict[str, Callable[[bytes], bytes]] = {
     'framing = "lines"': lambda body: b'{"data": "%s"}\n' % body.hex().encode(),
@@ -30,7 +30,7 @@ WRITERS: dict[str, Callable[[bytes], bytes]] = {
 @pytest.mark.parametrize("expected", WRITERS)
 def test_the_framing_that_wrote_a_stream_is_the_one_suggested(expected: str) -> None:
     chance = random.Random(1)
-    route = Route("peer", "controller", "controller", 0, False)
+    route = MessageRoute("peer", "controller", "controller", 0, False)
     reads = []
     for _ in range(30):
         bodies = [chance.randbytes(chance.randint(1, 300)) for _ in range(chance.choice((1, 1, 3)))]

@@ -25,8 +25,8 @@ from winnow.trace.events import (
     Header,
     Input,
     Message,
+    MessageRoute,
     Record,
-    Route,
     Summary,
     Trace,
 )
@@ -162,7 +162,7 @@ def test_two_restarts_do_not_make_the_handshakes_of_many_switches_periodic() -> 
 def test_a_stream_that_cannot_be_read_is_all_chatter() -> None:
     """Its reads begin anywhere, so a word that happens to be in one is no kind."""
     trace, rng = _trace(as_binary), random.Random(1)
-    route = Route("peer", "controller", "controller", 0, is_reply=False)
+    route = MessageRoute("peer", "controller", "controller", 0, is_reply=False)
     records = [
         replace(each, data=rng.randbytes(40) + b"lease", route=route)
         if isinstance(each, Message)

@@ -12,7 +12,7 @@ from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, n
 from winnow.cli.runs import BuildOption, EnvOption, install_aloud, load_target_with
 from winnow.cli.trace_argument import is_an_id
 from winnow.fixes.bisecting import Bisection
-from winnow.fixes.checking import Finding
+from winnow.fixes.checking import FixReport
 from winnow.fixes.counts import Counts
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
@@ -233,7 +233,7 @@ def _table(rows: list[tuple[str, Counts]]) -> list[str]:
     ]
 
 
-def _describe(finding: Finding) -> str:
+def _describe(finding: FixReport) -> str:
     rows = [
         (f"{each.trace}, {build} build", counts)
         for each in finding.comparisons
@@ -258,7 +258,7 @@ def _describe_bisection(found: Bisection, builds: list[str]) -> str:
     return "\n".join([*table, "", answer])
 
 
-def _write_junit(path: Path, name: str, finding: Finding, text: str, seconds: float) -> None:
+def _write_junit(path: Path, name: str, finding: FixReport, text: str, seconds: float) -> None:
     from winnow.report.junit import Case, junit_of
 
     case = {
@@ -269,7 +269,7 @@ def _write_junit(path: Path, name: str, finding: Finding, text: str, seconds: fl
     write_file(path, junit_of("winnow.fixed", [case], seconds))
 
 
-def _tell_the_farm(bug: str, finding: Finding, target: Target) -> None:
+def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> None:
     """The verdict stands whether or not this works, as with a token that may only read."""
     from winnow.farm.client import Client, FarmError
     from winnow.farm.triage.records import FixCheck

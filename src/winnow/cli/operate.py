@@ -22,7 +22,7 @@ from winnow.cli.output import (
 from winnow.trace.errors import BadInputError
 
 if TYPE_CHECKING:
-    from winnow.farm.config import Access, Bucket
+    from winnow.farm.config import Access, BucketConfig
     from winnow.farm.operate.local import LocalFarm
     from winnow.farm.store.calls import Report
 
@@ -321,14 +321,14 @@ def _store_row(name: str, report: "Report | None") -> tuple[str, dict[str, objec
     return (line + "; ".join(remarks)).rstrip(), row | {"ledger": ledger, "whole": report.is_whole}
 
 
-def _bucket(url: str, endpoint: str | None) -> "Bucket":
+def _bucket(url: str, endpoint: str | None) -> "BucketConfig":
     """Its keys are taken from the environment now, since a store's service may have none."""
-    from winnow.farm.config import Bucket
+    from winnow.farm.config import BucketConfig
 
     if not re.match("s3://[^/]", url):
         raise BadInputError(f"--bucket is s3://NAME or s3://NAME/PREFIX, and not {url}")
     variables = ("AWS_REGION", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
-    return Bucket(url, endpoint or "", *(os.environ.get(name, "") for name in variables))
+    return BucketConfig(url, endpoint or "", *(os.environ.get(name, "") for name in variables))
 
 
 def _hosts(text: str) -> list[str]:

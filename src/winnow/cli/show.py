@@ -23,7 +23,7 @@ from winnow.trace.openflow_types import TYPE_NAMES
 from winnow.trace.words import describe_speed
 
 if TYPE_CHECKING:
-    from winnow.report.listing import Filter, Row
+    from winnow.report.listing import Filter, ListedRecord
 
 app = typer.Typer()
 
@@ -198,5 +198,5 @@ def _count_lines(trace: Trace) -> list[str]:
     return lines
 
 
-def _format_row(row: "Row") -> str:
+def _format_row(row: "ListedRecord") -> str:
     return f"{'#' + str(row.position):>8} {row.time_s:9.4f}  {row.text}"

@@ -18,7 +18,7 @@ _FIRST_MASK = {Type.PACKET_IN: 0, Type.PORT_STATUS: 2, Type.FLOW_REMOVED: 4}
 _VERSION_BITMAP = 1
 
 
-class Channel(Struct, gc=False):
+class ControllerConnection(Struct, gc=False):
     replica: int
     greeted: bool = False  # until the versions are agreed, the switch volunteers nothing
     role: int = EQUAL
@@ -26,15 +26,15 @@ class Channel(Struct, gc=False):
     miss_send_length: int = 128
 
 
-class Channels:
+class ControllerConnections:
     def __init__(self) -> None:
-        self.by_replica: dict[int, Channel] = {}
+        self.by_replica: dict[int, ControllerConnection] = {}
         self.master: int | None = None
         self.generation_id: int | None = None
 
     def open(self, replica: int) -> None:
         self.close(replica)
-        self.by_replica[replica] = Channel(replica)
+        self.by_replica[replica] = ControllerConnection(replica)
 
     def close(self, replica: int) -> None:
         self.by_replica.pop(replica, None)
@@ -51,7 +51,7 @@ class Channels:
             and channel.async_masks[first + (channel.role == SLAVE)] >> reason & 1
         ]
 
-    def request_role(self, channel: Channel, role: int, generation_id: int) -> bool:
+    def request_role(self, channel: ControllerConnection, role: int, generation_id: int) -> bool:
         """Returns whether the role changed."""
         if role > SLAVE:
             raise RefusalError(Error.ROLE_BAD_ROLE, f"there is no role {role}")
@@ -71,7 +71,7 @@ class Channels:
         channel.role = role
         return True
 
-    def role_reply(self, channel: Channel) -> bytes:
+    def role_reply(self, channel: ControllerConnection) -> bytes:
         generation_id = ALL_ONES_64 if self.generation_id is None else self.generation_id
         return ROLE.pack(channel.role, generation_id)
 

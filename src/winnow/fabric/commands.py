@@ -16,7 +16,7 @@ from winnow.fabric.frame import ETHERNET_HEADER_BYTES, parse_frame
 from winnow.fabric.groups import GROUP_MOD, Group, parse_buckets
 from winnow.fabric.match import read_match
 from winnow.fabric.ports import KNOWN_CONFIG, PORT_MODIFIED
-from winnow.fabric.tables import FLOW_MOD, Entry, Rule, Selection
+from winnow.fabric.tables import FLOW_MOD, FlowEntry, Rule, Selection
 from winnow.fabric.wire import Error, RefusalError, Type
 
 PACKET_OUT = Layout("!8xIIH6x")
@@ -61,7 +61,7 @@ def _flow_mod(datapath: Datapath, message: bytes, now_s: float, effects: Effects
         if instructions.out_groups:
             datapath.groups.require(instructions.out_groups)
         rule = Rule(table, priority, match, instructions)
-        entry = Entry(rule, cookie, idle_timeout_s, hard_timeout_s, flags, now_s, now_s)
+        entry = FlowEntry(rule, cookie, idle_timeout_s, hard_timeout_s, flags, now_s, now_s)
         _add(datapath, entry, effects)
     else:
         strict = priority if command == tables.MODIFY_STRICT else None
@@ -73,7 +73,7 @@ def _flow_mod(datapath: Datapath, message: bytes, now_s: float, effects: Effects
         raise _no_buffers()  # the entry stands; only the buffered frame is not found
 
 
-def _add(datapath: Datapath, entry: Entry, effects: Effects) -> None:
+def _add(datapath: Datapath, entry: FlowEntry, effects: Effects) -> None:
     old = datapath.tables.add(entry)
     if old is None or old.rule.instructions.wire != entry.rule.instructions.wire:
         effects.edited_rules.append(entry.rule)
@@ -82,7 +82,7 @@ def _add(datapath: Datapath, entry: Entry, effects: Effects) -> None:
         effects.changed = True
 
 
-def _modify(entry: Entry, instructions: Instructions, flags: int, effects: Effects) -> None:
+def _modify(entry: FlowEntry, instructions: Instructions, flags: int, effects: Effects) -> None:
     if flags & tables.RESET_COUNTS:
         entry.packet_count = entry.byte_count = 0
     old = entry.rule
@@ -93,7 +93,7 @@ def _modify(entry: Entry, instructions: Instructions, flags: int, effects: Effec
 
 
 def _delete(
-    datapath: Datapath, entries: list[Entry], reason: int, now_s: float, effects: Effects
+    datapath: Datapath, entries: list[FlowEntry], reason: int, now_s: float, effects: Effects
 ) -> None:
     for entry in entries:
         datapath.tables.remove(entry)

@@ -6,7 +6,7 @@ from struct import Struct as Layout
 from msgspec import Struct
 
 from winnow.fabric import wire
-from winnow.fabric.channels import Channels
+from winnow.fabric.channels import ControllerConnections
 from winnow.fabric.fields import IN_PORT, METADATA
 from winnow.fabric.frame import Frame
 from winnow.fabric.groups import Groups
@@ -14,7 +14,7 @@ from winnow.fabric.match import encode_match
 from winnow.fabric.meters import Meters
 from winnow.fabric.pipeline import Passage, Punt
 from winnow.fabric.ports import Port
-from winnow.fabric.tables import SEND_FLOW_REMOVED, Entry, Rule, Tables
+from winnow.fabric.tables import SEND_FLOW_REMOVED, FlowEntry, Rule, Tables
 from winnow.fabric.wire import Type, encode
 from winnow.trace.target import Switches
 
@@ -45,7 +45,7 @@ class Datapath:
         self.tables = Tables(limits.tables, limits.table_size)
         self.groups = Groups(number, self.ports)
         self.meters = Meters()
-        self.channels = Channels()
+        self.channels = ControllerConnections()
 
     def imagined_passage(self, in_port: int) -> Passage:
         return Passage(self.tables, self.groups, self.ports, in_port, None)
@@ -86,7 +86,7 @@ class Datapath:
     def report_port(self, port: Port, reason: int, effects: Effects) -> None:
         self._announce(Type.PORT_STATUS, reason, PORT_STATUS.pack(reason) + port.encode(), effects)
 
-    def report_removal(self, entry: Entry, reason: int, now_s: float, effects: Effects) -> None:
+    def report_removal(self, entry: FlowEntry, reason: int, now_s: float, effects: Effects) -> None:
         rule = entry.rule
         effects.edited_rules.append(rule)
         if entry.flags & SEND_FLOW_REMOVED:

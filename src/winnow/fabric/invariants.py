@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from winnow.fabric.network import Network
-from winnow.fabric.paths import Mishap
+from winnow.fabric.paths import Misdelivery
 from winnow.fabric.view import NetworkView
 from winnow.trace.errors import BadInputError
 from winnow.trace.reach import BROADCAST, PLAIN_TRAFFIC
@@ -89,7 +89,7 @@ class Checker:
     def _blackholes(self) -> tuple[Witness, ...]:
         return _witnesses(filter(self._is_avoidable, self._network.paths.losses()))
 
-    def _is_avoidable(self, loss: Mishap) -> bool:
+    def _is_avoidable(self, loss: Misdelivery) -> bool:
         wiring = self._network.wiring
         return wiring.joined_hosts(wiring.hosts[loss.sender], wiring.hosts[loss.addressee])
 
@@ -110,16 +110,16 @@ def _ask(name: str, invariant: CustomInvariant, view: NetworkView) -> str | None
     return complaint
 
 
-def _witnesses(mishaps: Iterable[Mishap]) -> tuple[Witness, ...]:
+def _witnesses(mishaps: Iterable[Misdelivery]) -> tuple[Witness, ...]:
     """One for each kind and place, the commonest first."""
-    by_fault: dict[tuple[str, str], list[Mishap]] = {}
+    by_fault: dict[tuple[str, str], list[Misdelivery]] = {}
     for mishap in mishaps:
         by_fault.setdefault((mishap.ending.kind, mishap.ending.place), []).append(mishap)
     commonest = sorted(by_fault, key=lambda fault: (-len(by_fault[fault]), fault))
     return tuple(_witness(by_fault[fault]) for fault in commonest[:MAX_WITNESSES])
 
 
-def _witness(mishaps: list[Mishap]) -> Witness:
+def _witness(mishaps: list[Misdelivery]) -> Witness:
     first = min(
         mishaps,
         key=lambda each: (each.traffic != PLAIN_TRAFFIC, each.sender, each.addressee, each.traffic),
@@ -139,7 +139,7 @@ def _witness(mishaps: list[Mishap]) -> Witness:
     )
 
 
-def _frame_in_words(mishap: Mishap) -> str:
+def _frame_in_words(mishap: Misdelivery) -> str:
     if mishap.traffic != BROADCAST:
         which = "" if mishap.traffic == PLAIN_TRAFFIC else f" ({mishap.traffic})"
         return f"A frame{which} from {mishap.sender} to {mishap.addressee}"

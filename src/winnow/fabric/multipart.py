@@ -9,12 +9,12 @@ from struct import pack
 
 from winnow.fabric import meters, wire
 from winnow.fabric.actions import ACTION_TYPES, GOTO_TABLE, INSTRUCTION_TYPES
-from winnow.fabric.channels import SLAVE, Channel
+from winnow.fabric.channels import SLAVE, ControllerConnection
 from winnow.fabric.datapath import Datapath
 from winnow.fabric.fields import FIELD_BY_NUMBER
 from winnow.fabric.groups import MAX_GROUPS
 from winnow.fabric.match import read_match
-from winnow.fabric.tables import Entry, Selection, Table
+from winnow.fabric.tables import FlowEntry, Selection, Table
 from winnow.fabric.wire import TYPE_AND_LENGTH, Error, RefusalError, Type, duration, encode, padded
 
 MULTIPART = Layout("!HH4x")
@@ -50,7 +50,7 @@ class Part(IntEnum):
 
 
 def answer_multipart(
-    datapath: Datapath, channel: Channel, message: bytes, now_s: float
+    datapath: Datapath, channel: ControllerConnection, message: bytes, now_s: float
 ) -> list[bytes]:
     part, flags = MULTIPART.unpack_from(message, wire.HEADER.size)
     body = message[_BODY_OFFSET:]
@@ -90,7 +90,7 @@ def _description(datapath: Datapath, body: bytes, now_s: float) -> list[bytes]:
     return [pack("256s256s256s32s256s", *texts)]
 
 
-def _selected_entries(datapath: Datapath, body: bytes) -> list[Entry]:
+def _selected_entries(datapath: Datapath, body: bytes) -> list[FlowEntry]:
     table, out_port, out_group, cookie, cookie_mask = _FLOW_REQUEST.unpack_from(body)
     match, _ = read_match(body, _FLOW_REQUEST.size)
     if datapath.tables.count <= table != wire.ALL_TABLES:

@@ -29,7 +29,7 @@ _MAX_EDITS = 1024
 _MIN_STEPS_TO_LEAD = 12
 
 
-class Mishap(Struct, frozen=True, gc=False):
+class Misdelivery(Struct, frozen=True, gc=False):
     """A frame that did not fare as it should."""
 
     sender: str
@@ -119,13 +119,13 @@ class Paths:
         """The host's frames now start elsewhere, or its switch went down or came up."""
         self._restarted_hosts.add(host)
 
-    def loops(self) -> Iterator[Mishap]:
+    def loops(self) -> Iterator[Misdelivery]:
         self.refresh(past_loops=False)
         for journey, result in self._looping.items():
             if result.loop:
                 yield _mishap(journey, journey.addressee, result.loop)
 
-    def leaks(self) -> Iterator[Mishap]:
+    def leaks(self) -> Iterator[Misdelivery]:
         """The frames that reach a host that they must not."""
         self.refresh(past_loops=True)
         for journey, result in self._leaking.items():
@@ -139,7 +139,7 @@ class Paths:
                     ending = ending_at(self._wiring.hosts[name], "forbidden", *result.reached[name])
                     yield _mishap(journey, name, ending)
 
-    def losses(self) -> Iterator[Mishap]:
+    def losses(self) -> Iterator[Misdelivery]:
         """The frames that reach neither a host that they must, nor a controller."""
         self.refresh(past_loops=True)
         for journey, result in self._lost.items():
@@ -282,8 +282,8 @@ class Paths:
         return alike
 
 
-def _mishap(journey: _Journey, addressee: str, ending: Ending) -> Mishap:
-    return Mishap(journey.source.sender, addressee, journey.source.traffic, ending)
+def _mishap(journey: _Journey, addressee: str, ending: Ending) -> Misdelivery:
+    return Misdelivery(journey.source.sender, addressee, journey.source.traffic, ending)
 
 
 def _keep_if(wanted: bool, walks: dict[_Journey, Walk], journey: _Journey, result: Walk) -> None:

@@ -21,7 +21,7 @@ from winnow.fabric.ports import (
     CONFIG_PORT_DOWN,
     Port,
 )
-from winnow.fabric.tables import Entry, Rule, Tables
+from winnow.fabric.tables import FlowEntry, Rule, Tables
 
 NO_MATCH, BY_ACTION, INVALID_TTL = range(3)
 
@@ -37,7 +37,7 @@ class Punt(Struct, frozen=True, gc=False):
 
     frame: Frame
     reason: int
-    entry: Entry | None
+    entry: FlowEntry | None
     metadata: int
     from_action_set: bool
 
@@ -94,7 +94,7 @@ class Passage:
         self.punts: list[Punt] = []
         self.dropped = ""
         self.lookups: list[tuple[int, int]] = []
-        self.entries: list[Entry] = []
+        self.entries: list[FlowEntry] = []
         self.buckets: list[tuple[Group, tuple[Bucket, ...]]] = []
         self.floods_or_groups = False
         self.hashes_or_readdresses = False

@@ -6,7 +6,13 @@ from struct import Struct as Layout
 from typing import Protocol
 
 from winnow.fabric import wire
-from winnow.fabric.channels import ASYNC_MASKS, ROLE, SLAVE, Channel, offers_our_version
+from winnow.fabric.channels import (
+    ASYNC_MASKS,
+    ROLE,
+    SLAVE,
+    ControllerConnection,
+    offers_our_version,
+)
 from winnow.fabric.commands import COMMANDS
 from winnow.fabric.datapath import Datapath, Effects
 from winnow.fabric.frame import Frame
@@ -133,7 +139,9 @@ class Switch:
         effects.next_expiry_s = self._datapath.tables.next_expiry_s
         return effects
 
-    def _handle(self, channel: Channel, message: bytes, now_s: float, effects: Effects) -> None:
+    def _handle(
+        self, channel: ControllerConnection, message: bytes, now_s: float, effects: Effects
+    ) -> None:
         version, message_type, length, _ = HEADER.unpack_from(message)
         if length != len(message):
             raise RefusalError(Error.BAD_LEN, "its length field is wrong")
@@ -160,7 +168,7 @@ class Switch:
             raise RefusalError(Error.BAD_TYPE, "a switch takes no such message")
 
 
-def _greet(channel: Channel, hello: bytes) -> None:
+def _greet(channel: ControllerConnection, hello: bytes) -> None:
     if not offers_our_version(hello):
         raise RefusalError(Error.HELLO_INCOMPATIBLE, "the controller does not offer OpenFlow 1.3")
     channel.greeted = True
@@ -176,55 +184,77 @@ def _refuse(replica: int, message: bytes, refusal: RefusalError, effects: Effect
         effects.messages.append((replica, wire.encode_error(refusal.error, xid_of(message), data)))
 
 
-def _barrier(datapath: Datapath, channel: Channel, message: bytes, effects: Effects) -> bytes:
+def _barrier(
+    datapath: Datapath, channel: ControllerConnection, message: bytes, effects: Effects
+) -> bytes:
     """Each message is carried out in full as it arrives, so there is nothing to wait for."""
     return _BARRIER_REPLY_START + message[4:8]
 
 
-def _echo(datapath: Datapath, channel: Channel, message: bytes, effects: Effects) -> bytes:
+def _echo(
+    datapath: Datapath, channel: ControllerConnection, message: bytes, effects: Effects
+) -> bytes:
     return _ECHO_REPLY_START + message[2:]
 
 
-def _ignore(datapath: Datapath, channel: Channel, message: bytes, effects: Effects) -> None:
+def _ignore(
+    datapath: Datapath, channel: ControllerConnection, message: bytes, effects: Effects
+) -> None:
     return None
 
 
-def _note_error(datapath: Datapath, channel: Channel, message: bytes, effects: Effects) -> None:
+def _note_error(
+    datapath: Datapath, channel: ControllerConnection, message: bytes, effects: Effects
+) -> None:
     error_type, code = wire.TYPE_AND_LENGTH.unpack_from(message, HEADER.size)
     effects.warning = f"the controller sent a switch an error of type {error_type}, code {code}"
 
 
-def _features(datapath: Datapath, channel: Channel, message: bytes, effects: Effects) -> bytes:
+def _features(
+    datapath: Datapath, channel: ControllerConnection, message: bytes, effects: Effects
+) -> bytes:
     capabilities = _FLOW_TABLE_PORT_AND_GROUP_STATISTICS
     body = FEATURES.pack(datapath.number, 0, datapath.tables.count, 0, capabilities, 0)
     return encode(Type.FEATURES_REPLY, xid_of(message), body)
 
 
-def _get_config(datapath: Datapath, channel: Channel, message: bytes, effects: Effects) -> bytes:
+def _get_config(
+    datapath: Datapath, channel: ControllerConnection, message: bytes, effects: Effects
+) -> bytes:
     return encode(Type.GET_CONFIG_REPLY, xid_of(message), CONFIG.pack(0, channel.miss_send_length))
 
 
-def _set_config(datapath: Datapath, channel: Channel, message: bytes, effects: Effects) -> None:
+def _set_config(
+    datapath: Datapath, channel: ControllerConnection, message: bytes, effects: Effects
+) -> None:
     flags, channel.miss_send_length = CONFIG.unpack(message[HEADER.size :])
     if flags:
         raise RefusalError(Error.CONFIG_BAD_FLAGS, "IP fragments can only be handled normally")
 
 
-def _role(datapath: Datapath, channel: Channel, message: bytes, effects: Effects) -> bytes:
+def _role(
+    datapath: Datapath, channel: ControllerConnection, message: bytes, effects: Effects
+) -> bytes:
     role, generation_id = ROLE.unpack(message[HEADER.size :])
     effects.changed = datapath.channels.request_role(channel, role, generation_id)
     return encode(Type.ROLE_REPLY, xid_of(message), datapath.channels.role_reply(channel))
 
 
-def _get_async(datapath: Datapath, channel: Channel, message: bytes, effects: Effects) -> bytes:
+def _get_async(
+    datapath: Datapath, channel: ControllerConnection, message: bytes, effects: Effects
+) -> bytes:
     return encode(Type.GET_ASYNC_REPLY, xid_of(message), ASYNC_MASKS.pack(*channel.async_masks))
 
 
-def _set_async(datapath: Datapath, channel: Channel, message: bytes, effects: Effects) -> None:
+def _set_async(
+    datapath: Datapath, channel: ControllerConnection, message: bytes, effects: Effects
+) -> None:
     channel.async_masks = ASYNC_MASKS.unpack(message[HEADER.size :])
 
 
-def _queues(datapath: Datapath, channel: Channel, message: bytes, effects: Effects) -> bytes:
+def _queues(
+    datapath: Datapath, channel: ControllerConnection, message: bytes, effects: Effects
+) -> bytes:
     (port,) = _QUEUE_CONFIG.unpack(message[HEADER.size :])
     if port != wire.PORT_ANY and port not in datapath.ports:
         raise RefusalError(Error.QUEUE_BAD_PORT, "it asks about a port that the switch lacks")
@@ -232,7 +262,7 @@ def _queues(datapath: Datapath, channel: Channel, message: bytes, effects: Effec
 
 
 # What a connection in any role may send, and that has one reply at most.
-_REQUESTS: dict[int, Callable[[Datapath, Channel, bytes, Effects], bytes | None]] = {
+_REQUESTS: dict[int, Callable[[Datapath, ControllerConnection, bytes, Effects], bytes | None]] = {
     Type.BARRIER_REQUEST: _barrier,
     Type.ECHO_REQUEST: _echo,
     Type.ECHO_REPLY: _ignore,

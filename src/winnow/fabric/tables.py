@@ -37,7 +37,7 @@ class Rule(Struct, frozen=True, gc=False):
         return f"{place} match={self.match} actions={self.instructions}"
 
 
-class Entry(Struct, eq=False, gc=False):
+class FlowEntry(Struct, eq=False, gc=False):
     rule: Rule
     cookie: int
     idle_timeout_s: int
@@ -66,7 +66,7 @@ class Selection(Struct, frozen=True, gc=False):
     out_port: int = PORT_ANY
     out_group: int = GROUP_ANY
 
-    def admits(self, entry: Entry) -> bool:
+    def admits(self, entry: FlowEntry) -> bool:
         """Apart from the table and the match."""
         instructions = entry.rule.instructions
         return (
@@ -83,12 +83,12 @@ class Table:
 
     def __init__(self) -> None:
         # Entries with one match are listed from the highest priority down.
-        self.by_mask: dict[int, dict[int, list[Entry]]] = {}
+        self.by_mask: dict[int, dict[int, list[FlowEntry]]] = {}
         self.size = 0
         self.lookup_count = 0
         self.matched_count = 0
 
-    def lookup(self, headers: int) -> Entry | None:
+    def lookup(self, headers: int) -> FlowEntry | None:
         best = None
         best_priority = best_mask = -1
         for mask, by_value in self.by_mask.items():
@@ -102,7 +102,7 @@ class Table:
                 best, best_priority, best_mask = entries[0], priority, mask
         return best
 
-    def find(self, match: Match, priority: int) -> Entry | None:
+    def find(self, match: Match, priority: int) -> FlowEntry | None:
         by_value = self.by_mask.get(match.mask)
         if by_value is not None:
             for entry in by_value.get(match.value, ()):
@@ -114,7 +114,7 @@ class Table:
         peers = (entry.rule for entry in self if entry.rule.priority == rule.priority)
         return any(peer.match.overlaps(rule.match) for peer in peers)
 
-    def within(self, match: Match) -> Iterator[Entry]:
+    def within(self, match: Match) -> Iterator[FlowEntry]:
         """The entries whose match is this one or a narrower one."""
         for mask, by_value in self.by_mask.items():
             if mask == match.mask:
@@ -124,10 +124,10 @@ class Table:
                     if value & match.mask == match.value:
                         yield from entries
 
-    def __iter__(self) -> Iterator[Entry]:
+    def __iter__(self) -> Iterator[FlowEntry]:
         return chain.from_iterable(chain.from_iterable(map(dict.values, self.by_mask.values())))
 
-    def put(self, entry: Entry) -> Entry | None:
+    def put(self, entry: FlowEntry) -> FlowEntry | None:
         """Returns the entry of the same match and priority, if there was one to replace."""
         rule = entry.rule
         by_value = self.by_mask.get(rule.match.mask)
@@ -146,7 +146,7 @@ class Table:
         self.size += 1
         return None
 
-    def remove(self, entry: Entry) -> None:
+    def remove(self, entry: FlowEntry) -> None:
         match = entry.rule.match
         by_value = self.by_mask[match.mask]
         entries = by_value[match.value]
@@ -168,7 +168,7 @@ class Tables:
         self.names: dict[int, bytes] = {}
         # Never late, but early if the entry that was due has since been used or removed.
         self.next_expiry_s = inf
-        self._timed: dict[Entry, None] = {}
+        self._timed: dict[FlowEntry, None] = {}
 
     def __getitem__(self, table_id: int) -> Table:
         table = self.by_id.get(table_id)
@@ -176,11 +176,11 @@ class Tables:
             table = self.by_id[table_id] = Table()
         return table
 
-    def __iter__(self) -> Iterator[Entry]:
+    def __iter__(self) -> Iterator[FlowEntry]:
         for table_id in sorted(self.by_id):
             yield from self.by_id[table_id]
 
-    def add(self, entry: Entry) -> Entry | None:
+    def add(self, entry: FlowEntry) -> FlowEntry | None:
         """Returns the entry that it replaced."""
         table = self[entry.rule.table]
         if entry.flags & CHECK_OVERLAP or table.size >= self.size:
@@ -196,13 +196,13 @@ class Tables:
             self.next_expiry_s = min(self.next_expiry_s, entry.expiry()[0])
         return replaced
 
-    def remove(self, entry: Entry) -> None:
+    def remove(self, entry: FlowEntry) -> None:
         self.by_id[entry.rule.table].remove(entry)
         self._stop_timer(entry)
 
-    def select(self, selection: Selection) -> list[Entry]:
+    def select(self, selection: Selection) -> list[FlowEntry]:
         table_ids = sorted(self.by_id) if selection.table == ALL_TABLES else (selection.table,)
-        found: list[Entry] = []
+        found: list[FlowEntry] = []
         for table_id in table_ids:
             table = self[table_id]
             if selection.strict_priority is None:
@@ -223,7 +223,7 @@ class Tables:
                 apart.update(each for each in destinations if table.lookup(rest | each) is not hit)
         return apart
 
-    def take_expired(self, now_s: float) -> list[tuple[Entry, int]]:
+    def take_expired(self, now_s: float) -> list[tuple[FlowEntry, int]]:
         """Removes the entries that are due, and returns each with the reason."""
         expired = []
         next_expiry_s = inf
@@ -237,7 +237,7 @@ class Tables:
         self.next_expiry_s = next_expiry_s
         return expired
 
-    def _check_room(self, table: Table, entry: Entry) -> None:
+    def _check_room(self, table: Table, entry: FlowEntry) -> None:
         rule = entry.rule
         if table.find(rule.match, rule.priority) is not None:
             return
@@ -247,7 +247,7 @@ class Tables:
             warning = f"table {rule.table} is full (table_size under [switches] is {self.size})"
             raise RefusalError(Error.FLOW_TABLE_FULL, warning)
 
-    def _stop_timer(self, entry: Entry) -> None:
+    def _stop_timer(self, entry: FlowEntry) -> None:
         self._timed.pop(entry, None)
         if not self._timed:
             self.next_expiry_s = inf

@@ -49,7 +49,7 @@ from winnow.farm.triage.records import (
     ReplayRequest,
     SplitRequest,
     StoredBuild,
-    Suspects,
+    SuspectBuilds,
 )
 from winnow.replay.attempt import Attempt
 from winnow.trace import bundles, hashing
@@ -249,7 +249,7 @@ class Client:
         return self._decide(bug, "edit", edit, key)
 
     def note_suspects(self, bug: str, builds: Sequence[Build], key: str | None = None) -> Bug:
-        return self._decide(bug, "suspects", Suspects(tuple(builds)), key)
+        return self._decide(bug, "suspects", SuspectBuilds(tuple(builds)), key)
 
     def fetch(self, identifier: str) -> bytes:
         """A trace's id gives that trace, a job's its result, and a bug's its smallest result."""

@@ -52,7 +52,7 @@ class Access(Section, frozen=True):
         return self.stores[:REPLICAS]
 
 
-class Bucket(Section, frozen=True):
+class BucketConfig(Section, frozen=True):
     """An S3 bucket for the blobs. What is left empty comes from the usual AWS_ variables."""
 
     url: Annotated[str, Meta(pattern="^s3://[^/]+")]  # s3://NAME, or s3://NAME/PREFIX
@@ -85,7 +85,7 @@ class StoreConfig(Section, frozen=True):
     nats_server: str | None = None  # the operator's own binary
     # With less than this free, new campaigns and traces are refused, so that open jobs can end.
     reserve_bytes: int = 2 * 2**30
-    bucket: Bucket | None = None
+    bucket: BucketConfig | None = None
 
 
 class CoordinatorAddress(Section, frozen=True):

@@ -12,24 +12,24 @@ from winnow.minimize.entries import Verdict
 from winnow.replay.attempt import Phases
 
 
-class _Entry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
+class _FarmEntry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
     pass
 
 
-class Claimed(_Entry, frozen=True):
+class Claimed(_FarmEntry, frozen=True):
     """A coordinator took the job over. Nothing that an earlier one sends can land after this."""
 
     session: str
     tenure: int
 
 
-class Outlined(_Entry, frozen=True):
+class Outlined(_FarmEntry, frozen=True):
     outline: bytes  # packed
     timing: Timing | None = None
     study: str | None = None
 
 
-class Permitted(_Entry, frozen=True):
+class Permitted(_FarmEntry, frozen=True):
     """Saved before a worker may start the attempt, which proves that the job was still ours."""
 
     number: int
@@ -37,29 +37,29 @@ class Permitted(_Entry, frozen=True):
     place: Place | None = None
 
 
-class Discredited(_Entry, frozen=True):
+class Discredited(_FarmEntry, frozen=True):
     """The search no longer believes what this worker has reported outside batches."""
 
     worker: str  # as in its Place
 
 
-class Probed(_Entry, frozen=True):
+class Probed(_FarmEntry, frozen=True):
     """The attempt was chosen with the help of another job's result."""
 
     number: int
 
 
-class Logged(_Entry, frozen=True):
+class Logged(_FarmEntry, frozen=True):
     number: int
     blob: str
 
 
-class Timed(_Entry, frozen=True):
+class Timed(_FarmEntry, frozen=True):
     number: int
     timing: Timing
 
 
-class Published(_Entry, frozen=True):
+class Published(_FarmEntry, frozen=True):
     """The file of a reported result is saved. Only now do clients hear of the result."""
 
     subsequence: str
@@ -70,7 +70,7 @@ class Published(_Entry, frozen=True):
     form: str | None = None
 
 
-class Archived(_Entry, frozen=True):
+class Archived(_FarmEntry, frozen=True):
     """The job is over, and all the entries before this one are in that blob (see `archive`)."""
 
     blob: str

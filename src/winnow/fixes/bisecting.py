@@ -17,7 +17,7 @@ CONTROL_REPLAYS = 10
 MOST_CLEAN = 60
 
 
-class Probe(Struct, frozen=True):
+class BisectionStep(Struct, frozen=True):
     build: int
     verdict: Literal["good", "bad", "unknown"]
     counts: Counts
@@ -27,16 +27,16 @@ class Bisection(Struct, frozen=True):
     """The bug came in with one of `suspects`. They are several if some could not be judged."""
 
     suspects: list[int]  # empty if the last build does not show the bug
-    probes: list[Probe]  # in the order in which they were made
+    probes: list[BisectionStep]  # in the order in which they were made
 
 
 def bisect(builds: int, replay: Replays, at_once: int) -> Bisection:
     # The last build is the control: it tells how many misses it takes to call a build good.
     control = count(replay(builds - 1, CONTROL_REPLAYS))
     if not control.reproduced:
-        return Bisection([], [Probe(builds - 1, "unknown", control)])
+        return Bisection([], [BisectionStep(builds - 1, "unknown", control)])
     needed = clean_replays_needed(control)
-    probes = [Probe(builds - 1, "bad", control)]
+    probes = [BisectionStep(builds - 1, "bad", control)]
     good, bad = -1, builds - 1
     unknown: set[int] = set()
     while between := [build for build in range(good + 1, bad) if build not in unknown]:
@@ -58,15 +58,15 @@ def clean_replays_needed(control: Counts) -> int:
     return max(FEWEST_CLEAN, math.ceil(math.log(MOST_LUCK) / math.log(1 - rate)))
 
 
-def _probe(build: int, replay: Replays, needed: int, at_once: int) -> Probe:
+def _probe(build: int, replay: Replays, needed: int, at_once: int) -> BisectionStep:
     attempts: list[Attempt] = []
     counts = Counts()
     while counts.clean < min(needed, MOST_CLEAN):
         attempts += replay(build, min(at_once, needed - counts.clean))
         counts = count(attempts)
         if counts.reproduced:
-            return Probe(build, "bad", counts)
+            return BisectionStep(build, "bad", counts)
         broken = counts.other_violations + sum(not each.has_run for each in attempts)
         if broken >= max(FEWEST_CLEAN, counts.clean) or counts.replays >= MOST_BATCHES * needed:
             break
-    return Probe(build, "good" if counts.clean >= needed else "unknown", counts)
+    return BisectionStep(build, "good" if counts.clean >= needed else "unknown", counts)

@@ -30,7 +30,7 @@ FEWEST_CLEAN = 5
 MOST_BATCHES = 4
 
 
-class Comparison(Struct, frozen=True):
+class BuildComparison(Struct, frozen=True):
     trace: str
     old: Counts
     new: Counts
@@ -43,13 +43,13 @@ class Comparison(Struct, frozen=True):
         return math.comb(old, hits) / math.comb(old + self.new.clean, hits)
 
 
-class Finding(Struct, frozen=True):
+class FixReport(Struct, frozen=True):
     verdict: Verdict
     reason: str
-    comparisons: list[Comparison]
+    comparisons: list[BuildComparison]
 
 
-def check_fix(rounds: dict[str, int], replay: Replays) -> Finding:
+def check_fix(rounds: dict[str, int], replay: Replays) -> FixReport:
     """`rounds` says how often to replay each trace on each build. The first carries the proof."""
     comparisons = []
     for index, (name, times) in enumerate(rounds.items()):
@@ -57,17 +57,17 @@ def check_fix(rounds: dict[str, int], replay: Replays) -> Finding:
         pair: tuple[tuple[int, Side], ...] = ((index, "old"), (index, "new"))
         for _ in range(MOST_BATCHES):
             attempts += replay(pair * times)
-            compared = Comparison(name, count(attempts[::2]), count(attempts[1::2]))
+            compared = BuildComparison(name, count(attempts[::2]), count(attempts[1::2]))
             new, is_proof = compared.new, index == 0
             is_enough = new.clean >= times and (compared.luck <= MOST_LUCK or not is_proof)
             is_hopeless = not any(each.has_run for each in attempts[1::2])
             if is_enough or is_hopeless or new.reproduced or (is_proof and new.other_violations):
                 break
         comparisons.append(compared)
-    return Finding(*judge(comparisons), comparisons)
+    return FixReport(*judge(comparisons), comparisons)
 
 
-def judge(comparisons: Sequence[Comparison]) -> tuple[Verdict, str]:
+def judge(comparisons: Sequence[BuildComparison]) -> tuple[Verdict, str]:
     for each in comparisons:
         if each.new.reproduced:
             hits = f"{each.new.reproduced} of {each.new.replays}"
@@ -86,7 +86,7 @@ def judge(comparisons: Sequence[Comparison]) -> tuple[Verdict, str]:
     return "fixed", reason
 
 
-def _doubt_about_proof(first: Comparison) -> str:
+def _doubt_about_proof(first: BuildComparison) -> str:
     old, new = first.old, first.new
     if new.other_violations:
         return f"the new build breaks in another way ({new.complaint})"
@@ -102,7 +102,7 @@ def _doubt_about_proof(first: Comparison) -> str:
     return ""
 
 
-def _doubt_about_other(other: Comparison) -> str:
+def _doubt_about_other(other: BuildComparison) -> str:
     if other.old.reproduced and not other.new.clean:
         return f"the {other.trace} never ran clean on the new build ({other.new.complaint})"
     return ""

@@ -8,7 +8,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
-from winnow.fixes.checking import Finding, Side, check_fix
+from winnow.fixes.checking import FixReport, Side, check_fix
 from winnow.fixes.comparable import comparable_build
 from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
@@ -106,7 +106,7 @@ def _replay(replayer: Replayer, subsequence: Subsequence, log: Path, *_: object)
 
 def check_build(
     traces: Sequence[FailingTrace], build: Target, times: int, site: ReplaySite
-) -> Finding:
+) -> FixReport:
     """Whether `build` has fixed the bug. The first trace is replayed `times` times on each build.
 
     Raises BadInputError, before any replay, if the build cannot be compared with the old one.

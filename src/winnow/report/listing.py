@@ -31,7 +31,7 @@ _SHOWN_PEER_BYTES = 200
 _FATES = {Fate.DELIVERED: "", Fate.HELD: " [held]", Fate.LOST: " [lost]"}
 
 
-class Row(Struct, frozen=True):
+class ListedRecord(Struct, frozen=True):
     position: int
     time_s: float
     kind: Kind
@@ -52,7 +52,7 @@ class Filter(Struct, frozen=True):
     time_s: tuple[float, float] = (-math.inf, math.inf)
 
 
-def rows_of(trace: Trace, wanted: Filter) -> Iterator[Row]:
+def rows_of(trace: Trace, wanted: Filter) -> Iterator[ListedRecord]:
     last_input = -1
     replica_nodes = {~replica for replica in wanted.replicas}
     for position, record in enumerate(trace.records):
@@ -72,7 +72,7 @@ def rows_of(trace: Trace, wanted: Filter) -> Iterator[Row]:
             continue
         text = text_of(record)
         if wanted.contains in text:
-            yield Row(position, time_s, kind, type_name, text)
+            yield ListedRecord(position, time_s, kind, type_name, text)
 
 
 def classify(record: Record) -> tuple[Kind, str]:

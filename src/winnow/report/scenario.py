@@ -39,7 +39,7 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     lines = [cue.line for cue in cues]
     # With shares of their own, or with no master, replicas are not alike.
     if has_leader and not numbered and trace.header.target.replicas > 1:
-        lines = _Namer(trace.header.target.replicas).named(cues)
+        lines = _RoleNamer(trace.header.target.replicas).named(cues)
     # Every scenario ends with a settle anyway.
     while lines[-1:] == [SETTLE] and lines[-2:-1] and lines[-2].do == "settle":
         lines.pop()
@@ -61,7 +61,7 @@ def _as_written(trace: Trace) -> tuple[Cue, ...]:
     return (*cues, Cue(replace(SETTLE, wait_s=wait_s if wait_s >= _SHORTEST_TIMER_S else 0.0)))
 
 
-class _Namer:
+class _RoleNamer:
     """Names each replica by the role that it had, line by line."""
 
     def __init__(self, replicas: int) -> None:

@@ -21,7 +21,7 @@ def shape_of(trace: Trace) -> str:
 
 
 def shape_of_effects(effects: list[Input]) -> str:
-    phrases = list(map(_Namer().phrase, effects))
+    phrases = list(map(_Letterer().phrase, effects))
     return ", ".join(_folded(phrases))[:MAX_SHAPE_LENGTH] or "start-up alone"
 
 
@@ -56,7 +56,7 @@ def _effects(trace: Trace) -> Iterator[Input]:
             yield traps.pop(record.input_number)
 
 
-class _Namer:
+class _Letterer:
     """Gives each thing a letter, in the order in which the inputs come to it."""
 
     def __init__(self) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from winnow.trace.events import Fate, Node, Route, StateChange
+from winnow.trace.events import Fate, MessageRoute, Node, StateChange
 
 
 @dataclass(eq=False, slots=True)
@@ -15,7 +15,7 @@ class Channel:
     dest: Node
     deliver: Callable[[bytes], None]
     held: int = 0  # how many of its messages are waiting
-    route: Route | None = None  # None for OpenFlow
+    route: MessageRoute | None = None  # None for OpenFlow
     # Of a stream that can lose nothing, like HTTP/2: resets the connection, and closes the channel.
     # That is what the loss of one of its messages comes to.
     reset: Callable[[], None] | None = None

@@ -29,7 +29,7 @@ class Fate(IntEnum):
     LOST = 2
 
 
-class Route(Struct, array_like=True, gc=False, frozen=True):
+class MessageRoute(Struct, array_like=True, gc=False, frozen=True):
     """Which of the target's own connections a message took. Order holds within one only."""
 
     channel: str  # the name of the port that was called
@@ -54,7 +54,7 @@ class Message(_Record, tag=0, frozen=True, omit_defaults=True):
     data: bytes  # as on the wire, framing included
     cause: int
     fate: Fate
-    route: Route | None = None  # None for OpenFlow
+    route: MessageRoute | None = None  # None for OpenFlow
     # What the framing knows of it and its bytes do not show, as in "DATA /etcdserverpb.KV/Txn".
     label: str = ""
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from msgspec.structs import astuple, replace
 
-from winnow.trace.events import Message, Node, Record, Route, StateChange
+from winnow.trace.events import Message, MessageRoute, Node, Record, StateChange
 from winnow.trace.lines import Line, Ordering, ReplicaName, Selector
 from winnow.trace.openflow_types import subtype_of, type_of
 
@@ -16,7 +16,7 @@ def selects_message(
     source: Node,
     dest: Node,
     data: bytes,
-    route: Route | None = None,
+    route: MessageRoute | None = None,
     label: str = "",
 ) -> bool:
     if selector.state is not None:

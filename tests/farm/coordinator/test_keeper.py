@@ -1,5 +1,5 @@
 from winnow.farm.coordinator.keeper import advance
-from winnow.farm.coordinator.runs import Progress
+from winnow.farm.coordinator.runs import JobProgress
 from winnow.farm.jobs import Job
 
 
@@ -18,8 +18,10 @@ def test_a_log_that_was_cut_short_cannot_make_a_result_grow() -> None:
         submitted_unix_s=0,
     )
     later = advance(
-        seen, Progress("running", inputs=9, orderings=2, result="large", replays=40), 0, 0
+        seen, JobProgress("running", inputs=9, orderings=2, result="large", replays=40), 0, 0
     )
     assert (later.inputs, later.result, later.replays) == (5, "small", 90)
-    assert advance(later, Progress("not-certified"), 0, 0).state == "done"
-    assert advance(later, Progress("done", inputs=3, orderings=2, result="best"), 0, 0).inputs == 3
+    assert advance(later, JobProgress("not-certified"), 0, 0).state == "done"
+    assert (
+        advance(later, JobProgress("done", inputs=3, orderings=2, result="best"), 0, 0).inputs == 3
+    )

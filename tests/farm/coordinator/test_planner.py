@@ -1,12 +1,12 @@
 from unittest.mock import Mock
 
-from winnow.farm.coordinator.planner import MOST_PART, Planner
+from winnow.farm.coordinator.planner import MOST_PART, PlanThrottle
 
 
 def _strains(plan_s: float, every_s: float, count: int) -> list[float]:
     """Of the plans that were let through, if a search wants one so often."""
     strains: list[float] = []
-    planner = Planner(stopwatch=lambda: plan_s * len(strains))
+    planner = PlanThrottle(stopwatch=lambda: plan_s * len(strains))
     run = Mock(plan=lambda slots, now_s, strain: strains.append(strain))
     for number in range(count):
         planner.earn(number * every_s)

@@ -21,7 +21,7 @@ from winnow.farm.triage.records import (
     FixCheck,
     MergeRequest,
     SplitRequest,
-    Suspects,
+    SuspectBuilds,
 )
 from winnow.farm.triage.service import RECENT_S
 from winnow.trace.errors import BadInputError
@@ -105,12 +105,12 @@ async def edit(
     return answer(await farm.coordinator.triage.edit(bug, wanted, _or_new(key), token.name))
 
 
-@router.post("/{bug}/suspects", responses=gives(Bug), openapi_extra=takes(Suspects))
+@router.post("/{bug}/suspects", responses=gives(Bug), openapi_extra=takes(SuspectBuilds))
 async def note_suspects(
     request: Request, farm: Farm, token: Submitter, bug: Id, key: Key = None
 ) -> Response:
     """Record which build brought the bug in, as a bisection found."""
-    builds = (await body_of(request, farm, Suspects)).builds
+    builds = (await body_of(request, farm, SuspectBuilds)).builds
     triage = farm.coordinator.triage
     return answer(await triage.note_suspects(bug, builds, _or_new(key), token.name))
 

@@ -14,7 +14,7 @@ from obstore.store import S3Store
 
 from winnow.farm.blobs.remote import Listing, Stock
 from winnow.farm.blobs.sealed import Key, SealedReader, WrongBytesError, first_line
-from winnow.farm.config import Bucket
+from winnow.farm.config import BucketConfig
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import CHUNK_BYTES
 
@@ -25,7 +25,7 @@ RETRY = datetime.timedelta(seconds=2)
 
 
 class BlobBucket:
-    def __init__(self, bucket: Bucket) -> None:
+    def __init__(self, bucket: BucketConfig) -> None:
         settings = {
             "endpoint": bucket.endpoint,
             "region": bucket.region,

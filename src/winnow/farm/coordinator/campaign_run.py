@@ -16,7 +16,7 @@ from collections.abc import Callable
 
 from winnow.farm.coordinator.audits import Audits
 from winnow.farm.coordinator.census import Census
-from winnow.farm.coordinator.runs import CHORE_LIMIT_S, Progress, Run
+from winnow.farm.coordinator.runs import CHORE_LIMIT_S, JobProgress, JobRun
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Audit, Audited, CleanRun, Fuzz, Fuzzed, Outcome, Place, Task, Work
 from winnow.farm.nights import shift_seconds
@@ -27,7 +27,7 @@ _LEAST_SHARE_OF_A_SHIFT = 0.9
 _MOST_REJECTED_RUNS = 3
 
 
-class CampaignRun(Run):
+class CampaignRun(JobRun):
     """If it is lost, it starts again from its seed."""
 
     def __init__(self, job: Job, look_up: Callable[[str], Job | None], census: Census) -> None:
@@ -114,17 +114,17 @@ class CampaignRun(Run):
         if isinstance(work, Audit):
             self._audits.give_back(work)
 
-    def _progress(self) -> Progress:
+    def _progress(self) -> JobProgress:
         outcome = self._outcome
         if outcome is None:
-            return Progress(self._open_state())
+            return JobProgress(self._open_state())
         if outcome.receipt is None and outcome.unjudged:
-            return Progress("failed", f"no verdict: {outcome.unjudged}", lesson=outcome.lesson)
+            return JobProgress("failed", f"no verdict: {outcome.unjudged}", lesson=outcome.lesson)
         if outcome.receipt is None:
-            return Progress(
+            return JobProgress(
                 "done", f"no violation in {outcome.events} events", lesson=outcome.lesson
             )
-        return Progress(
+        return JobProgress(
             "done",
             f"{outcome.invariant} was violated after {outcome.events} events",
             trace=outcome.receipt.trace,

@@ -9,10 +9,10 @@ from collections.abc import Callable
 from itertools import islice
 
 from winnow.farm.coordinator.census import sample_of
-from winnow.farm.coordinator.duties import Duty, Holding, Worker
+from winnow.farm.coordinator.duties import Duty, Holding, KnownWorker
 from winnow.farm.coordinator.minimize_run import MinimizeRun
-from winnow.farm.coordinator.planner import Planner
-from winnow.farm.coordinator.runs import LoggedRun, Run
+from winnow.farm.coordinator.planner import PlanThrottle
+from winnow.farm.coordinator.runs import JobRun, LoggedRun
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
 from winnow.farm.jobs import CAMPAIGNS
 from winnow.farm.messages import (
@@ -59,18 +59,20 @@ class Dispatcher:
         self.scheduler = Scheduler(session, campaign_share)
         self.orders: list[tuple[str, Order]] = []
         self.changed: set[str] = set()
-        self.workers: dict[str, Worker] = {}
+        self.workers: dict[str, KnownWorker] = {}
         self._session = session
         self._campaigns_key = f"{CAMPAIGNS}-{session}"
         self._holdings: dict[str, Holding] = {}
-        self._idle: dict[str, Worker] = {}
+        self._idle: dict[str, KnownWorker] = {}
         self._stopping: set[Duty] = set()
-        self._written_off: dict[str, tuple[Run, float]] = {}
-        self._planner = Planner(stopwatch)
+        self._written_off: dict[str, tuple[JobRun, float]] = {}
+        self._planner = PlanThrottle(stopwatch)
         self._recovering_until_s = -math.inf
         self._has_new_tasks = False  # since the idle workers were last looked at
 
-    def adopt(self, run: Run, now_s: float, is_first_of_group: bool, is_taken_over: bool) -> None:
+    def adopt(
+        self, run: JobRun, now_s: float, is_first_of_group: bool, is_taken_over: bool
+    ) -> None:
         job = run.job
         key = self._campaigns_key if job.group == CAMPAIGNS else job.job
         claim = self.scheduler.open_claim(key, job.group, job.lane)
@@ -81,7 +83,7 @@ class Dispatcher:
         self._review(holding, now_s)
         self.place_idle(now_s)
 
-    def drop(self, run: Run) -> None:
+    def drop(self, run: JobRun) -> None:
         """The job has ended, or is no longer ours."""
         holding = self._holding_of(run)
         if holding is None:
@@ -98,7 +100,7 @@ class Dispatcher:
         """Of a store or a coordinator, which holds up every job."""
         self._recovering_until_s = now_s + RECOVERY_S
 
-    def saved(self, run: Run, count: int) -> None:
+    def saved(self, run: JobRun, count: int) -> None:
         """The first `count` of the run's entries are in the ledger."""
         before, run.saved = run.saved, count
         if holding := self._holding_of(run):
@@ -109,7 +111,7 @@ class Dispatcher:
     def hear(self, call: Call, now_s: float) -> None:
         worker = self.workers.get(call.worker)
         if worker is None:
-            worker = self.workers[call.worker] = Worker(call, now_s)
+            worker = self.workers[call.worker] = KnownWorker(call, now_s)
             if call.worker in self._written_off:
                 self._written_off.pop(call.worker)[0].forgive()
         elif call.serial <= worker.call.serial:
@@ -209,7 +211,7 @@ class Dispatcher:
         duty.permit_needs = run.recorded
         self.changed.add(run.job.job)
 
-    def _answer(self, worker: Worker) -> None:
+    def _answer(self, worker: KnownWorker) -> None:
         call, duty = worker.call, worker.duty
         order = Order(self._session, call.serial)
         if duty is not None and duty.stop_reason is None:
@@ -222,7 +224,7 @@ class Dispatcher:
                 return  # its next task is about to follow
         self.orders.append((call.worker, order))
 
-    def _place(self, worker: Worker, now_s: float) -> bool:
+    def _place(self, worker: KnownWorker, now_s: float) -> bool:
         """Gives it a task, or sends it to another coordinator. False if nobody has use for it."""
         call = worker.call
         only_own = call.referrals >= MAX_REFERRALS
@@ -246,7 +248,7 @@ class Dispatcher:
         if not waiting:
             return
 
-        def cost(worker: Worker) -> tuple[bool, bool]:
+        def cost(worker: KnownWorker) -> tuple[bool, bool]:
             """Those who know a waiting job's trace go first; who know another job's, last."""
             return worker.call.warm_job not in waiting, worker.call.warm_job in self._holdings
 
@@ -259,7 +261,7 @@ class Dispatcher:
             if worker.duty is not None and worker.duty.may_be_sent:
                 self._answer(worker)
 
-    def _assign(self, worker: Worker, pick: Pick, now_s: float) -> bool:
+    def _assign(self, worker: KnownWorker, pick: Pick, now_s: float) -> bool:
         claim = pick.claim
         waiting = (
             each for each in self._holdings.values() if each.claim is claim and each.counted[0]
@@ -363,7 +365,7 @@ class Dispatcher:
             call = duty.worker.call
             self.orders.append((call.worker, Order(self._session, call.serial)))
 
-    def _write_off(self, worker: Worker, now_s: float) -> None:
+    def _write_off(self, worker: KnownWorker, now_s: float) -> None:
         name, duty = worker.call.worker, worker.duty
         del self.workers[name]
         self._idle.pop(name, None)
@@ -415,6 +417,6 @@ class Dispatcher:
                 self.changed.add(duty.run.job.job)
         return holding
 
-    def _holding_of(self, run: Run) -> Holding | None:
+    def _holding_of(self, run: JobRun) -> Holding | None:
         holding = self._holdings.get(run.job.job)
         return holding if holding is not None and holding.run is run else None

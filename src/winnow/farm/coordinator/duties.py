@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from winnow.farm.coordinator.runs import Run
+from winnow.farm.coordinator.runs import JobRun
 from winnow.farm.coordinator.scheduler import Claim
 from winnow.farm.jobs import CAMPAIGNS
 from winnow.farm.messages import Call, Replay, Task
@@ -15,9 +15,9 @@ OVERDUE_S = 10.0
 
 @dataclass(eq=False)
 class Duty:
-    worker: "Worker"
+    worker: "KnownWorker"
     task: Task
-    run: Run
+    run: JobRun
     speculative: bool
     began_s: float
     is_hurried: bool = False  # its job went before the others
@@ -48,7 +48,7 @@ class Duty:
 
 
 @dataclass(eq=False)
-class Worker:
+class KnownWorker:
     call: Call  # its latest
     heard_s: float
     duty: Duty | None = None
@@ -59,7 +59,7 @@ class Worker:
 class Holding:
     """A run, and the workers that it has."""
 
-    run: Run
+    run: JobRun
     claim: Claim
     is_first_of_group: bool
     started_s: float  # its latest replay; or when it was adopted

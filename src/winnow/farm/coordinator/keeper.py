@@ -19,7 +19,7 @@ from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.minimize_run import MinimizeRun
 from winnow.farm.coordinator.probe_run import ProbeRun
 from winnow.farm.coordinator.replay_run import ReplayRun
-from winnow.farm.coordinator.runs import LoggedRun, Progress, Run
+from winnow.farm.coordinator.runs import JobProgress, JobRun, LoggedRun
 from winnow.farm.jobs import OPEN_STATES, Job, Lane, Ranking
 from winnow.farm.messages import PERMIT_S
 from winnow.farm.store.interface import EMPTY, MAX_APPEND_BYTES, ConflictError, Ledger, StoreError
@@ -63,7 +63,7 @@ class Keeper:
         self._act = act
         self._lease: Lease | None = None
         self._is_claimed = False
-        self._run: Run | None = None
+        self._run: JobRun | None = None
         self._began_s = asyncio.get_running_loop().time()
 
     @property
@@ -85,7 +85,7 @@ class Keeper:
 
         After an error it is simply retaken.
         """
-        run: Run | None = None
+        run: JobRun | None = None
         try:
             job = await self._catalog.update(self._job.job, partial(self._claim, lane))
             if not self._is_ours(job):
@@ -176,10 +176,10 @@ class Keeper:
                     self._lease = await Lease.take(self._ledger, log, version, claim)
                     return entries
 
-    async def _follow(self, run: Run) -> None:
+    async def _follow(self, run: JobRun) -> None:
         loop = asyncio.get_running_loop()
         began_s = counted_s = loop.time()
-        shown: Progress | None = None
+        shown: JobProgress | None = None
         while True:
             self.wake.clear()
             # Taken together with the entries, so that it tells of nothing that is not yet saved.
@@ -197,7 +197,7 @@ class Keeper:
                 return
             await self.wake.wait()
 
-    async def _save(self, run: Run) -> None:
+    async def _save(self, run: JobRun) -> None:
         entries, run.unsaved, recorded = run.unsaved, [], run.recorded
         if not entries:
             return
@@ -205,14 +205,14 @@ class Keeper:
         now = time.time()
         encoded = [history.encode(entry, now) for entry in entries]
         if max(map(len, encoded)) > MAX_APPEND_BYTES:
-            await self._show(Progress("failed", "it has too many inputs to record"), 0.0, True)
+            await self._show(JobProgress("failed", "it has too many inputs to record"), 0.0, True)
             raise ConflictError(f"job {run.job.job} has failed")
         for batch in _batches(encoded):
             await self._lease.append(batch)
         self._dispatcher.saved(run, recorded)
         self._act()
 
-    async def _show(self, progress: Progress, worker_s: float, is_over: bool) -> None:
+    async def _show(self, progress: JobProgress, worker_s: float, is_over: bool) -> None:
         def change(job: Job) -> Job:
             if not self._is_ours(job):
                 return job
@@ -235,14 +235,14 @@ async def _insist(request: Callable[[], Awaitable[Result]], what: str) -> Result
             await asyncio.sleep(RETRY_S)
 
 
-def advance(job: Job, progress: Progress, worker_s: float, unix_s: float) -> Job:
+def advance(job: Job, progress: JobProgress, worker_s: float, unix_s: float) -> Job:
     if not job.is_open:
         return job
     # After a restore, a job's log may end before the reports that clients have already seen.
     sizes = ((progress.inputs, job.inputs), (progress.orderings, job.orderings))
     if job.result is not None and any(new is None or new > (old or 0) for new, old in sizes):
         state = "done" if progress.state == "not-certified" else progress.state
-        progress = Progress(state, progress.reason, replays=progress.replays)
+        progress = JobProgress(state, progress.reason, replays=progress.replays)
     progress = replace(progress, replays=max(progress.replays or 0, job.replays))
     known = {name: value for name, value in asdict(progress).items() if value is not None}
     job = replace(job, **known, worker_s=round(max(worker_s, job.worker_s), 1))

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, without_answers
 from winnow.farm.coordinator.census import Census
-from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Progress
+from winnow.farm.coordinator.runs import CHORE_LIMIT_S, JobProgress, LoggedRun
 from winnow.farm.history import (
     Archived,
     Claimed,
@@ -320,9 +320,9 @@ class MinimizeRun(LoggedRun):
                 self._reports[certificate.subsequence.identity()] = entry
                 self._to_publish = certificate
 
-    def _progress(self) -> Progress:
+    def _progress(self) -> JobProgress:
         if self._search is None:
-            return Progress(self._open_state())
+            return JobProgress(self._open_state())
         ledger = self._search.ledger
         best, result = self._published or (None, None)
         uncertified = ledger.finished.uncertified if ledger.finished else None
@@ -332,7 +332,7 @@ class MinimizeRun(LoggedRun):
         if ledger.finished is not None and best is ledger.best:
             state, reason = "done" if best else "not-certified", ledger.finished.reason
             cause = cause_of(self._search.outline, best.subsequence) if best else None
-        return Progress(
+        return JobProgress(
             state,
             reason,
             inputs=best.inputs if best else None,

@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable
 
 from winnow.farm.coordinator.minimize_run import MinimizeRun
-from winnow.farm.coordinator.runs import Run
+from winnow.farm.coordinator.runs import JobRun
 
 # Parts of a coordinator's time. Past the first, searches plan ahead; past the second, they wait.
 EASY_PART, MOST_PART = 0.15, 0.4
@@ -27,10 +27,10 @@ class _Budget:
         self.credit_s = min(max(self.credit_s + self._part * elapsed_s, -2 * LEEWAY_S), LEEWAY_S)
 
 
-class Planner:
+class PlanThrottle:
     def __init__(self, stopwatch: Callable[[], float]) -> None:
         """`stopwatch` tells the time that planning takes."""
-        self.late: dict[Run, None] = {}  # in the order in which they began to wait
+        self.late: dict[JobRun, None] = {}  # in the order in which they began to wait
         self._stopwatch = stopwatch
         self._easy, self._most = _Budget(EASY_PART), _Budget(MOST_PART)
         self._earned_until_s = -math.inf

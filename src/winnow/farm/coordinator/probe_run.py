@@ -9,7 +9,7 @@ from itertools import dropwhile
 
 from winnow.farm.coordinator.audits import Audits
 from winnow.farm.coordinator.census import Census
-from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Needs, Progress
+from winnow.farm.coordinator.runs import CHORE_LIMIT_S, JobProgress, LoggedRun, Needs
 from winnow.farm.coordinator.screening import Known, ranking_of
 from winnow.farm.history import Discredited, Entry, Logged, Outlined, Permitted, Probed
 from winnow.farm.jobs import Job
@@ -173,13 +173,13 @@ class ProbeRun(LoggedRun):
             assert self._probe is not None
             self._probe.record(entry)
 
-    def _progress(self) -> Progress:
+    def _progress(self) -> JobProgress:
         replays = self._probe.ledger.replays if self._probe else None
         like = self.ranking.like if self.ranking and not self.tasks else None
         if like is None or not self.job.may_be_duplicate:
-            return Progress(self.job.state, replays=replays)
+            return JobProgress(self.job.state, replays=replays)
         reason = (
             f"it fails with the cause of job {like}, and not without it "
             f"(`winnow submit {self._trace[:12]}` minimizes it all the same)"
         )
-        return Progress("duplicate", reason, replays=replays, duplicate_of=like)
+        return JobProgress("duplicate", reason, replays=replays, duplicate_of=like)

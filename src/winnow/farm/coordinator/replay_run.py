@@ -9,7 +9,7 @@ import logging
 
 from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits
 from winnow.farm.coordinator.census import Census
-from winnow.farm.coordinator.runs import CHORE_LIMIT_S, LoggedRun, Progress
+from winnow.farm.coordinator.runs import CHORE_LIMIT_S, JobProgress, LoggedRun
 from winnow.farm.history import Discredited, Entry, Logged, Permitted
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Audit, Audited, Outcome, Place, Replay, Replayed, Work
@@ -131,9 +131,9 @@ class ReplayRun(LoggedRun):
             case Discredited(worker):
                 self._audits.discredited |= {worker}
 
-    def _progress(self) -> Progress:
+    def _progress(self) -> JobProgress:
         replays = len(self._ended)
         if not self.is_over:
-            return Progress(self._open_state(), replays=replays)
+            return JobProgress(self._open_state(), replays=replays)
         hits = sum(each.outcome == "reproduced" for each in self._ended)
-        return Progress("done", f"reproduced in {hits} of {replays} replays", replays=replays)
+        return JobProgress("done", f"reproduced in {hits} of {replays} replays", replays=replays)

@@ -72,7 +72,7 @@ def _needs_of(work: Work) -> Needs:
     return "plan" if is_campaigns else "trace"
 
 
-class Progress(Struct, frozen=True):
+class JobProgress(Struct, frozen=True):
     """The fields of a Job that its run decides. None leaves a field as it is."""
 
     state: State
@@ -98,7 +98,7 @@ class Progress(Struct, frozen=True):
 class _Blame:
     """A trace that trips up the search must cost its own job, and not every coordinator."""
 
-    def __init__(self, run: "Run") -> None:
+    def __init__(self, run: "JobRun") -> None:
         self._run = run
 
     def __enter__(self) -> None:
@@ -113,7 +113,7 @@ class _Blame:
         return isinstance(error, Exception)
 
 
-class Run(ABC):
+class JobRun(ABC):
     def __init__(self, job: Job) -> None:
         self.job = job
         self.unsaved: list[Entry] = []
@@ -147,7 +147,7 @@ class Run(ABC):
     def _give_back(self, work: Work, reason: str, was_tried: bool) -> None: ...
 
     @abstractmethod
-    def _progress(self) -> Progress: ...
+    def _progress(self) -> JobProgress: ...
 
     @property
     @abstractmethod
@@ -255,9 +255,9 @@ class Run(ABC):
         doublings = self._losses - LOSSES_TO_REST
         return min(first_s * 2.0 ** min(doublings, 20), longest_s) if doublings >= 0 else 0.0
 
-    def progress(self) -> Progress:
+    def progress(self) -> JobProgress:
         if self.failure is not None:
-            return Progress("failed", self.failure)
+            return JobProgress("failed", self.failure)
         progress = self._progress()
         if progress.state in OPEN_STATES and self._rest_s:
             reason = (
@@ -278,7 +278,7 @@ class Run(ABC):
         return "running" if self.has_begun else "queued"
 
 
-class LoggedRun(Run):
+class LoggedRun(JobRun):
     """One that replays a trace, and keeps its attempts in the job's log."""
 
     @abstractmethod

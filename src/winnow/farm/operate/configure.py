@@ -13,7 +13,7 @@ from msgspec import Struct, structs
 from winnow.farm.config import (
     REPLICAS,
     Access,
-    Bucket,
+    BucketConfig,
     CoordinatorAddress,
     CoordinatorConfig,
     Identity,
@@ -99,7 +99,7 @@ def new_farm(
     return _with_certificates(farm, Authority.new()) if tls else farm
 
 
-def with_bucket(farm: Farm, bucket: Bucket) -> Farm:
+def with_bucket(farm: Farm, bucket: BucketConfig) -> Farm:
     """For a new farm. Only the stores get the bucket's keys."""
     farm = _with_access(farm, has_bucket=True)
     return structs.replace(farm, store=structs.replace(farm.store, bucket=bucket))

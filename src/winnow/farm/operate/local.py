@@ -20,7 +20,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct, structs
 
-from winnow.farm.config import Bucket
+from winnow.farm.config import BucketConfig
 from winnow.farm.operate import configure, ports
 from winnow.farm.operate.configure import Farm
 from winnow.trace.errors import BadInputError
@@ -85,7 +85,7 @@ class LocalFarm:
         return configure.load_farm(self.config_folder)
 
     def create_if_new(
-        self, tls: bool = False, coordinators: int = 3, bucket: Bucket | None = None
+        self, tls: bool = False, coordinators: int = 3, bucket: BucketConfig | None = None
     ) -> None:
         try:
             self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)

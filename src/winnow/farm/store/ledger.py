@@ -47,7 +47,7 @@ _write_decoder = msgspec.msgpack.Decoder(Write)
 
 
 @dataclass(eq=False)
-class _Waiting:
+class _PendingRequest:
     request: Write | Read | None
     answer: asyncio.Future[Answer]
     open_tries: int = 0  # that may have reached the ledger
@@ -57,7 +57,7 @@ class ReplicatedLedger:
     def __init__(self, caller: Caller, lookout: Lookout) -> None:
         self._caller = caller
         self._lookout = lookout
-        self._waiting: list[_Waiting] = []
+        self._waiting: list[_PendingRequest] = []
         self._has_waiting = asyncio.Event()
         self._decree: int | None = None
         self._failed_at_s = {store: -random.random() for store in caller.access.voters}
@@ -105,7 +105,7 @@ class ReplicatedLedger:
         return Append(write.log, version, write.entries)
 
     async def _ask(self, request: Write | Read | None, patience_s: float) -> Answer:
-        waiting = _Waiting(request, asyncio.get_running_loop().create_future())
+        waiting = _PendingRequest(request, asyncio.get_running_loop().create_future())
         self._waiting.append(waiting)
         self._has_waiting.set()
         try:
@@ -141,7 +141,7 @@ class ReplicatedLedger:
         report = self._lookout.reports().get(store.name)
         return report is None, report is None or not report.is_serving, self._failed_at_s[store]
 
-    def _next_batch(self) -> list[_Waiting]:
+    def _next_batch(self) -> list[_PendingRequest]:
         self._waiting = [each for each in self._waiting if not each.answer.done()]
         size_bytes = reads = 0
         for count, each in enumerate(self._waiting):
@@ -152,7 +152,7 @@ class ReplicatedLedger:
                 return self._waiting[:count]
         return self._waiting[:]
 
-    async def _send(self, batch: list[_Waiting], store: StoreAddress, try_s: float) -> None:
+    async def _send(self, batch: list[_PendingRequest], store: StoreAddress, try_s: float) -> None:
         floor = self._lookout.floor()
         call = Call(self._decree, tuple(each.request for each in batch if each.request))
         for each in batch:
@@ -171,7 +171,7 @@ class ReplicatedLedger:
             with contextlib.suppress(asyncio.InvalidStateError):  # its caller has given up
                 each.answer.set_result(answer)
 
-    async def _pause_or_give_up(self, batch: list[_Waiting], error: StoreError) -> None:
+    async def _pause_or_give_up(self, batch: list[_PendingRequest], error: StoreError) -> None:
         if isinstance(error, ReplacedError):
             self.is_replaced.set()
         if reason := str(error) if self.is_replaced.is_set() else self._lookout.lack_of_ledger():

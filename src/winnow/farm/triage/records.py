@@ -171,7 +171,7 @@ class BugEdit(Struct, frozen=True, forbid_unknown_fields=True):
     muted: Words | None = None  # the reason
 
 
-class Suspects(Struct, frozen=True, forbid_unknown_fields=True):
+class SuspectBuilds(Struct, frozen=True, forbid_unknown_fields=True):
     """The first bad build is one of these."""
 
     builds: Annotated[tuple[Build, ...], Meta(max_length=MAX_SUSPECTS)]

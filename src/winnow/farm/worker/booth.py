@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from winnow.farm.worker import chores
-from winnow.farm.worker.chores import LENGTH, MAX_ANSWER_BYTES, Answer, Chore
+from winnow.farm.worker.chores import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, Chore
 from winnow.farm.worker.sandbox import Sandbox
 
 ABORT_PATIENCE_S = 1.0
@@ -57,7 +57,7 @@ class Booth:
         """None once it has ended, since the number may then be another's."""
         return self._process.pid if self._process.returncode is None else None
 
-    async def ask(self, chore: Chore, limit_s: float) -> Answer:
+    async def ask(self, chore: Chore, limit_s: float) -> ChildAnswer:
         """If cancelled, it returns only when the child is at rest or dead."""
         exchange = asyncio.create_task(self._exchange(chore))
         try:
@@ -96,14 +96,14 @@ class Booth:
         if not self._process.stdin.is_closing():
             self._process.stdin.write(chores.frame(chore))
 
-    async def _exchange(self, chore: Chore) -> Answer:
+    async def _exchange(self, chore: Chore) -> ChildAnswer:
         assert self._process.stdout is not None
         self._write(chore)
         (size_bytes,) = LENGTH.unpack(await self._process.stdout.readexactly(LENGTH.size))
         if size_bytes > MAX_ANSWER_BYTES:
             raise ChildFailedError(f"an answer of {size_bytes} bytes")
         data = await self._process.stdout.readexactly(size_bytes)
-        return msgspec.msgpack.decode(data, type=Answer)
+        return msgspec.msgpack.decode(data, type=ChildAnswer)
 
     async def _keep_tail(self) -> None:
         assert self._process.stderr is not None

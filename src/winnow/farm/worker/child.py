@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import CleanRun
 from winnow.farm.worker import chores
-from winnow.farm.worker.chores import LENGTH, Answer, Chore
+from winnow.farm.worker.chores import LENGTH, ChildAnswer, Chore
 from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import Verified, assemble, audit_log, audit_result, audit_whole_log
 from winnow.minimize.outline import outline_of
@@ -75,25 +75,25 @@ class Child:
             self._is_abortable = False
             raise _Aborted
 
-    def _answer(self, chore: Chore) -> Answer:
+    def _answer(self, chore: Chore) -> ChildAnswer:
         self._file.unlink(missing_ok=True)
         try:
             return self._do(chore)
         except _Aborted:
-            return Answer(was_cut_short=True)
+            return ChildAnswer(was_cut_short=True)
         except BadInputError as error:
-            return Answer(complaint=str(error))
+            return ChildAnswer(complaint=str(error))
 
-    def _do(self, chore: Chore) -> Answer:
+    def _do(self, chore: Chore) -> ChildAnswer:
         match chore:
             case chores.Load(data, packed, target):
                 study = unpack_study(packed) if packed else None
                 self._trace = skim_trace(data) if study else parse_trace(data)
                 self._replayer = Replayer(self._trace, target, study=study)
-            case chores.Survey():
+            case chores.SurveyTrace():
                 assert self._trace is not None and self._replayer is not None
                 study = self._replayer.study
-                return Answer(outline=outline_of(self._trace), file=pack_study(study))
+                return ChildAnswer(outline=outline_of(self._trace), file=pack_study(study))
             case chores.RunAttempt():
                 return self._attempt(chore)
             case chores.BuildResult(certificate, logs):
@@ -113,15 +113,15 @@ class Child:
                 options = Options(watches_out_grace=True)
                 summary = fuzz(target, topology, seed, events, self._file, options, _expect_a_burst)
                 faulthandler.cancel_dump_traceback_later()
-                answer = Answer(events=summary.events, unjudged=summary.unjudged)
+                answer = ChildAnswer(events=summary.events, unjudged=summary.unjudged)
                 if summary.violation:
                     return replace(answer, file=self._file.read_bytes())
                 return replace(answer, clean_trace=self._file.read_bytes())
             case chores.WorkShift():
                 return self._work_shift(chore)
-        return Answer()
+        return ChildAnswer()
 
-    def _work_shift(self, chore: chores.WorkShift) -> Answer:
+    def _work_shift(self, chore: chores.WorkShift) -> ChildAnswer:
         plan, campaign = chore.plan, chore.campaign
         book = unpack(chore.book, Book) if chore.book else Book.opened([campaign.topology])
         briefing = book.briefing(campaign.topology, chore.seconds)
@@ -136,21 +136,23 @@ class Child:
         for path in list(self._file.parent.glob(f"{campaign.seed}-*.trace")):
             clean = path.read_bytes()
             path.unlink()
-        return Answer(file=first or None, more_traces=tuple(more), lesson=lesson, clean_trace=clean)
+        return ChildAnswer(
+            file=first or None, more_traces=tuple(more), lesson=lesson, clean_trace=clean
+        )
 
-    def _attempt(self, chore: chores.RunAttempt) -> Answer:
+    def _attempt(self, chore: chores.RunAttempt) -> ChildAnswer:
         assert self._replayer is not None
         self._is_abortable = True
         try:
             self._heed_abort()
             if time.monotonic() > chore.start_by_s:
-                return Answer(was_cut_short=True)
+                return ChildAnswer(was_cut_short=True)
             attempt = self._replayer.attempt(
                 chore.subsequence, self._file if chore.keep_log else None
             )
         finally:
             self._is_abortable = False
-        return Answer(
+        return ChildAnswer(
             attempt=attempt, file=self._file.read_bytes() if self._file.exists() else None
         )
 
@@ -175,7 +177,7 @@ def _expect_a_burst(events: int) -> bool:
     return True
 
 
-def _with_explanation(checked: Verified) -> Answer:
+def _with_explanation(checked: Verified) -> ChildAnswer:
     from winnow.report.page.explanation import explain_result
 
     result = encode_trace(checked.result)
@@ -183,9 +185,9 @@ def _with_explanation(checked: Verified) -> Answer:
         explanation, form = explain_result(checked), form_of(checked.result)
     except Exception:
         traceback.print_exc()  # a result matters more than its page
-        return Answer(file=result)
+        return ChildAnswer(file=result)
     page = msgspec.msgpack.encode(explanation)
-    return Answer(file=result, shape=explanation.shape, form=form, explanation=page)
+    return ChildAnswer(file=result, shape=explanation.shape, form=form, explanation=page)
 
 
 def main() -> None:

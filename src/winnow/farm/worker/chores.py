@@ -22,15 +22,15 @@ LENGTH = struct.Struct(">I")
 MAX_ANSWER_BYTES = MAX_FILE_BYTES + 2**20
 
 
-class _Tagged(Struct, frozen=True, tag=True):
+class _ChildRequest(Struct, frozen=True, tag=True):
     pass
 
 
-class Greet(_Tagged, frozen=True):
+class Greet(_ChildRequest, frozen=True):
     """Only answer, to show that the imports are done."""
 
 
-class Load(_Tagged, frozen=True):
+class Load(_ChildRequest, frozen=True):
     """Do all that comes before a replay, so that it can start the moment it is permitted."""
 
     trace: bytes
@@ -38,22 +38,22 @@ class Load(_Tagged, frozen=True):
     target: Target | None = None  # in place of the one that the trace carries
 
 
-class Survey(_Tagged, frozen=True):
+class SurveyTrace(_ChildRequest, frozen=True, tag="Survey"):
     """Give the loaded trace's outline, and its study."""
 
 
-class RunAttempt(_Tagged, frozen=True):
+class RunAttempt(_ChildRequest, frozen=True):
     subsequence: Subsequence | None  # None for the whole trace
     keep_log: bool
     start_by_s: float  # on the monotonic clock
 
 
-class BuildResult(_Tagged, frozen=True):
+class BuildResult(_ChildRequest, frozen=True):
     certificate: Certificate
     logs: dict[int, bytes]
 
 
-class CheckFile(_Tagged, frozen=True):
+class CheckFile(_ChildRequest, frozen=True):
     """Complain unless the file bears out what `audit` says of it."""
 
     audit: Audit
@@ -62,13 +62,13 @@ class CheckFile(_Tagged, frozen=True):
     target: Target | None = None  # that a log must be of, in place of the trace's own
 
 
-class RunFuzzer(_Tagged, frozen=True):
+class RunFuzzer(_ChildRequest, frozen=True):
     plan: CampaignPlan
     seed: int
     events: int
 
 
-class WorkShift(_Tagged, frozen=True):
+class WorkShift(_ChildRequest, frozen=True):
     plan: CampaignPlan
     campaign: Campaign
     book: bytes | None  # packed
@@ -76,14 +76,24 @@ class WorkShift(_Tagged, frozen=True):
     is_one_run: bool
 
 
-class Abort(_Tagged, frozen=True):
+class Abort(_ChildRequest, frozen=True):
     """Cuts short the chore at hand, if there is one. It has no answer of its own."""
 
 
-Chore = Greet | Load | Survey | RunAttempt | BuildResult | CheckFile | RunFuzzer | WorkShift | Abort
+Chore = (
+    Greet
+    | Load
+    | SurveyTrace
+    | RunAttempt
+    | BuildResult
+    | CheckFile
+    | RunFuzzer
+    | WorkShift
+    | Abort
+)
 
 
-class Answer(Struct, frozen=True, omit_defaults=True):
+class ChildAnswer(Struct, frozen=True, omit_defaults=True):
     outline: Outline | None = None
     attempt: Attempt | None = None
     file: bytes | None = None  # a study, a log, a result or a failing trace
@@ -99,7 +109,7 @@ class Answer(Struct, frozen=True, omit_defaults=True):
     was_cut_short: bool = False
 
 
-def frame(message: Chore | Answer) -> bytearray:
+def frame(message: Chore | ChildAnswer) -> bytearray:
     framed = bytearray(LENGTH.size)
     msgspec.msgpack.Encoder().encode_into(message, framed, LENGTH.size)
     LENGTH.pack_into(framed, 0, len(framed) - LENGTH.size)

@@ -140,7 +140,7 @@ def _write_durably(path: Path, data: bytes) -> None:
         os.close(folder)
 
 
-class ReplayLog:
+class ReplayTimesLog:
     """When each replay really starts and ends, for whoever wants to check up on the farm."""
 
     def __init__(self, path: Path, worker: str) -> None:

@@ -35,8 +35,8 @@ from winnow.farm.store.interface import (
 )
 from winnow.farm.worker import chores
 from winnow.farm.worker.booth import Booth, ChildFailedError
-from winnow.farm.worker.chores import Answer, Chore
-from winnow.farm.worker.disk import BlobCache, Outbox, ReplayLog
+from winnow.farm.worker.chores import ChildAnswer, Chore
+from winnow.farm.worker.disk import BlobCache, Outbox, ReplayTimesLog
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.node import Permit
@@ -84,7 +84,7 @@ class SandboxedPerformer:
         self._outbox = outbox
         self._meter = meter
         self._cache = BlobCache(folder / "cache", blobs)
-        self._log = ReplayLog(folder / "replays.jsonl", worker)
+        self._log = ReplayTimesLog(folder / "replays.jsonl", worker)
         self._booth: Booth | None = None
         self._spare = Spare(sandbox)
         self._spare.prepare()
@@ -124,7 +124,7 @@ class SandboxedPerformer:
 
     async def _survey(self, task: Task, trace: str) -> Outcome:
         await self._load(task, trace, study=None)
-        answer = await self._ask(task, chores.Survey())
+        answer = await self._ask(task, chores.SurveyTrace())
         outline = answer.outline
         if outline is None:
             raise ChildFailedError("it gave no outline")
@@ -214,7 +214,7 @@ class SandboxedPerformer:
         outcome = await self._hand_in(task, answer.file, answer.events, answer.unjudged)
         return await self._with_log(outcome, answer)
 
-    async def _with_log(self, outcome: Fuzzed, answer: Answer) -> Fuzzed:
+    async def _with_log(self, outcome: Fuzzed, answer: ChildAnswer) -> Fuzzed:
         if not (outcome.is_clean and answer.clean_trace):
             return outcome
         return replace(outcome, log=await self._save(answer.clean_trace))
@@ -292,7 +292,7 @@ class SandboxedPerformer:
             return await self._cache.get(study) if study else None
         return None
 
-    async def _ask(self, task: Task, chore: Chore) -> Answer:
+    async def _ask(self, task: Task, chore: Chore) -> ChildAnswer:
         assert self._booth is not None
         async with self._with_room_throughout():
             answer = await self._booth.ask(chore, task.limit_s)

@@ -49,14 +49,14 @@ _MOST_COMPARED_CHARS = 80_000  # in the folds of each
 _PASSING = "log/passing/"
 
 
-class Step(Struct, frozen=True):
+class StoryStep(Struct, frozen=True):
     number: int  # of the input, in the original trace
     text: str
     label: str
     is_after_a_settle: bool
 
 
-class ReplayLog(Struct, frozen=True):
+class ShownReplay(Struct, frozen=True):
     number: int
     attempt: Attempt
     events: int
@@ -68,7 +68,7 @@ class Proof(Struct, frozen=True):
     original_inputs: int
     original_events: int
     orderings: int
-    logs: list[ReplayLog]
+    logs: list[ShownReplay]
     rate: list[str]  # sentences
 
     @property
@@ -82,7 +82,7 @@ class Explanation(Struct, frozen=True):
     inputs: int
     events: int
     violation: Violation | None
-    steps: list[Step]  # the last ones, if there are too many
+    steps: list[StoryStep]  # the last ones, if there are too many
     orderings: list[str]
     has_a_burst: bool
     timeline: Timeline
@@ -212,7 +212,7 @@ def decode_explanation(data: bytes) -> Explanation | None:
     return None
 
 
-def _steps_from(trace: Trace, start: int) -> list[Step]:
+def _steps_from(trace: Trace, start: int) -> list[StoryStep]:
     steps, has_settled = [], False
     for record in trace.records[start:]:
         if isinstance(record, Settle):
@@ -223,16 +223,16 @@ def _steps_from(trace: Trace, start: int) -> list[Step]:
             if line.replica is not None and line.replica == record.master:
                 name = f"replica {line.replica}"
                 text = text.replace(name, f"the master ({name})", 1)
-            steps.append(Step(record.number, text, line.id or "", has_settled))
+            steps.append(StoryStep(record.number, text, line.id or "", has_settled))
             has_settled = False
     return steps
 
 
-def _log_of(log: Trace, claim: NumberedAttempt) -> ReplayLog:
+def _log_of(log: Trace, claim: NumberedAttempt) -> ShownReplay:
     shown = [each for each in log.records if type(each) in (Input, Settle, StateChange)]
     rows = rows_of(replace(log, records=shown), Filter())
     lines = [f"{row.time_s:8.3f}  {row.text[:200]}" for row in rows][-_MOST_LOG_LINES:]
-    return ReplayLog(claim.number, claim.attempt, log.summary.events, lines, _tails_of(log))
+    return ShownReplay(claim.number, claim.attempt, log.summary.events, lines, _tails_of(log))
 
 
 def _traceback_of(trace: Trace) -> str:

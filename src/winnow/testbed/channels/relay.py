@@ -16,7 +16,7 @@ from winnow.testbed.exchange import Exchange
 from winnow.testbed.framing.pieces import FramingError, Splitter
 from winnow.testbed.framing.splitters import FRAMINGS, split_opaque
 from winnow.testbed.policy import Channel
-from winnow.trace.events import Route
+from winnow.trace.events import MessageRoute
 from winnow.trace.processes import ChannelSpec
 
 MAX_MESSAGE_BYTES = 16 << 20
@@ -119,7 +119,7 @@ class Relay:
             ~sender.machine,
             ~receiver.machine,
             deliver=lambda data: self._wires[0 if is_reply else 1].write(data),
-            route=Route(self._port_name, sender.name, receiver.name, self._number, is_reply),
+            route=MessageRoute(self._port_name, sender.name, receiver.name, self._number, is_reply),
             reset=None if self._spec.is_lossy else self.reset,
         )
 

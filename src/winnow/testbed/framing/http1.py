@@ -19,10 +19,12 @@ _CHUNK_END_BYTES = len(b"\r\n")
 
 def http1_splitters() -> tuple[Splitter, Splitter]:
     unanswered: deque[h11.Request] = deque()
-    return _Reader(unanswered, is_reply=False).split, _Reader(unanswered, is_reply=True).split
+    return _MessageReader(unanswered, is_reply=False).split, _MessageReader(
+        unanswered, is_reply=True
+    ).split
 
 
-class _Reader:
+class _MessageReader:
     def __init__(self, unanswered: deque[h11.Request], is_reply: bool) -> None:
         self._unanswered = unanswered
         self._is_reply = is_reply

@@ -24,10 +24,10 @@ _MAX_HEADER_BYTES = 16 << 20
 
 def http2_splitters() -> tuple[Splitter, Splitter]:
     paths: dict[int, str] = {}  # of the open streams
-    return _Reader(paths, is_reply=False).split, _Reader(paths, is_reply=True).split
+    return _FrameReader(paths, is_reply=False).split, _FrameReader(paths, is_reply=True).split
 
 
-class _Reader:
+class _FrameReader:
     def __init__(self, paths: dict[int, str], is_reply: bool) -> None:
         self._paths = paths
         self._is_reply = is_reply

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 from winnow.testbed.gate.queues import Queues
-from winnow.testbed.gate.watching import ANY_GROUP, Matcher, Sent, has_lapsed
+from winnow.testbed.gate.watching import ANY_GROUP, SelectorMatcher, SentMessage, has_lapsed
 from winnow.testbed.policy import Moment
 
 # How long a controller that stays busy may take over one thing before it is given the next. Any
@@ -23,8 +23,8 @@ class OrderingKey(NamedTuple):
 @dataclass(eq=False)
 class Barrier:
     key: OrderingKey
-    then: Matcher
-    first: Matcher | None  # None if it waits for the line that carries it
+    then: SelectorMatcher
+    first: SelectorMatcher | None  # None if it waits for the line that carries it
     within_s: float
     holding_since: Moment | None = None
     met_at_s: float | None = None
@@ -45,7 +45,7 @@ class Barriers:
         """Whether a message may go, and only waits for the controller to finish with the last."""
         return any(each.holding_since and each.met_at_s is not None for each in self._standing)
 
-    def set_up(self, barrier: Barrier, in_flight: list[Sent]) -> None:
+    def set_up(self, barrier: Barrier, in_flight: list[SentMessage]) -> None:
         self._standing.append(barrier)
         self._by_then[barrier.then.group].append(barrier)
         if barrier.first:
@@ -54,20 +54,20 @@ class Barriers:
             if self._stops(barrier, message):
                 self.queues.add_reason(message, barrier)
 
-    def stopping(self, message: Sent, group: int) -> list[Barrier]:
+    def stopping(self, message: SentMessage, group: int) -> list[Barrier]:
         if not self._standing:
             return []
         near = self._by_then[group] + self._by_then[ANY_GROUP]
         return [each for each in near if self._stops(each, message)]
 
-    def _stops(self, barrier: Barrier, message: Sent) -> bool:
+    def _stops(self, barrier: Barrier, message: SentMessage) -> bool:
         if not barrier.then.names(message):
             return False
         barrier.holding_since = barrier.holding_since or self._now
         self.binding.add(barrier.key)
         return True
 
-    def _delivered(self, message: Sent) -> None:
+    def _delivered(self, message: SentMessage) -> None:
         if self._standing:
             for barrier in self._by_first[message.group] + self._by_first[ANY_GROUP]:
                 if barrier.met_at_s is None and barrier.first and barrier.first.names(message):

@@ -33,7 +33,14 @@ from typing import NamedTuple
 
 from winnow.testbed.gate.barriers import Barrier, Barriers, OrderingKey
 from winnow.testbed.gate.traps import Trap, Traps
-from winnow.testbed.gate.watching import EventLog, LiveEvent, Logged, Matcher, Sent, has_lapsed
+from winnow.testbed.gate.watching import (
+    EventLog,
+    LiveEvent,
+    LoggedState,
+    SelectorMatcher,
+    SentMessage,
+    has_lapsed,
+)
 from winnow.testbed.policy import Channel, Moment
 from winnow.trace.events import Fate, StateChange
 from winnow.trace.kinds import KINDS
@@ -51,7 +58,9 @@ class _Start(NamedTuple):
 
     time_s: float
     position: int  # of the first event after it
-    in_flight: list[Sent]  # what orderings were holding; it happens later, as far as they care
+    in_flight: list[
+        SentMessage
+    ]  # what orderings were holding; it happens later, as far as they care
 
 
 @dataclass(eq=False)
@@ -59,9 +68,9 @@ class _Watch:
     """A line waits for an event."""
 
     key: OrderingKey
-    matcher: Matcher
+    matcher: SelectorMatcher
     within_s: float | None
-    in_flight: list[Sent]
+    in_flight: list[SentMessage]
     events: Sequence[LiveEvent]
     next_index: int
 
@@ -96,7 +105,7 @@ class Gate:
         self._holds_from: dict[int, list[tuple[OrderingKey, Ordering]]] = defaultdict(list)
         self._binding: set[OrderingKey] = set()
         self._lapsed: list[OrderingKey] = []
-        self._frozen: list[Sent] | None = None  # None unless a line is about to go in
+        self._frozen: list[SentMessage] | None = None  # None unless a line is about to go in
         self.matched = 0  # events that a line waited for, and that came
 
         # Of the line that is next.
@@ -115,7 +124,7 @@ class Gate:
     def sent(self, position: int, channel: Channel, data: bytes, label: str, now_s: float) -> Fate:
         if not self._loaded:
             return Fate.DELIVERED  # the controller is starting
-        message = Sent(position, now_s, channel, data, label)
+        message = SentMessage(position, now_s, channel, data, label)
         group = message.group
         self._log.add(message, group)
         self._next_position = position + 1
@@ -134,7 +143,7 @@ class Gate:
             self._frozen.append(message)
         return self._queues.admit(message, reasons)
 
-    def _is_early(self, message: Sent) -> bool:
+    def _is_early(self, message: SentMessage) -> bool:
         """Whether it is the next line's trigger, and the line has more to wait for.
 
         Delivering it would let the moment pass that the line is aimed at.
@@ -146,7 +155,7 @@ class Gate:
 
     def state_changed(self, position: int, change: StateChange) -> None:
         if self._loaded:
-            self._log.add(Logged(position, change.time_us / 1e6, change), Logged.group)
+            self._log.add(LoggedState(position, change.time_us / 1e6, change), LoggedState.group)
             self._next_position = position + 1
 
     def closed(self, channel: Channel) -> None:
@@ -239,8 +248,8 @@ class Gate:
         first = bisect_left(events, start.position, key=lambda each: each.position)
         return _Watch(key, matcher, within_s, start.in_flight, events, first)
 
-    def _matcher(self, selector: Selector) -> Matcher:
-        return Matcher(renamed_selector(selector, self._number_of))
+    def _matcher(self, selector: Selector) -> SelectorMatcher:
+        return SelectorMatcher(renamed_selector(selector, self._number_of))
 
     def _is_over(self, watch: _Watch) -> bool:
         now, began = self._now, self._watching_since

@@ -4,14 +4,14 @@ from collections import deque
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass
 
-from winnow.testbed.gate.watching import Sent
+from winnow.testbed.gate.watching import SentMessage
 from winnow.testbed.policy import Channel, Orders
 from winnow.trace.events import Fate
 
 
 @dataclass(slots=True, eq=False)
-class _Waiting:
-    message: Sent
+class _QueuedMessage:
+    message: SentMessage
     reasons: set[Hashable]  # empty if it only waits for those in front of it
     is_doomed: bool = False
 
@@ -19,14 +19,14 @@ class _Waiting:
 class Queues:
     """A message waits until all its reasons are lifted, and those behind it wait too."""
 
-    def __init__(self, on_delivery: Callable[[Sent], None]) -> None:
+    def __init__(self, on_delivery: Callable[[SentMessage], None]) -> None:
         self.orders = Orders()
         self._on_delivery = on_delivery
-        self._queues: dict[Channel, deque[_Waiting]] = {}
-        self._by_position: dict[int, _Waiting] = {}
-        self._by_reason: dict[Hashable, list[_Waiting]] = {}
+        self._queues: dict[Channel, deque[_QueuedMessage]] = {}
+        self._by_position: dict[int, _QueuedMessage] = {}
+        self._by_reason: dict[Hashable, list[_QueuedMessage]] = {}
 
-    def admit(self, message: Sent, reasons: Iterable[Hashable]) -> Fate:
+    def admit(self, message: SentMessage, reasons: Iterable[Hashable]) -> Fate:
         """`reasons` is empty, and so false, for nearly every message."""
         if not reasons and message.channel not in self._queues:
             self._on_delivery(message)
@@ -35,23 +35,23 @@ class Queues:
             # Messages that were freed earlier have not gone yet, and must not be overtaken.
             self.orders.outcomes.append((message.position, Fate.DELIVERED))
             return Fate.HELD
-        waiting = self._by_position[message.position] = _Waiting(message, set())
+        waiting = self._by_position[message.position] = _QueuedMessage(message, set())
         self._queues.setdefault(message.channel, deque()).append(waiting)
         for reason in reasons:
             self.add_reason(message, reason)
         return Fate.HELD
 
-    def add_reason(self, message: Sent, reason: Hashable) -> None:
+    def add_reason(self, message: SentMessage, reason: Hashable) -> None:
         """For a message that is still waiting."""
         waiting = self._by_position[message.position]
         waiting.reasons.add(reason)
         self._by_reason.setdefault(reason, []).append(waiting)
 
-    def doom(self, message: Sent) -> None:
+    def doom(self, message: SentMessage) -> None:
         """For a message that is still waiting: it is lost when its turn comes."""
         self._by_position[message.position].is_doomed = True
 
-    def waiting_but_for(self, kind: type) -> list[Sent]:
+    def waiting_but_for(self, kind: type) -> list[SentMessage]:
         """The waiting messages, oldest first, less those kept back by a reason of this class."""
         messages = []
         for queue in self._queues.values():
@@ -63,7 +63,7 @@ class Queues:
 
     def lift(self, reasons: Iterable[Hashable]) -> None:
         """What waited for these reasons alone goes on, in the order in which it was sent."""
-        freed: list[Sent] = []
+        freed: list[SentMessage] = []
         for reason in reasons:
             for waiting in self._by_reason.pop(reason, ()):
                 waiting.reasons.discard(reason)
@@ -76,7 +76,7 @@ class Queues:
             if not is_doomed:
                 self._on_delivery(message)
 
-    def _take_front(self, channel: Channel) -> list[Sent]:
+    def _take_front(self, channel: Channel) -> list[SentMessage]:
         queue = self._queues.get(channel)
         front = []
         while queue and not queue[0].reasons:

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from winnow.testbed.gate.watching import Sent
+from winnow.testbed.gate.watching import SentMessage
 from winnow.trace.lines import Selector
 from winnow.trace.selecting import contradict
 
@@ -20,7 +20,7 @@ class Traps:
         self._holding: list[Trap] = []
         self.missed: list[int] = []  # the numbers of those that ended without a catch
 
-    def spring(self, message: Sent) -> Trap | None:
+    def spring(self, message: SentMessage) -> Trap | None:
         for trap in self.armed:
             if message.fits(trap.selector):
                 self.catch(trap)

@@ -20,7 +20,7 @@ _BUSY_EXTRA_S = 0.05
 
 
 @dataclass(slots=True, eq=False)
-class Sent:
+class SentMessage:
     position: int
     time_s: float
     channel: Channel
@@ -44,7 +44,7 @@ class Sent:
 
 
 @dataclass(slots=True, eq=False)
-class Logged:
+class LoggedState:
     position: int
     time_s: float
     change: StateChange
@@ -58,7 +58,7 @@ class Logged:
         return selects(selector, self.change)
 
 
-LiveEvent = Sent | Logged
+LiveEvent = SentMessage | LoggedState
 
 
 def group_of(selector: Selector) -> int:
@@ -69,7 +69,7 @@ def group_of(selector: Selector) -> int:
     return _PEER_GROUP if names_peers(selector) else ANY_GROUP
 
 
-class Matcher:
+class SelectorMatcher:
     """Is shown events in their order, and says which the selector names, minding its `nth`."""
 
     def __init__(self, selector: Selector) -> None:
