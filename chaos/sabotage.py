@@ -28,12 +28,12 @@ _CALM = ("clock-skew:store",) * 4
 _ANSWER_BEFORE_SAVING = (
     Edit("farm/api/ingest.py", "await farm.prove(farm.coordinator.storage.require_writable())", ""),
     Edit(
-        "farm/desk.py",
+        "farm/frontend.py",
         "blob = await self._put(msgspec.msgpack.encode(plan))",
         "data = msgspec.msgpack.encode(plan); blob = hashing.blob_id(data)",
     ),
     Edit(
-        "farm/desk.py",
+        "farm/frontend.py",
         "await self._create(jobs[0])",
         "async def save(): await self._put(data); [await self._create(job) for job in jobs]\n"
         "        asyncio.create_task(save())\n"
@@ -121,7 +121,7 @@ SABOTAGES = {
         ("isolate:coordinator", "pause:coordinator") * 2,
         (
             Edit(
-                "farm/desk.py",
+                "farm/frontend.py",
                 "        await self._catalog.refresh()\n        job = self._catalog.find(job_id)",
                 "        job = self._catalog.find(job_id)",
             ),

@@ -19,7 +19,7 @@ from bench.farm.standin import Planted
 from tests.farm.simulation.flood import COMMON, Kind, planted_as, submit_planted
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm.coordinator import keeper
+from winnow.farm.coordinator import tenure
 from winnow.farm.coordinator.backlog import Backlog
 
 RARE = Kind(("link-down", "link-up", *COMMON))
@@ -50,7 +50,7 @@ WAYS: dict[str, Callable[[], list[Any]]] = {
     "newest-first": lambda: _by_arrival(_newest_first),
     "short-turns": lambda: [
         *_by_arrival(_oldest_first),
-        patch.multiple(keeper, REPLAYS_IN_A_TURN=10, LEAST_TURN_S=0),
+        patch.multiple(tenure, REPLAYS_IN_A_TURN=10, LEAST_TURN_S=0),
     ],
     "probes": list,
 }

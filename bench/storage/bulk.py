@@ -40,7 +40,7 @@ async def _put_bytes(access: Access, total_bytes: int) -> tuple[load.History, fl
             )
             for _ in range(AT_ONCE)
         ]
-        while history.blob_bytes < total_bytes and not storage.lookout.lack_of_room():
+        while history.blob_bytes < total_bytes and not storage.monitor.lack_of_room():
             await asyncio.sleep(0.05)
         await asyncio.gather(*map(stop, tasks))
         return history, time.monotonic() - began_s

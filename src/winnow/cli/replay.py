@@ -103,8 +103,8 @@ def replay(
 
     attempts: list[Attempt] = []
     findings: list[dict[str, object]] = []
-    with _Logs(logs, trace_path) as keeper:
-        paths = {number: keeper.path_for(number) for number in range(1, times + 1)}
+    with _Logs(logs, trace_path) as log_folder:
+        paths = {number: log_folder.path_for(number) for number in range(1, times + 1)}
         at_once = 1 if step else min(times, jobs or _default_jobs())
         limit_s = _LEAST_LIMIT_S + 10 * trace.summary.seconds * trace.header.target.speed
         for number, attempt in _replays(replayer, paths, at_once, limit_s):
@@ -112,7 +112,9 @@ def replay(
             attempts.append(attempt)
             note(f"Replay {number} of {times}: {_describe(attempt)}")
             if attempt.violation and attempt.outcome != "reproduced":
-                findings.append({"violation": attempt.violation, "log": keeper.keep(log, attempt)})
+                findings.append(
+                    {"violation": attempt.violation, "log": log_folder.keep(log, attempt)}
+                )
             if logs is None:
                 log.unlink(missing_ok=True)
     if not any(each.has_run for each in attempts):

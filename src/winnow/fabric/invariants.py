@@ -110,22 +110,24 @@ def _ask(name: str, invariant: CustomInvariant, view: NetworkView) -> str | None
     return complaint
 
 
-def _witnesses(mishaps: Iterable[Misdelivery]) -> tuple[Witness, ...]:
+def _witnesses(misdeliveries: Iterable[Misdelivery]) -> tuple[Witness, ...]:
     """One for each kind and place, the commonest first."""
     by_fault: dict[tuple[str, str], list[Misdelivery]] = {}
-    for mishap in mishaps:
-        by_fault.setdefault((mishap.ending.kind, mishap.ending.place), []).append(mishap)
+    for misdelivery in misdeliveries:
+        by_fault.setdefault((misdelivery.ending.kind, misdelivery.ending.place), []).append(
+            misdelivery
+        )
     commonest = sorted(by_fault, key=lambda fault: (-len(by_fault[fault]), fault))
     return tuple(_witness(by_fault[fault]) for fault in commonest[:MAX_WITNESSES])
 
 
-def _witness(mishaps: list[Misdelivery]) -> Witness:
+def _witness(misdeliveries: list[Misdelivery]) -> Witness:
     first = min(
-        mishaps,
+        misdeliveries,
         key=lambda each: (each.traffic != PLAIN_TRAFFIC, each.sender, each.addressee, each.traffic),
     )
     pair, ending = (first.sender, first.addressee), first.ending
-    pairs = {(each.sender, each.addressee) for each in mishaps}
+    pairs = {(each.sender, each.addressee) for each in misdeliveries}
     fate = _FATES[ending.kind].format(place=ending.place, host=ending.host)
     others = f" ({len(pairs)} pairs of hosts in all)" if len(pairs) > 1 else ""
     return Witness(
@@ -139,10 +141,10 @@ def _witness(mishaps: list[Misdelivery]) -> Witness:
     )
 
 
-def _frame_in_words(mishap: Misdelivery) -> str:
-    if mishap.traffic != BROADCAST:
-        which = "" if mishap.traffic == PLAIN_TRAFFIC else f" ({mishap.traffic})"
-        return f"A frame{which} from {mishap.sender} to {mishap.addressee}"
-    if mishap.ending.kind == "loop" or mishap.ending.host == mishap.addressee:
-        return f"A broadcast from {mishap.sender}"
-    return f"A broadcast from {mishap.sender}, which {mishap.addressee} should hear,"
+def _frame_in_words(misdelivery: Misdelivery) -> str:
+    if misdelivery.traffic != BROADCAST:
+        which = "" if misdelivery.traffic == PLAIN_TRAFFIC else f" ({misdelivery.traffic})"
+        return f"A frame{which} from {misdelivery.sender} to {misdelivery.addressee}"
+    if misdelivery.ending.kind == "loop" or misdelivery.ending.host == misdelivery.addressee:
+        return f"A broadcast from {misdelivery.sender}"
+    return f"A broadcast from {misdelivery.sender}, which {misdelivery.addressee} should hear,"

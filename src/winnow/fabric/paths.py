@@ -123,7 +123,7 @@ class Paths:
         self.refresh(past_loops=False)
         for journey, result in self._looping.items():
             if result.loop:
-                yield _mishap(journey, journey.addressee, result.loop)
+                yield _misdelivery(journey, journey.addressee, result.loop)
 
     def leaks(self) -> Iterator[Misdelivery]:
         """The frames that reach a host that they must not."""
@@ -133,11 +133,11 @@ class Paths:
             for leak in result.leaks:
                 addressee = leak.host if traffic == BROADCAST else journey.addressee
                 if not self._reachability.may_overhear(sender, addressee, traffic, leak.host):
-                    yield _mishap(journey, addressee, leak)
+                    yield _misdelivery(journey, addressee, leak)
             for name in journey.must_miss:
                 if name in result.reached:
                     ending = ending_at(self._wiring.hosts[name], "forbidden", *result.reached[name])
-                    yield _mishap(journey, name, ending)
+                    yield _misdelivery(journey, name, ending)
 
     def losses(self) -> Iterator[Misdelivery]:
         """The frames that reach neither a host that they must, nor a controller."""
@@ -145,7 +145,7 @@ class Paths:
         for journey, result in self._lost.items():
             for name in journey.must_reach:
                 if result.loss and name not in result.reached:
-                    yield _mishap(journey, name, result.refused.get(name, result.loss))
+                    yield _misdelivery(journey, name, result.refused.get(name, result.loss))
 
     def refresh(self, *, past_loops: bool) -> None:
         """Without `past_loops`, only `_looping` is to be trusted, unless it is empty."""
@@ -282,7 +282,7 @@ class Paths:
         return alike
 
 
-def _mishap(journey: _Journey, addressee: str, ending: Ending) -> Misdelivery:
+def _misdelivery(journey: _Journey, addressee: str, ending: Ending) -> Misdelivery:
     return Misdelivery(journey.source.sender, addressee, journey.source.traffic, ending)
 
 

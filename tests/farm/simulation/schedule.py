@@ -14,7 +14,7 @@ from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.world import Node, World
 from tests.minimize.planted import Bug
 from winnow.farm import history
-from winnow.farm.coordinator import admission, keeper
+from winnow.farm.coordinator import admission, tenure
 from winnow.farm.jobs import CampaignPlan, Job
 from winnow.farm.store.interface import StoreError
 from winnow.minimize.entries import Certificate, Ended, Lost, Sealed
@@ -44,7 +44,7 @@ def run_flooded_schedule(seed: int) -> Tally:
     schedule = _FloodedSchedule(World(seed))
     with (
         patch.multiple(admission, LEAST_ACTIVE=1, FIRST_FEW=1, LEAST_IN_FRONT=1),
-        patch.multiple(keeper, REPLAYS_IN_A_TURN=12, LEAST_TURN_S=0),
+        patch.multiple(tenure, REPLAYS_IN_A_TURN=12, LEAST_TURN_S=0),
     ):
         return schedule.world.run(schedule.play())
 
@@ -114,7 +114,7 @@ class _Schedule:
             await asyncio.sleep(chance.uniform(0, 30))
             self._cancelled.add(job)
             with suppress(StoreError, TimeoutError):
-                await self.world.ask(lambda each: each.desk.cancel(job, "test"))
+                await self.world.ask(lambda each: each.frontend.cancel(job, "test"))
 
     async def _campaign(self) -> None:
         plan = CampaignPlan(TARGET, TOPOLOGY)
@@ -122,7 +122,7 @@ class _Schedule:
             await asyncio.sleep(self._chance.uniform(0, 10))
             with suppress(StoreError, TimeoutError):
                 self._campaigns = await self.world.ask(
-                    lambda each: each.desk.start_campaign(plan, range(2), 10, "night", "test")
+                    lambda each: each.frontend.start_campaign(plan, range(2), 10, "night", "test")
                 )
 
     async def _read(self) -> None:
@@ -134,7 +134,7 @@ class _Schedule:
 
     async def _read_one(self, job_id: str) -> None:
         floor = self._seen.get(job_id)
-        job = await self.world.ask(lambda each: each.desk.status(job_id))
+        job = await self.world.ask(lambda each: each.frontend.status(job_id))
         assert floor is None or job.version >= floor.version, "a status went backwards"
         self._seen[job_id] = max(self._seen.get(job_id, job), job, key=lambda each: each.version)
 

@@ -49,7 +49,9 @@ async def _submit_hungry(world: World, replay_s: float, look: str) -> str:
 
 async def _start_campaigns(world: World, count: int) -> list[str]:
     plan = CampaignPlan(TARGET, TOPOLOGY)
-    return await world.ask(lambda each: each.desk.start_campaign(plan, range(count), 1, "k", "me"))
+    return await world.ask(
+        lambda each: each.frontend.start_campaign(plan, range(count), 1, "k", "me")
+    )
 
 
 def _starts(world: World, job: str) -> int:
@@ -199,7 +201,7 @@ async def test_a_cancelled_job_lets_its_workers_go(world: World) -> None:
     await world.start(coordinators=3, workers=4)
     job = await _submit_hungry(world, 100.0, "look")
     await asyncio.sleep(10)
-    await world.ask(lambda each: each.desk.cancel(job, "me"))
+    await world.ask(lambda each: each.frontend.cancel(job, "me"))
     await asyncio.sleep(2)
     assert 0 < _starts(world, job) == len(world.sightings) / 2
 

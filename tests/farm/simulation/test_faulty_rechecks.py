@@ -52,11 +52,11 @@ def _replay_ten_times(world: World, cause: frozenset[int]) -> Counter[str]:
 
     async def story() -> None:
         await world.start(coordinators=3, workers=4)
-        receipt = await world.ask(lambda each: each.desk.submit(trace, "trace", False, "test"))
+        receipt = await world.ask(lambda each: each.frontend.submit(trace, "trace", False, "test"))
         request = ReplayRequest(receipt.trace, times=10)
-        job = await world.ask(lambda each: each.desk.start_replays(request, "key", "test"))
+        job = await world.ask(lambda each: each.frontend.start_replays(request, "key", "test"))
         await world.until(lambda: not world.job(job.job).is_open, within_s=120)
-        attempts = await world.ask(lambda each: each.desk.attempts(job))
+        attempts = await world.ask(lambda each: each.frontend.attempts(job))
         outcomes.update(each.outcome for each in attempts)
 
     world.run(story())
@@ -92,7 +92,7 @@ def test_a_liar_makes_no_new_bug_a_duplicate(
         key = f"{world.chance.getrandbits(64):x}"
         trace = standin_trace(planted, "flood", key)
         receipt = await world.ask(
-            lambda each: each.desk.submit(trace, key, True, "test", may_be_duplicate=True)
+            lambda each: each.frontend.submit(trace, key, True, "test", may_be_duplicate=True)
         )
         assert receipt.job is not None
         return receipt.job, planted
@@ -129,7 +129,9 @@ def test_a_campaign_is_clean_only_once_it_has_been_run(
     async def story() -> None:
         await world.start(coordinators=3, workers=4)
         plan = CampaignPlan(TARGET, TOPOLOGY)
-        await world.ask(lambda each: each.desk.start_campaign(plan, range(9), 1000, "key", "me"))
+        await world.ask(
+            lambda each: each.frontend.start_campaign(plan, range(9), 1000, "key", "me")
+        )
         await world.until(lambda: not any(job.is_open for job in _campaigns(world)), 400)
         assert [job.state for job in _campaigns(world)] == ["done"] * 9
         assert all(job.worker_s >= 30 for job in _campaigns(world))

@@ -90,7 +90,7 @@ def test_a_batch_is_spread_even_if_the_others_are_busy_for_hours(hosts: str, kin
         world.workers += [world.new_worker(host) for host in hosts[-2:]]
         await world.start(coordinators=3, workers=0)
         plan = CampaignPlan(TARGET, TOPOLOGY)
-        await world.ask(lambda each: each.desk.start_campaign(plan, range(2), 10**5, "k", "me"))
+        await world.ask(lambda each: each.frontend.start_campaign(plan, range(2), 10**5, "k", "me"))
         await asyncio.sleep(5)
         world.workers += [world.new_worker(host) for host in hosts[:-2]]
         job = await world.submit(TRACE, "key")

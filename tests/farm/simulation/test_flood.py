@@ -10,7 +10,7 @@ from tests.farm.simulation.flood import COMMON, Kind, planted_as, submit_planted
 from tests.farm.simulation.schedule import check_answer, check_records, check_starts
 from tests.farm.simulation.world import World
 from winnow.farm import history
-from winnow.farm.coordinator import admission, keeper
+from winnow.farm.coordinator import admission, tenure
 
 NEEDS_MORE = Kind(("link-down", "link-up", *COMMON))
 NEEDS_LESS = Kind(needless=1)
@@ -118,8 +118,8 @@ def test_probes_keep_the_promises_when_their_coordinator_is_lost(fault: str) -> 
 
 
 def test_endless_searches_do_not_keep_a_look_alike_out(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(keeper, "REPLAYS_IN_A_TURN", 60)
-    monkeypatch.setattr(keeper, "LEAST_TURN_S", 0)
+    monkeypatch.setattr(tenure, "REPLAYS_IN_A_TURN", 60)
+    monkeypatch.setattr(tenure, "LEAST_TURN_S", 0)
     world = World(seed=1)
 
     async def story() -> None:

@@ -48,7 +48,7 @@ async def _find(world: World, kind: Kind) -> tuple[str, frozenset[int]]:
 
     async def hand_in(coordinator: Coordinator) -> str:
         blob = await coordinator.storage.blobs.put(trace)
-        receipt = await coordinator.desk.take_finding(_jobs(world, "campaign")[-1].job, blob)
+        receipt = await coordinator.frontend.take_finding(_jobs(world, "campaign")[-1].job, blob)
         return receipt.job or ""
 
     return await world.ask(hand_in), planted.bug.causes[0]

@@ -5,7 +5,7 @@ import pytest
 from tests.farm.simulation.schedule import run_flooded_schedule, run_schedule
 from winnow.farm.catalog import Catalog
 from winnow.farm.coordinator import dispatcher
-from winnow.farm.desk import Desk
+from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import Job
 
 
@@ -34,12 +34,12 @@ def test_permits_that_never_run_out_are_caught(monkeypatch: pytest.MonkeyPatch) 
 
 
 def test_a_status_from_the_cache_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
-    fresh_status = Desk.status
+    fresh_status = Frontend.status
 
-    async def cached_status(desk: Desk, job_id: str) -> Job:
-        catalog: Catalog = desk._catalog
-        return catalog.get(job_id) or await fresh_status(desk, job_id)
+    async def cached_status(frontend: Frontend, job_id: str) -> Job:
+        catalog: Catalog = frontend._catalog
+        return catalog.get(job_id) or await fresh_status(frontend, job_id)
 
-    monkeypatch.setattr(Desk, "status", cached_status)
+    monkeypatch.setattr(Frontend, "status", cached_status)
     with pytest.raises(AssertionError, match="backwards"):
         _run_until_one_fails()

@@ -135,7 +135,7 @@ class World:
         return result
 
     async def submit(self, trace: bytes, key: str) -> str:
-        receipt = await self.ask(lambda each: each.desk.submit(trace, key, True, "test"))
+        receipt = await self.ask(lambda each: each.frontend.submit(trace, key, True, "test"))
         assert receipt.job is not None
         return receipt.job
 

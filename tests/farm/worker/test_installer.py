@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from winnow.farm.store.memory import MemoryStorage
-from winnow.farm.worker.booth import ChildFailedError
+from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.testbed.processes.installs import installed_folder

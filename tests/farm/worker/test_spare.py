@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from winnow.farm.worker import chores, spare
+from winnow.farm.worker import child_requests, spare
 from winnow.farm.worker.sandbox import Sandbox
-from winnow.testbed.processes.keeper import descendants
+from winnow.testbed.processes.reaper import descendants
 
 
 async def _prepared(folder: Path) -> tuple[spare.Spare, int]:
@@ -27,13 +27,13 @@ def test_a_job_gets_the_spare_at_the_ordinary_priority(
 
     async def take() -> None:
         prepared, pid = await _prepared(tmp_path)
-        booth = await prepared.take()
+        child = await prepared.take()
         threads = [int(each.name) for each in Path(f"/proc/{pid}/task").iterdir()]
-        assert booth.pid == pid
+        assert child.pid == pid
         assert set(map(os.sched_getscheduler, threads)) == {os.sched_getscheduler(0)}
         with suppress(FileNotFoundError):
             assert Path(f"/proc/{pid}/autogroup").read_text().split()[-1:] in (["0"], [])
-        await booth.close()
+        await child.close()
 
     asyncio.run(take())
 
@@ -43,10 +43,10 @@ def test_a_spare_that_is_dead_or_not_ready_is_replaced(tmp_path: Path, fate: int
     async def take() -> None:
         prepared, pid = await _prepared(tmp_path)
         os.kill(pid, fate)
-        booth = await prepared.take()
-        assert booth.pid != pid
-        await booth.ask(chores.Greet(), 120)
-        await booth.close()
+        child = await prepared.take()
+        assert child.pid != pid
+        await child.ask(child_requests.Greet(), 120)
+        await child.close()
 
     asyncio.run(take())
     assert not list((tmp_path / "scratch").iterdir())

@@ -23,7 +23,7 @@ from winnow.farm.api.common import (
 from winnow.farm.api.shapes import Problem, Ready
 from winnow.farm.config import Token
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.desk import KeyInUseError
+from winnow.farm.frontend import KeyInUseError
 from winnow.farm.jobs import NotFoundError
 from winnow.farm.roster import Roster
 from winnow.farm.store.interface import StoreError, UnknownOutcomeError

@@ -40,7 +40,9 @@ async def store_build(
     coordinator = farm.coordinator
     await farm.prove(coordinator.storage.require_writable())
     async with intake.body(request, MAX_CAMPAIGN_BYTES) as data:
-        stored = await coordinator.desk.store_build(await asyncio.to_thread(_parse_target, data))
+        stored = await coordinator.frontend.store_build(
+            await asyncio.to_thread(_parse_target, data)
+        )
     if use != "replays":
         key = key or uuid.uuid4().hex
         await coordinator.triage.note_build(stored, use == "night", key, token.name)
@@ -61,15 +63,15 @@ async def start_replays(
 ) -> Response:
     """Replay a saved trace on workers, as a job. It changes the state of no bug."""
     wanted = await body_of(request, farm, ReplayRequest)
-    desk = farm.coordinator.desk
-    return answer(await desk.start_replays(wanted, key or uuid.uuid4().hex, token.name))
+    frontend = farm.coordinator.frontend
+    return answer(await frontend.start_replays(wanted, key or uuid.uuid4().hex, token.name))
 
 
 @router.get("/jobs/{job}/attempts", responses=gives(AttemptList))
 async def attempts(farm: Farm, token: Reader, job: Id) -> Response:
     """The whole record of each of a job's replays that has ended."""
-    desk = farm.coordinator.desk
-    return answer(AttemptList(await desk.attempts(await farm.prove(desk.status(job)))))
+    frontend = farm.coordinator.frontend
+    return answer(AttemptList(await frontend.attempts(await farm.prove(frontend.status(job)))))
 
 
 def _parse_target(data: bytes) -> Target:

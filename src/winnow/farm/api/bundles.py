@@ -23,7 +23,7 @@ BundleId = Annotated[str, InPath(pattern="^[0-9a-f]{64}$", description="The arch
 @router.get("/bundles/{bundle}", responses=gives(BundleState))
 async def bundle_state(farm: Farm, token: Reader, bundle: BundleId) -> Response:
     """Whether the farm has saved a bundle. Its bytes are at /v1/traces/{id}, like any file's."""
-    return answer(BundleState(await farm.prove(farm.coordinator.desk.has_bundle(bundle))))
+    return answer(BundleState(await farm.prove(farm.coordinator.frontend.has_bundle(bundle))))
 
 
 @router.put("/bundles/{bundle}", responses=gives(BundleState), openapi_extra=takes(bytes))
@@ -41,7 +41,7 @@ async def save_bundle(request: Request, farm: Farm, token: Submitter, bundle: Bu
                 spool.flush()
                 if await asyncio.to_thread(blob_id, Path(spool.name)) != bundle:
                     raise BadInputError(f"what arrived is not the bundle {bundle}")
-                await farm.coordinator.desk.save_bundle(Path(spool.name), token.name)
+                await farm.coordinator.frontend.save_bundle(Path(spool.name), token.name)
         except OSError as error:
             raise ApiError("refused", f"the coordinator has no room for it: {error}") from error
     return answer(BundleState(is_saved=True))

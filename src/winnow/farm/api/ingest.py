@@ -121,9 +121,11 @@ async def submit(
     intake: Intake = request.app.state.intake
     await farm.prove(farm.coordinator.storage.require_writable())
     async with intake.body(request, intake.max_trace_bytes) as data:
-        desk = farm.coordinator.desk
+        frontend = farm.coordinator.frontend
         key = key or uuid.uuid4().hex
-        return answer(await desk.submit(data, key, minimize, token.name, build, may_be_duplicate))
+        return answer(
+            await frontend.submit(data, key, minimize, token.name, build, may_be_duplicate)
+        )
 
 
 @router.post("/campaigns", responses=gives(CampaignReceipt), openapi_extra=takes(CampaignRequest))
@@ -135,7 +137,7 @@ async def start_campaign(
     await farm.prove(farm.coordinator.storage.require_writable())
     async with intake.body(request, MAX_CAMPAIGN_BYTES) as data:
         wanted = await asyncio.to_thread(_parse_campaign, data)
-        jobs = await farm.coordinator.desk.start_campaign(
+        jobs = await farm.coordinator.frontend.start_campaign(
             CampaignPlan(wanted.target, wanted.topology),
             range(wanted.seed, wanted.seed + wanted.count),
             wanted.events,

@@ -37,7 +37,9 @@ async def show_night(farm: Farm, token: Reader, job: Id) -> Response:
     """Its bugs, its runs and faults, and the situations that it reached and never reached."""
     coordinator = farm.coordinator
     await farm.prove(coordinator.triage.refresh())
-    return answer(await coordinator.nights.report(await farm.prove(coordinator.desk.status(job))))
+    return answer(
+        await coordinator.nights.report(await farm.prove(coordinator.frontend.status(job)))
+    )
 
 
 def _parse_night(data: bytes) -> NightRequest:

@@ -11,7 +11,7 @@ from winnow.farm.api.shapes import MAX_PAGE, FarmView, FileName, JobPage, Ready,
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.history import JobHistory
 from winnow.farm.jobs import Job, Kind, NotFoundError, State
-from winnow.farm.shelf import Deleted, Deleting
+from winnow.farm.records.trace_registry import Deleted, Deleting
 from winnow.farm.store.interface import NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import is_blob_id
 
@@ -63,13 +63,13 @@ async def status(farm: Farm, token: Reader, job: Id) -> Response:
 async def cancel(farm: Farm, token: Submitter, job: Id) -> Response:
     """End a job. Its best result stays. A job that has already ended stays as it is."""
     await _status(farm, job)
-    return answer(await farm.coordinator.desk.cancel(job, token.name))
+    return answer(await farm.coordinator.frontend.cancel(job, token.name))
 
 
 @router.get("/jobs/{job}/history", responses=gives(JobHistory))
 async def history(farm: Farm, token: Reader, job: Id) -> Response:
     """Every recorded attempt, verdict and report of a job."""
-    return answer(await farm.coordinator.desk.history(await _status(farm, job)))
+    return answer(await farm.coordinator.frontend.history(await _status(farm, job)))
 
 
 @router.get("/jobs/{job}/result", responses=gives(bytes))
@@ -127,7 +127,7 @@ def view_of(coordinator: Coordinator) -> FarmView:
 
 
 async def _status(farm: Context, job_id: str) -> Job:
-    return await farm.prove(farm.coordinator.desk.status(job_id))
+    return await farm.prove(farm.coordinator.frontend.status(job_id))
 
 
 async def send_file(farm: Context, blob: str) -> Response:
@@ -137,7 +137,7 @@ async def send_file(farm: Context, blob: str) -> Response:
     try:
         size_bytes = await blobs.size_bytes(blob)
     except (NoSuchBlobError, UnavailableError) as error:
-        mark, _ = await farm.prove(farm.coordinator.desk.shelf.latest_mark(blob))
+        mark, _ = await farm.prove(farm.coordinator.frontend.registry.latest_mark(blob))
         if isinstance(mark, Deleting | Deleted):
             raise NotFoundError(f"trace {blob} was deleted, being past the retention") from None
         if isinstance(error, UnavailableError):

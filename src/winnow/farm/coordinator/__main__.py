@@ -19,7 +19,7 @@ from winnow.farm.archive import archive_ended_jobs
 from winnow.farm.config import CoordinatorConfig, Identity, load_config
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.messages import new_session
-from winnow.farm.shelf import Shelf
+from winnow.farm.records.trace_registry import TraceRegistry
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import StoreError
 from winnow.farm.store.ledger import ReplicatedLedger
@@ -76,7 +76,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             address = _address_of(config, name)
             tasks.create_task(keep_announcing(coordinator, config.webhook, address))
         if config.retention_days is not None:
-            tasks.create_task(_keep_sweeping(coordinator.desk.shelf, config.retention_days))
+            tasks.create_task(_keep_sweeping(coordinator.frontend.registry, config.retention_days))
 
 
 async def _start_afresh_if_replaced(ledger: ReplicatedLedger) -> None:
@@ -127,10 +127,10 @@ async def _keep_archiving(coordinator: Coordinator) -> None:
                 logger.warning("the histories of ended jobs must wait: %s", error)
 
 
-async def _keep_sweeping(shelf: Shelf, retention_days: float) -> None:
+async def _keep_sweeping(registry: TraceRegistry, retention_days: float) -> None:
     while True:
         try:
-            if deleted := await shelf.sweep(
+            if deleted := await registry.sweep(
                 time.time() - max(retention_days * DAY_S, LEAST_RETENTION_S)
             ):
                 logger.info("deleted %d traces that were past the retention", deleted)

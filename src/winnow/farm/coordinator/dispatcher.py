@@ -8,10 +8,10 @@ import math
 from collections.abc import Callable
 from itertools import islice
 
+from winnow.farm.coordinator.assignments import Assignment, HeldJob, KnownWorker
 from winnow.farm.coordinator.census import sample_of
-from winnow.farm.coordinator.duties import Duty, Holding, KnownWorker
 from winnow.farm.coordinator.minimize_run import MinimizeRun
-from winnow.farm.coordinator.planner import PlanThrottle
+from winnow.farm.coordinator.plan_throttle import PlanThrottle
 from winnow.farm.coordinator.runs import JobRun, LoggedRun
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
 from winnow.farm.jobs import CAMPAIGNS
@@ -62,9 +62,9 @@ class Dispatcher:
         self.workers: dict[str, KnownWorker] = {}
         self._session = session
         self._campaigns_key = f"{CAMPAIGNS}-{session}"
-        self._holdings: dict[str, Holding] = {}
+        self._held_jobs: dict[str, HeldJob] = {}
         self._idle: dict[str, KnownWorker] = {}
-        self._stopping: set[Duty] = set()
+        self._stopping: set[Assignment] = set()
         self._written_off: dict[str, tuple[JobRun, float]] = {}
         self._planner = PlanThrottle(stopwatch)
         self._recovering_until_s = -math.inf
@@ -77,24 +77,24 @@ class Dispatcher:
         key = self._campaigns_key if job.group == CAMPAIGNS else job.job
         claim = self.scheduler.open_claim(key, job.group, job.lane)
         claim.urgent += is_first_of_group
-        holding = self._holdings[job.job] = Holding(run, claim, is_first_of_group, now_s)
+        held_job = self._held_jobs[job.job] = HeldJob(run, claim, is_first_of_group, now_s)
         if run.has_begun and is_taken_over:
-            holding.interrupt(now_s)
-        self._review(holding, now_s)
+            held_job.interrupt(now_s)
+        self._review(held_job, now_s)
         self.place_idle(now_s)
 
     def drop(self, run: JobRun) -> None:
         """The job has ended, or is no longer ours."""
-        holding = self._holding_of(run)
-        if holding is None:
+        held_job = self._held_job_of(run)
+        if held_job is None:
             return
-        for duty in list(holding.duties.values()):
-            self._stop(duty, "its job has ended")
-        del self._holdings[run.job.job]
+        for assignment in list(held_job.assignments.values()):
+            self._stop(assignment, "its job has ended")
+        del self._held_jobs[run.job.job]
         self._planner.late.pop(run, None)
-        holding.claim.waiting -= holding.counted[0]
-        if holding.claim.key != self._campaigns_key:
-            self.scheduler.close_claim(holding.claim.key)
+        held_job.claim.waiting -= held_job.counted[0]
+        if held_job.claim.key != self._campaigns_key:
+            self.scheduler.close_claim(held_job.claim.key)
 
     def note_loss(self, now_s: float) -> None:
         """Of a store or a coordinator, which holds up every job."""
@@ -103,10 +103,10 @@ class Dispatcher:
     def saved(self, run: JobRun, count: int) -> None:
         """The first `count` of the run's entries are in the ledger."""
         before, run.saved = run.saved, count
-        if holding := self._holding_of(run):
-            for duty in holding.duties.values():
-                if before < duty.permit_needs <= count:
-                    self._answer(duty.worker)
+        if held_job := self._held_job_of(run):
+            for assignment in held_job.assignments.values():
+                if before < assignment.permit_needs <= count:
+                    self._answer(assignment.worker)
 
     def hear(self, call: Call, now_s: float) -> None:
         worker = self.workers.get(call.worker)
@@ -119,10 +119,15 @@ class Dispatcher:
         worker.call, worker.heard_s = call, now_s
         self._plan_the_late(now_s)
         self._idle.pop(call.worker, None)
-        if worker.duty is not None:
-            self._hear_of(worker.duty, call, now_s)
+        if worker.assignment is not None:
+            self._hear_of(worker.assignment, call, now_s)
         is_free = call.task is None or call.outcome is not None
-        if worker.duty is None and is_free and not call.resting and not self._place(worker, now_s):
+        if (
+            worker.assignment is None
+            and is_free
+            and not call.resting
+            and not self._place(worker, now_s)
+        ):
             self._idle[call.worker] = worker
         if call.worker in self.workers:
             self._answer(worker)
@@ -131,7 +136,7 @@ class Dispatcher:
 
     def tick(self, now_s: float) -> Bulletin:
         for worker in list(self.workers.values()):
-            if now_s - worker.heard_s > (WRITE_OFF_S if worker.duty else IDLE_TRUSTED_S):
+            if now_s - worker.heard_s > (WRITE_OFF_S if worker.assignment else IDLE_TRUSTED_S):
                 self._write_off(worker, now_s)
         self._written_off = {
             name: (run, at_s)
@@ -139,10 +144,10 @@ class Dispatcher:
             if now_s - at_s < FORGIVE_WITHIN_S
         }
         self._plan_the_late(now_s)
-        for holding in self._holdings.values():
-            self._review(holding, now_s)
-            if holding.run.unsaved:
-                self.changed.add(holding.run.job.job)
+        for held_job in self._held_jobs.values():
+            self._review(held_job, now_s)
+            if held_job.run.unsaved:
+                self.changed.add(held_job.run.job.job)
         self._reckon(now_s)
         self.place_idle(now_s)
         self._count_unfit()
@@ -171,55 +176,55 @@ class Dispatcher:
             if claim.urgent and claim.share:
                 claim.urgent = min(claim.urgent, max(math.ceil(claim.share) - claim.running, 0))
             if claim.is_resuming and claim.waiting:
-                interrupted_s = self._holdings[claim.key].interrupted_s
+                interrupted_s = self._held_jobs[claim.key].interrupted_s
                 if interrupted_s is not None and now_s - interrupted_s > STARVING_S:
                     claim.urgent = max(claim.urgent, 1)
 
-    def _hear_of(self, duty: Duty, call: Call, now_s: float) -> None:
-        if call.task == duty.task.id and call.has_started and not duty.has_started:
-            duty.has_started = True
-            if holding := self._holding_of(duty.run):
-                holding.interrupted_s, holding.started_s = None, now_s
-        if call.task != duty.task.id:
-            if duty.is_held or duty.stop_reason is not None or call.resting:
-                self._lose(duty, duty.stop_reason or "its worker let go of it", now_s)
+    def _hear_of(self, assignment: Assignment, call: Call, now_s: float) -> None:
+        if call.task == assignment.task.id and call.has_started and not assignment.has_started:
+            assignment.has_started = True
+            if held_job := self._held_job_of(assignment.run):
+                held_job.interrupted_s, held_job.started_s = None, now_s
+        if call.task != assignment.task.id:
+            if assignment.is_held or assignment.stop_reason is not None or call.resting:
+                self._lose(assignment, assignment.stop_reason or "its worker let go of it", now_s)
         elif call.outcome is not None:
-            self._refund(duty, _earned_s(call.outcome), now_s)
-            holding, outcome = self._release(duty, now_s), call.outcome
+            self._refund(assignment, _earned_s(call.outcome), now_s)
+            held_job, outcome = self._release(assignment, now_s), call.outcome
             # A broken worker fails whatever it gets. While there are others, ask them.
             is_suspect = call.failures > 1 and self.scheduler.sound
             if isinstance(outcome, Failed) and outcome.blame == "task" and is_suspect:
                 outcome = Failed(outcome.reason, "worker")
-            if holding is not None:
+            if held_job is not None:
                 if isinstance(outcome, Failed) and outcome.blame == "worker":
-                    self._interrupt(holding, duty, now_s)
-                with holding.run.taking_the_blame:
-                    duty.run.finish(duty.task, outcome, duty.began_s, now_s)
-                if holding.is_first_of_group and isinstance(call.outcome, Surveyed):
-                    holding.claim.urgent = 1  # it has not really started before its first replay
-                self._review(holding, now_s)
+                    self._interrupt(held_job, assignment, now_s)
+                with held_job.run.taking_the_blame:
+                    assignment.run.finish(assignment.task, outcome, assignment.began_s, now_s)
+                if held_job.is_first_of_group and isinstance(call.outcome, Surveyed):
+                    held_job.claim.urgent = 1  # it has not really started before its first replay
+                self._review(held_job, now_s)
         else:
-            duty.is_held = True
-            if call.wants_permit and duty.stop_reason is None and duty.is_saved:
-                self._ask_permit(duty)
+            assignment.is_held = True
+            if call.wants_permit and assignment.stop_reason is None and assignment.is_saved:
+                self._ask_permit(assignment)
 
-    def _ask_permit(self, duty: Duty) -> None:
-        work, run = duty.task.work, duty.run
+    def _ask_permit(self, assignment: Assignment) -> None:
+        work, run = assignment.task.work, assignment.run
         if isinstance(work, Replay) and isinstance(run, LoggedRun):
-            run.permit(work, duty.worker.call.worker, duty.worker.call.where)
-            duty.permit_until_s = duty.worker.call.clock_s + PERMIT_S
-        duty.permit_needs = run.recorded
+            run.permit(work, assignment.worker.call.worker, assignment.worker.call.where)
+            assignment.permit_until_s = assignment.worker.call.clock_s + PERMIT_S
+        assignment.permit_needs = run.recorded
         self.changed.add(run.job.job)
 
     def _answer(self, worker: KnownWorker) -> None:
-        call, duty = worker.call, worker.duty
+        call, assignment = worker.call, worker.assignment
         order = Order(self._session, call.serial)
-        if duty is not None and duty.stop_reason is None:
-            if duty.may_be_sent:
-                duty.is_sent |= duty.is_saved
-                task = None if duty.is_held else duty.task
-                permit_until_s = duty.permit_until_s if duty.is_saved else None
-                order = Order(self._session, call.serial, duty.task.id, task, permit_until_s)
+        if assignment is not None and assignment.stop_reason is None:
+            if assignment.may_be_sent:
+                assignment.is_sent |= assignment.is_saved
+                task = None if assignment.is_held else assignment.task
+                permit_until_s = assignment.permit_until_s if assignment.is_saved else None
+                order = Order(self._session, call.serial, assignment.task.id, task, permit_until_s)
             elif call.outcome is not None:
                 return  # its next task is about to follow
         self.orders.append((call.worker, order))
@@ -250,7 +255,7 @@ class Dispatcher:
 
         def cost(worker: KnownWorker) -> tuple[bool, bool]:
             """Those who know a waiting job's trace go first; who know another job's, last."""
-            return worker.call.warm_job not in waiting, worker.call.warm_job in self._holdings
+            return worker.call.warm_job not in waiting, worker.call.warm_job in self._held_jobs
 
         for worker in sorted(self._idle.values(), key=cost):
             if not self._place(worker, now_s):
@@ -258,20 +263,20 @@ class Dispatcher:
                     continue
                 break
             del self._idle[worker.call.worker]
-            if worker.duty is not None and worker.duty.may_be_sent:
+            if worker.assignment is not None and worker.assignment.may_be_sent:
                 self._answer(worker)
 
     def _assign(self, worker: KnownWorker, pick: Pick, now_s: float) -> bool:
         claim = pick.claim
         waiting = (
-            each for each in self._holdings.values() if each.claim is claim and each.counted[0]
+            each for each in self._held_jobs.values() if each.claim is claim and each.counted[0]
         )
-        own = self._holdings.get(claim.key)
-        for holding in [own] if own else islice(waiting, MOST_UNCHECKED_RUNS):
+        own = self._held_jobs.get(claim.key)
+        for held_job in [own] if own else islice(waiting, MOST_UNCHECKED_RUNS):
             task = None
-            with holding.run.taking_the_blame:
-                task = holding.run.next_task(pick.speculative, worker.call.where)
-            self._count_wants(holding)
+            with held_job.run.taking_the_blame:
+                task = held_job.run.next_task(pick.speculative, worker.call.where)
+            self._count_wants(held_job)
             if task is not None:
                 break
         else:
@@ -280,53 +285,55 @@ class Dispatcher:
             claim.barred |= {worker.call.where.worker}
             return False
         is_hurried = claim.precedence > 0
-        worker.duty = Duty(worker, task, holding.run, pick.speculative, now_s, is_hurried)
-        holding.duties[task.id] = worker.duty
-        self._count_running(claim, worker.duty, +1)
+        worker.assignment = Assignment(
+            worker, task, held_job.run, pick.speculative, now_s, is_hurried
+        )
+        held_job.assignments[task.id] = worker.assignment
+        self._count_running(claim, worker.assignment, +1)
         claim.served()
-        claim.is_resuming = holding.is_resuming
-        self._ask_permit(worker.duty)
+        claim.is_resuming = held_job.is_resuming
+        self._ask_permit(worker.assignment)
         return True
 
-    def _review(self, holding: Holding, now_s: float) -> None:
-        run = holding.run
+    def _review(self, held_job: HeldJob, now_s: float) -> None:
+        run = held_job.run
         run.tell_time(now_s)
-        holding.claim.is_resuming = holding.is_resuming
-        holding.claim.overdue_s = (
-            holding.overdue_s(now_s) if now_s < self._recovering_until_s else 0
+        held_job.claim.is_resuming = held_job.is_resuming
+        held_job.claim.overdue_s = (
+            held_job.overdue_s(now_s) if now_s < self._recovering_until_s else 0
         )
         if isinstance(run, MinimizeRun):
-            slots = self.scheduler.slots_for(holding.claim)
+            slots = self.scheduler.slots_for(held_job.claim)
             with run.taking_the_blame:
-                if unwanted := self._planner.review(run, slots, now_s, holding.claim.urgent > 0):
-                    self._stop_unwanted(holding, unwanted)
-            holding.claim.cost_s = run.cost_s
-        self._count_wants(holding)
+                if unwanted := self._planner.review(run, slots, now_s, held_job.claim.urgent > 0):
+                    self._stop_unwanted(held_job, unwanted)
+            held_job.claim.cost_s = run.cost_s
+        self._count_wants(held_job)
         if run.has_news or run.failure is not None or run.is_standing_back:
             self.changed.add(run.job.job)
 
     def _plan_the_late(self, now_s: float) -> None:
         self._planner.earn(now_s)
         while self._planner.late and self._planner.has_time:
-            self._review(self._holdings[next(iter(self._planner.late)).job.job], now_s)
+            self._review(self._held_jobs[next(iter(self._planner.late)).job.job], now_s)
 
-    def _stop_unwanted(self, holding: Holding, numbers: list[int]) -> None:
-        for duty in holding.duties.values():
-            if isinstance(duty.task.work, Replay) and duty.task.work.number in numbers:
-                self._stop(duty, "the search no longer wants it")
+    def _stop_unwanted(self, held_job: HeldJob, numbers: list[int]) -> None:
+        for assignment in held_job.assignments.values():
+            if isinstance(assignment.task.work, Replay) and assignment.task.work.number in numbers:
+                self._stop(assignment, "the search no longer wants it")
 
-    def _count_wants(self, holding: Holding) -> None:
-        wants = holding.run.wants()
-        holding.claim.waiting += wants[0] - holding.counted[0]
-        holding.claim.spare_waiting += wants[1] - holding.counted[1]
-        barred, shunned = holding.run.barred()
-        self._has_new_tasks |= sum(wants) > sum(holding.counted) or barred != holding.claim.barred
-        holding.claim.barred, holding.claim.shunned = barred, shunned
-        holding.counted = wants
+    def _count_wants(self, held_job: HeldJob) -> None:
+        wants = held_job.run.wants()
+        held_job.claim.waiting += wants[0] - held_job.counted[0]
+        held_job.claim.spare_waiting += wants[1] - held_job.counted[1]
+        barred, shunned = held_job.run.barred()
+        self._has_new_tasks |= sum(wants) > sum(held_job.counted) or barred != held_job.claim.barred
+        held_job.claim.barred, held_job.claim.shunned = barred, shunned
+        held_job.counted = wants
 
     @staticmethod
-    def _count_running(claim: Claim, duty: Duty, change: int) -> None:
-        if duty.speculative:
+    def _count_running(claim: Claim, assignment: Assignment, change: int) -> None:
+        if assignment.speculative:
             claim.spare_running += change
         else:
             claim.running += change
@@ -335,88 +342,90 @@ class Dispatcher:
         for claim in self.scheduler.own.values():
             claim.unfit = 0
         barred = self.scheduler.barred_by_all()
-        for holding in self._holdings.values() if barred else ():
-            holding.claim.unfit += sum(
-                duty.worker.call.where.is_among(barred)
-                for duty in holding.duties.values()
-                if not duty.speculative and duty.stop_reason is None
+        for held_job in self._held_jobs.values() if barred else ():
+            held_job.claim.unfit += sum(
+                assignment.worker.call.where.is_among(barred)
+                for assignment in held_job.assignments.values()
+                if not assignment.speculative and assignment.stop_reason is None
             )
 
     def _pre_empt(self, pick: Pick, now_s: float) -> None:
         barred = self.scheduler.barred_by_all()
-        duties = [
-            duty
-            for holding in self._holdings.values()
-            if holding.claim is pick.claim
-            for duty in holding.duties.values()
-            if duty.speculative == pick.speculative and duty.stop_reason is None
-            if not duty.is_safe(now_s) and not duty.worker.call.where.is_among(barred)
+        assignments = [
+            assignment
+            for held_job in self._held_jobs.values()
+            if held_job.claim is pick.claim
+            for assignment in held_job.assignments.values()
+            if assignment.speculative == pick.speculative and assignment.stop_reason is None
+            if not assignment.is_safe(now_s) and not assignment.worker.call.where.is_among(barred)
         ]
-        if duties:
-            youngest = max(duties, key=lambda duty: duty.began_s)
+        if assignments:
+            youngest = max(assignments, key=lambda assignment: assignment.began_s)
             self._refund(youngest, pick.claim.cost_s, now_s)
             self._stop(youngest, "it was pre-empted")
 
-    def _stop(self, duty: Duty, reason: str) -> None:
-        if duty.stop_reason is None:
-            duty.stop_reason = reason
-            self._stopping.add(duty)
-            self._count_running(self._holdings[duty.run.job.job].claim, duty, -1)
-            call = duty.worker.call
+    def _stop(self, assignment: Assignment, reason: str) -> None:
+        if assignment.stop_reason is None:
+            assignment.stop_reason = reason
+            self._stopping.add(assignment)
+            self._count_running(self._held_jobs[assignment.run.job.job].claim, assignment, -1)
+            call = assignment.worker.call
             self.orders.append((call.worker, Order(self._session, call.serial)))
 
     def _write_off(self, worker: KnownWorker, now_s: float) -> None:
-        name, duty = worker.call.worker, worker.duty
+        name, assignment = worker.call.worker, worker.assignment
         del self.workers[name]
         self._idle.pop(name, None)
-        if duty is None:
+        if assignment is None:
             return
         reason = f"nothing more was heard from its worker, {name}"
-        holding = self._holding_of(duty.run)
-        if holding is not None and not duty.speculative:
-            holding.interrupt(now_s)  # even if the task was pre-empted since: it may never have run
+        held_job = self._held_job_of(assignment.run)
+        if held_job is not None and not assignment.speculative:
+            held_job.interrupt(
+                now_s
+            )  # even if the task was pre-empted since: it may never have run
             # To pre-empt a worker that was dead already freed none, and its job still waits.
-            holding.claim.urgent += duty.is_sent and (
-                duty.stop_reason is None or not duty.has_started
+            held_job.claim.urgent += assignment.is_sent and (
+                assignment.stop_reason is None or not assignment.has_started
             )
-        is_its_loss = duty.is_sent and duty.stop_reason is None
-        if is_its_loss and duty.run.note_lost_worker(duty.began_s, now_s):
-            self._written_off[name] = (duty.run, now_s)
-        self._lose(duty, reason, now_s)
+        is_its_loss = assignment.is_sent and assignment.stop_reason is None
+        if is_its_loss and assignment.run.note_lost_worker(assignment.began_s, now_s):
+            self._written_off[name] = (assignment.run, now_s)
+        self._lose(assignment, reason, now_s)
 
-    def _refund(self, duty: Duty, earned_s: float, now_s: float) -> None:
-        holding = self._holding_of(duty.run)
-        is_charged = not duty.speculative and duty.stop_reason is None
-        if holding is not None and is_charged and holding.claim.group != CAMPAIGNS:
-            holding.claim.owed_s += max(now_s - duty.began_s - earned_s - OVERHEAD_S, 0)
+    def _refund(self, assignment: Assignment, earned_s: float, now_s: float) -> None:
+        held_job = self._held_job_of(assignment.run)
+        is_charged = not assignment.speculative and assignment.stop_reason is None
+        if held_job is not None and is_charged and held_job.claim.group != CAMPAIGNS:
+            held_job.claim.owed_s += max(now_s - assignment.began_s - earned_s - OVERHEAD_S, 0)
 
-    def _lose(self, duty: Duty, reason: str, now_s: float) -> None:
-        self._refund(duty, 0, now_s)
-        if holding := self._release(duty, now_s):
-            self._interrupt(holding, duty, now_s)
-            with duty.run.taking_the_blame:
-                duty.run.lose(duty.task, reason)
-            self._review(holding, now_s)
+    def _lose(self, assignment: Assignment, reason: str, now_s: float) -> None:
+        self._refund(assignment, 0, now_s)
+        if held_job := self._release(assignment, now_s):
+            self._interrupt(held_job, assignment, now_s)
+            with assignment.run.taking_the_blame:
+                assignment.run.lose(assignment.task, reason)
+            self._review(held_job, now_s)
 
     @staticmethod
-    def _interrupt(holding: Holding, duty: Duty, now_s: float) -> None:
+    def _interrupt(held_job: HeldJob, assignment: Assignment, now_s: float) -> None:
         """The task came to nothing, through no fault of its job's."""
-        if duty.stop_reason is None and not duty.speculative:
-            holding.interrupt(now_s)
+        if assignment.stop_reason is None and not assignment.speculative:
+            held_job.interrupt(now_s)
 
-    def _release(self, duty: Duty, now_s: float) -> Holding | None:
-        duty.worker.duty = None
-        duty.run.worker_s += now_s - duty.began_s
-        self._stopping.discard(duty)
-        holding = self._holding_of(duty.run)
-        if holding is not None:
-            del holding.duties[duty.task.id]
-            if duty.stop_reason is None:
-                self._count_running(holding.claim, duty, -1)
-            if not (duty.is_replay and holding.duties):
-                self.changed.add(duty.run.job.job)
-        return holding
+    def _release(self, assignment: Assignment, now_s: float) -> HeldJob | None:
+        assignment.worker.assignment = None
+        assignment.run.worker_s += now_s - assignment.began_s
+        self._stopping.discard(assignment)
+        held_job = self._held_job_of(assignment.run)
+        if held_job is not None:
+            del held_job.assignments[assignment.task.id]
+            if assignment.stop_reason is None:
+                self._count_running(held_job.claim, assignment, -1)
+            if not (assignment.is_replay and held_job.assignments):
+                self.changed.add(assignment.run.job.job)
+        return held_job
 
-    def _holding_of(self, run: JobRun) -> Holding | None:
-        holding = self._holdings.get(run.job.job)
-        return holding if holding is not None and holding.run is run else None
+    def _held_job_of(self, run: JobRun) -> HeldJob | None:
+        held_job = self._held_jobs.get(run.job.job)
+        return held_job if held_job is not None and held_job.run is run else None

@@ -1,4 +1,4 @@
-"""Drives one coordinator: the bus, the clock, and a keeper for each job that it holds."""
+"""Drives one coordinator: the bus, the clock, and a tenure for each job that it holds."""
 
 import asyncio
 import logging
@@ -14,10 +14,10 @@ from winnow.farm.catalog import Catalog
 from winnow.farm.coordinator.admission import Peers, admit, home_of
 from winnow.farm.coordinator.backlog import Backlog
 from winnow.farm.coordinator.dispatcher import Dispatcher
-from winnow.farm.coordinator.keeper import RETRY_S, Keeper
 from winnow.farm.coordinator.scheduler import Bulletin
+from winnow.farm.coordinator.tenure import RETRY_S, Tenure
 from winnow.farm.coordinator.worker_time import WorkerTime
-from winnow.farm.desk import Desk
+from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import Lane, Receipt
 from winnow.farm.messages import Call, Found, Taken, ToCoordinator, ToWorker
 from winnow.farm.nights import Nights
@@ -56,14 +56,14 @@ class Coordinator:
         self.catalog = Catalog(storage.ledger)
         self.backlog = Backlog()
         self.catalog.on_change.append(self.backlog.take_job)
-        self.desk = Desk(storage, self.catalog)
+        self.frontend = Frontend(storage, self.catalog)
         self.triage = Triage(storage.ledger, self.catalog)
         self.dispatcher = Dispatcher(session, campaign_share, _now_s)
         self.peers = Peers(session)
         self.nights = Nights(storage, self.catalog, self.backlog.screening, self.triage.sorter)
         self.worker_time = WorkerTime(round(messages.CALL_EVERY_S / TICK_S))
         self._limits = limits
-        self._keepers: dict[str, tuple[Keeper, asyncio.Task[None]]] = {}
+        self._tenures: dict[str, tuple[Tenure, asyncio.Task[None]]] = {}
         self._calls: list[Call] = []
         self._has_calls = asyncio.Event()
         self._findings: set[str] = set()
@@ -160,7 +160,7 @@ class Coordinator:
                 self._look_for_losses(now_s)
                 rolled_s = now_s
                 self._publish(messages.ROLL, self.session.encode())
-            if self.is_current and (is_roll_due or self._keepers or self.dispatcher.workers):
+            if self.is_current and (is_roll_due or self._tenures or self.dispatcher.workers):
                 self._own_bulletin = msgspec.msgpack.encode(bulletin)
                 self._publish(messages.BULLETINS, self._own_bulletin)
             self._announce()
@@ -195,8 +195,8 @@ class Coordinator:
             self._publish(messages.NEWS, b"%d" % self._announced)
 
     def _take_jobs(self) -> None:
-        for keeper, task in self._keepers.values():
-            if keeper.is_deposed:
+        for tenure, task in self._tenures.values():
+            if tenure.is_deposed:
                 task.cancel()
         now_s, held = _now_s(), self.catalog.held
         if not self.peers.has_settled(now_s):
@@ -210,25 +210,25 @@ class Coordinator:
         for job_id, lane in (orphans | admitted).items():
             if home_of(job_id, present) == self.session:
                 ours[job_id] = lane
-        for job_id in [each for each in ours if each not in self._keepers][:MAX_CLAIMS_AT_ONCE]:
-            self._start_keeper(job_id, ours[job_id])
+        for job_id in [each for each in ours if each not in self._tenures][:MAX_CLAIMS_AT_ONCE]:
+            self._start_tenure(job_id, ours[job_id])
         self._set_long_searches_aside(admitted)
 
     def _set_long_searches_aside(self, admitted: Collection[str]) -> None:
         crowded = {*self.backlog.crowded(admitted), *self.backlog.screening.crowded(admitted)}
         for job in self.catalog.held.values():
-            if job.group in crowded and job.job in self._keepers:
-                self._keepers[job.job][0].set_aside_if_long(job)
+            if job.group in crowded and job.job in self._tenures:
+                self._tenures[job.job][0].set_aside_if_long(job)
 
-    def _start_keeper(self, job_id: str, lane: Lane) -> None:
+    def _start_tenure(self, job_id: str, lane: Lane) -> None:
         job = self.catalog.get(job_id)
         assert job is not None
-        keeper = Keeper(
+        tenure = Tenure(
             job, self.catalog, self.backlog, self.storage.ledger, self.dispatcher, self._act
         )
-        task = self._spawn(keeper.keep(lane, self._limits))
-        self._keepers[job_id] = (keeper, task)
-        task.add_done_callback(lambda _: self._keepers.pop(job_id))
+        task = self._spawn(tenure.keep(lane, self._limits))
+        self._tenures[job_id] = (tenure, task)
+        task.add_done_callback(lambda _: self._tenures.pop(job_id))
 
     def _spawn(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         async def contained() -> None:
@@ -270,7 +270,7 @@ class Coordinator:
 
     async def _take_finding(self, found: Found) -> None:
         try:
-            receipt = await self.desk.take_finding(found.campaign, found.trace)
+            receipt = await self.frontend.take_finding(found.campaign, found.trace)
         except (NoSuchBlobError, BadInputError) as error:
             self._send(found.worker, Taken(Receipt(found.trace, None), str(error)))
         except StoreError as error:
@@ -286,8 +286,8 @@ class Coordinator:
             self._send(worker, order)
         dispatcher.orders.clear()
         for job_id in sorted(dispatcher.changed):
-            if job_id in self._keepers:
-                self._keepers[job_id][0].wake.set()
+            if job_id in self._tenures:
+                self._tenures[job_id][0].wake.set()
         dispatcher.changed.clear()
 
     def _send(self, worker: str, message: ToWorker) -> None:

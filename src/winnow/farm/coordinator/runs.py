@@ -227,18 +227,18 @@ class JobRun(ABC):
         self._give_back(task.work, reason, was_tried=False)
 
     def _strike(self, reason: str, began_s: float, now_s: float) -> None:
-        if self._is_new_mishap(began_s, now_s):
+        if self._is_new_setback(began_s, now_s):
             self._strikes += 1
             if self._strikes >= STRIKES_TO_FAIL:
                 self.failure = f"{self._strikes} tasks in a row came to nothing; the last: {reason}"
 
     def note_lost_worker(self, began_s: float, now_s: float) -> bool:
         """False if it does not count."""
-        counts = self._is_new_mishap(began_s, now_s)
+        counts = self._is_new_setback(began_s, now_s)
         self._losses += counts
         return counts
 
-    def _is_new_mishap(self, began_s: float, now_s: float) -> bool:
+    def _is_new_setback(self, began_s: float, now_s: float) -> bool:
         """Tasks that were lost together, as when a rack fails, count once."""
         if began_s < self._struck_s:
             return False

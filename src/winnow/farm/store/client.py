@@ -12,7 +12,7 @@ from winnow.farm.store.bus import StoreBus, stop
 from winnow.farm.store.calls import Caller
 from winnow.farm.store.interface import Health, UnavailableError
 from winnow.farm.store.ledger import ReplicatedLedger
-from winnow.farm.store.lookout import Lookout
+from winnow.farm.store.monitor import StoreMonitor
 
 # NATS waits 4 to 9 s for a silent leader before it elects another.
 ELECTION_S = 12.0
@@ -21,16 +21,16 @@ ELECTION_S = 12.0
 class ReplicatedStorage:
     def __init__(self, caller: Caller, blobs: StoredBlobs, folder: Path) -> None:
         self.caller = caller
-        self.lookout = Lookout(caller, folder)
-        self.ledger = ReplicatedLedger(caller, self.lookout)
+        self.monitor = StoreMonitor(caller, folder)
+        self.ledger = ReplicatedLedger(caller, self.monitor)
         self.blobs = blobs
         self.bus = StoreBus(caller.access)
 
     def health(self) -> Health:
-        return self.lookout.health()
+        return self.monitor.health()
 
     async def require_writable(self) -> None:
-        if reason := self.lookout.lack_of_room():
+        if reason := self.monitor.lack_of_room():
             raise UnavailableError(reason)
         deadline_s = time.monotonic() + ELECTION_S
         while True:
@@ -54,7 +54,7 @@ async def connect(access: Access, folder: Path) -> AsyncIterator[ReplicatedStora
         storage = ReplicatedStorage(caller, blobs, folder)
         tasks = [asyncio.create_task(storage.bus.run()), asyncio.create_task(storage.ledger.run())]
         if access.ledger_secret:
-            tasks.append(asyncio.create_task(storage.lookout.run()))
+            tasks.append(asyncio.create_task(storage.monitor.run()))
         try:
             # So that on a healthy farm the first message is not lost, nor the first health bad.
             with contextlib.suppress(TimeoutError):

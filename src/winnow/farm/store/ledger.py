@@ -28,7 +28,7 @@ from winnow.farm.store.interface import (
     UnavailableError,
     UnknownOutcomeError,
 )
-from winnow.farm.store.lookout import Lookout
+from winnow.farm.store.monitor import StoreMonitor
 
 # Every append carries its writer's format. Adding a field with a default needs no new one. Raise it
 # for any change that an older coordinator would misread: that one then stops at the first such
@@ -54,9 +54,9 @@ class _PendingRequest:
 
 
 class ReplicatedLedger:
-    def __init__(self, caller: Caller, lookout: Lookout) -> None:
+    def __init__(self, caller: Caller, monitor: StoreMonitor) -> None:
         self._caller = caller
-        self._lookout = lookout
+        self._monitor = monitor
         self._waiting: list[_PendingRequest] = []
         self._has_waiting = asyncio.Event()
         self._decree: int | None = None
@@ -112,7 +112,7 @@ class ReplicatedLedger:
             async with asyncio.timeout(patience_s):
                 return await waiting.answer
         except (TimeoutError, StoreError) as error:
-            known = self._lookout.lack_of_ledger()
+            known = self._monitor.lack_of_ledger()
             reason = str(error) or known or f"no storage quorum: {self._complaint}"
             if isinstance(request, Write) and waiting.open_tries:
                 raise UnknownOutcomeError(f"a write was not confirmed ({reason})") from None
@@ -138,7 +138,7 @@ class ReplicatedLedger:
 
     def _doubts_about(self, store: StoreAddress) -> tuple[bool, bool, float]:
         """One that waits is better than one that is silent: it says no at once, and for certain."""
-        report = self._lookout.reports().get(store.name)
+        report = self._monitor.reports().get(store.name)
         return report is None, report is None or not report.is_serving, self._failed_at_s[store]
 
     def _next_batch(self) -> list[_PendingRequest]:
@@ -153,7 +153,7 @@ class ReplicatedLedger:
         return self._waiting[:]
 
     async def _send(self, batch: list[_PendingRequest], store: StoreAddress, try_s: float) -> None:
-        floor = self._lookout.floor()
+        floor = self._monitor.floor()
         call = Call(self._decree, tuple(each.request for each in batch if each.request))
         for each in batch:
             each.open_tries += 1
@@ -163,7 +163,7 @@ class ReplicatedLedger:
             for each in batch:
                 each.open_tries -= 1
             raise
-        self._lookout.saw(reply.head, floor)
+        self._monitor.saw(reply.head, floor)
         self._decree = reply.head.epoch.decree
         answers = iter(reply.answers)
         for each in batch:
@@ -174,7 +174,7 @@ class ReplicatedLedger:
     async def _pause_or_give_up(self, batch: list[_PendingRequest], error: StoreError) -> None:
         if isinstance(error, ReplacedError):
             self.is_replaced.set()
-        if reason := str(error) if self.is_replaced.is_set() else self._lookout.lack_of_ledger():
+        if reason := str(error) if self.is_replaced.is_set() else self._monitor.lack_of_ledger():
             for each in batch:
                 with contextlib.suppress(asyncio.InvalidStateError):
                     each.answer.set_exception(UnavailableError(reason))

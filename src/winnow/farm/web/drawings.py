@@ -46,7 +46,7 @@ class Drawings:
 
     async def search(self, job: Job) -> Markup:
         async def draw() -> Markup:
-            history = await self._coordinator.desk.history(job)
+            history = await self._coordinator.frontend.history(job)
             chart = chart_of(job, history, time.time())
             template = templates.get_template("search.html")
             box = (LEFT, RIGHT, TOP, BOTTOM)

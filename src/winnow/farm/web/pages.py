@@ -157,7 +157,7 @@ async def jobs_page(
 async def job_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Response:
     coordinator = farm.coordinator
     await farm.prove(coordinator.triage.refresh())
-    found = coordinator.catalog.get(job) or await farm.prove(coordinator.desk.status(job))
+    found = coordinator.catalog.get(job) or await farm.prove(coordinator.frontend.status(job))
     if found.night is not None:
         report = await coordinator.nights.report(found)
         return page("coverage.html", visitor=visitor, report=report, now_unix_s=time.time())
@@ -177,7 +177,7 @@ async def job_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Resp
 @router.get("/jobs/{job}/story")
 async def story_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Response:
     """Any job's result, told as its bug's is: for seeing whether two failures are one bug."""
-    found = await farm.prove(farm.coordinator.desk.status(job))
+    found = await farm.prove(farm.coordinator.frontend.status(job))
     bug = farm.coordinator.triage.sorter.bug_of(found.job) or found.job
     explanation = await drawings.explanation(found, bug)
     return page("story.html", visitor=visitor, job=found, explanation=explanation)

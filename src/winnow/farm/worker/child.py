@@ -17,8 +17,8 @@ from msgspec.structs import replace
 
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import CleanRun
-from winnow.farm.worker import chores
-from winnow.farm.worker.chores import LENGTH, ChildAnswer, Chore
+from winnow.farm.worker import child_requests
+from winnow.farm.worker.child_requests import LENGTH, ChildAnswer, ChildRequest
 from winnow.fuzz.campaign import fuzz
 from winnow.minimize.certificate import Verified, assemble, audit_log, audit_result, audit_whole_log
 from winnow.minimize.outline import outline_of
@@ -49,65 +49,65 @@ class Child:
 
     def serve(self, source: BinaryIO, sink: BinaryIO) -> None:
         signal.signal(signal.SIGUSR1, lambda *_: self._heed_abort())
-        inbox: queue.SimpleQueue[Chore] = queue.SimpleQueue()
+        inbox: queue.SimpleQueue[ChildRequest] = queue.SimpleQueue()
         threading.Thread(target=self._listen, args=(source, inbox), daemon=True).start()
         while True:
-            sink.write(chores.frame(self._answer(inbox.get())))
+            sink.write(child_requests.frame(self._answer(inbox.get())))
             sink.flush()
 
-    def _listen(self, source: BinaryIO, inbox: "queue.SimpleQueue[Chore]") -> None:
-        decoder: msgspec.msgpack.Decoder[Chore] = msgspec.msgpack.Decoder(Chore)
+    def _listen(self, source: BinaryIO, inbox: "queue.SimpleQueue[ChildRequest]") -> None:
+        decoder: msgspec.msgpack.Decoder[ChildRequest] = msgspec.msgpack.Decoder(ChildRequest)
         try:
             while head := source.read(LENGTH.size):
-                chore = decoder.decode(source.read(LENGTH.unpack(head)[0]))
-                if isinstance(chore, chores.Abort):
+                request = decoder.decode(source.read(LENGTH.unpack(head)[0]))
+                if isinstance(request, child_requests.Abort):
                     self._abort.set()
                     signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGUSR1)
                 else:
                     self._abort.clear()
-                    inbox.put(chore)
-                del chore
+                    inbox.put(request)
+                del request
         finally:
-            os._exit(0)  # the worker is gone, and the controllers' keepers end with us
+            os._exit(0)  # the worker is gone, and the controllers' reapers end with us
 
     def _heed_abort(self) -> None:
         if self._is_abortable and self._abort.is_set():
             self._is_abortable = False
             raise _Aborted
 
-    def _answer(self, chore: Chore) -> ChildAnswer:
+    def _answer(self, request: ChildRequest) -> ChildAnswer:
         self._file.unlink(missing_ok=True)
         try:
-            return self._do(chore)
+            return self._do(request)
         except _Aborted:
             return ChildAnswer(was_cut_short=True)
         except BadInputError as error:
             return ChildAnswer(complaint=str(error))
 
-    def _do(self, chore: Chore) -> ChildAnswer:
-        match chore:
-            case chores.Load(data, packed, target):
+    def _do(self, request: ChildRequest) -> ChildAnswer:
+        match request:
+            case child_requests.Load(data, packed, target):
                 study = unpack_study(packed) if packed else None
                 self._trace = skim_trace(data) if study else parse_trace(data)
                 self._replayer = Replayer(self._trace, target, study=study)
-            case chores.SurveyTrace():
+            case child_requests.SurveyTrace():
                 assert self._trace is not None and self._replayer is not None
                 study = self._replayer.study
                 return ChildAnswer(outline=outline_of(self._trace), file=pack_study(study))
-            case chores.RunAttempt():
-                return self._attempt(chore)
-            case chores.BuildResult(certificate, logs):
+            case child_requests.RunAttempt():
+                return self._attempt(request)
+            case child_requests.BuildResult(certificate, logs):
                 return _with_explanation(assemble(certificate, logs))
-            case chores.CheckFile(audit, packed_plan, file) if audit.clean:
+            case child_requests.CheckFile(audit, packed_plan, file) if audit.clean:
                 _audit_clean_run(packed_plan, audit.clean, file)
-            case chores.CheckFile(audit, original, file, target) if audit.is_whole:
+            case child_requests.CheckFile(audit, original, file, target) if audit.is_whole:
                 assert audit.replayed is not None
                 audit_whole_log(original, target, audit.replayed[1], file)
-            case chores.CheckFile(audit, original, file) if audit.replayed:
+            case child_requests.CheckFile(audit, original, file) if audit.replayed:
                 audit_log(parse_cover(original), *audit.replayed, file)
-            case chores.CheckFile(audit, original, file):
+            case child_requests.CheckFile(audit, original, file):
                 audit_result(parse_cover(original), audit.certificate, file)
-            case chores.RunFuzzer(plan, seed, events):
+            case child_requests.RunFuzzer(plan, seed, events):
                 _expect_a_burst(0)
                 target, topology = plan.target, plan.topology
                 options = Options(watches_out_grace=True)
@@ -117,15 +117,15 @@ class Child:
                 if summary.violation:
                     return replace(answer, file=self._file.read_bytes())
                 return replace(answer, clean_trace=self._file.read_bytes())
-            case chores.WorkShift():
-                return self._work_shift(chore)
+            case child_requests.WorkShift():
+                return self._work_shift(request)
         return ChildAnswer()
 
-    def _work_shift(self, chore: chores.WorkShift) -> ChildAnswer:
-        plan, campaign = chore.plan, chore.campaign
-        book = unpack(chore.book, Book) if chore.book else Book.opened([campaign.topology])
-        briefing = book.briefing(campaign.topology, chore.seconds)
-        if chore.is_one_run:  # even if the book that says so was lost
+    def _work_shift(self, request: child_requests.WorkShift) -> ChildAnswer:
+        plan, campaign = request.plan, request.campaign
+        book = unpack(request.book, Book) if request.book else Book.opened([campaign.topology])
+        briefing = book.briefing(campaign.topology, request.seconds)
+        if request.is_one_run:  # even if the book that says so was lost
             briefing = replace(briefing, side_by_side=1, is_one_run=True, keeps_clean_trace=True)
         shift = Shift(plan.target, plan.topology, campaign.events, briefing, book.knowledge)
         lesson, failing = shift.work(campaign.seed, self._file.parent)
@@ -140,15 +140,15 @@ class Child:
             file=first or None, more_traces=tuple(more), lesson=lesson, clean_trace=clean
         )
 
-    def _attempt(self, chore: chores.RunAttempt) -> ChildAnswer:
+    def _attempt(self, request: child_requests.RunAttempt) -> ChildAnswer:
         assert self._replayer is not None
         self._is_abortable = True
         try:
             self._heed_abort()
-            if time.monotonic() > chore.start_by_s:
+            if time.monotonic() > request.start_by_s:
                 return ChildAnswer(was_cut_short=True)
             attempt = self._replayer.attempt(
-                chore.subsequence, self._file if chore.keep_log else None
+                request.subsequence, self._file if request.keep_log else None
             )
         finally:
             self._is_abortable = False

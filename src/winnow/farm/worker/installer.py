@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from winnow.farm.store.interface import Blobs
-from winnow.farm.worker.booth import ChildFailedError
+from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.installs import install, is_installed

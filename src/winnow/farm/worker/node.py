@@ -73,7 +73,7 @@ class Performer(Protocol):
 
 
 @dataclass
-class _Duty:
+class _HeldTask:
     task: Task
     taken_at: int  # the serial of the call that it answered
     runner: asyncio.Task[None] | None = None
@@ -97,7 +97,7 @@ class Worker:
         self._answered_s = 0.0
         self._serial = 0
         self._referrals = 0
-        self._duty: _Duty | None = None
+        self._held: _HeldTask | None = None
         self._begun: deque[str] = deque(maxlen=64)
         self._failures = 0
         self._giving_way_s = 0.0
@@ -139,15 +139,15 @@ class Worker:
         if self._coordinator is None:
             return
         self._serial += 1
-        duty, now_s = self._duty, _now_s()
+        held, now_s = self._held, _now_s()
         call = Call(
             worker=self.session,
             serial=self._serial,
             clock_s=now_s,
-            task=duty.task.id if duty else None,
-            outcome=duty.outcome if duty else None,
-            wants_permit=duty is not None and duty.wants_permit,
-            has_started=duty is not None and duty.has_started,
+            task=held.task.id if held else None,
+            outcome=held.outcome if held else None,
+            wants_permit=held is not None and held.wants_permit,
+            has_started=held is not None and held.has_started,
             warm_job=self._performer.warm_job,
             referrals=self._referrals,
             failures=self._failures,
@@ -161,18 +161,18 @@ class Worker:
     async def _leave(self) -> None:
         """Says so, which spares its task the wait for a write-off."""
         self._rest_until_s = float("inf")
-        if self._duty is not None and self._duty.runner is not None:
-            self._duty.runner.cancel()
-            await asyncio.wait([self._duty.runner])
+        if self._held is not None and self._held.runner is not None:
+            self._held.runner.cancel()
+            await asyncio.wait([self._held.runner])
         await self._call()
 
     def _choose_coordinator(self) -> None:
         now_s = _now_s()
         if self._coordinator is not None:
-            if now_s - self._answered_s < (ABANDON_S if self._duty else MOVE_ON_S):
+            if now_s - self._answered_s < (ABANDON_S if self._held else MOVE_ON_S):
                 return
             self._let_go()
-            if self._duty is not None:
+            if self._held is not None:
                 return
         present = self._present()
         self._coordinator = self._chance.choice(present) if present else None
@@ -198,10 +198,10 @@ class Worker:
             answer.set_result(message)
 
     def _obey(self, order: Order) -> None:
-        duty = self._duty
-        if duty is not None and order.task_id != duty.task.id and order.answers >= duty.taken_at:
+        held = self._held
+        if held is not None and order.task_id != held.task.id and order.answers >= held.taken_at:
             self._let_go()
-        if self._duty is None and order.answers == self._serial:
+        if self._held is None and order.answers == self._serial:
             if order.task is not None:
                 self._take(order.task)
             elif order.refer_to is not None:
@@ -210,58 +210,58 @@ class Worker:
                 self._has_news.set()
             else:
                 self._referrals = 0
-        duty = self._duty
-        if duty is not None and order.task_id == duty.task.id and order.permit_until_s is not None:
-            duty.permit_until_s = max(duty.permit_until_s, order.permit_until_s)
+        held = self._held
+        if held is not None and order.task_id == held.task.id and order.permit_until_s is not None:
+            held.permit_until_s = max(held.permit_until_s, order.permit_until_s)
             self._permit_came.set()
 
     def _take(self, task: Task) -> None:
         self._referrals = 0
-        duty = self._duty = _Duty(task, self._serial)
+        held = self._held = _HeldTask(task, self._serial)
         if task.id in self._begun:
-            duty.outcome = Failed("its worker had already given it up", "worker")
+            held.outcome = Failed("its worker had already given it up", "worker")
             self._has_news.set()
             return
         self._begun.append(task.id)
-        duty.runner = asyncio.create_task(self._run(duty))
-        duty.runner.add_done_callback(lambda _: self._after(duty))
+        held.runner = asyncio.create_task(self._run(held))
+        held.runner.add_done_callback(lambda _: self._after(held))
 
     def _let_go(self) -> None:
-        duty = self._duty
-        if duty is None:
+        held = self._held
+        if held is None:
             return
-        if duty.outcome is not None:
-            self._duty = None
-        elif duty.runner is not None and not duty.runner.cancelling():
-            duty.runner.cancel()
+        if held.outcome is not None:
+            self._held = None
+        elif held.runner is not None and not held.runner.cancelling():
+            held.runner.cancel()
 
-    async def _run(self, duty: _Duty) -> None:
-        self.meter.turn_to(_FIRST_ACTIVITY[type(duty.task.work)])
+    async def _run(self, held: _HeldTask) -> None:
+        self.meter.turn_to(_FIRST_ACTIVITY[type(held.task.work)])
         try:
-            outcome = await self._performer.perform(duty.task, lambda: self._permit(duty))
+            outcome = await self._performer.perform(held.task, lambda: self._permit(held))
         except (DamagedError, NoSuchBlobError) as error:
             # Any worker would have met with the same, so this one has no cause to rest.
-            logger.warning("task %s must wait: %s", duty.task.id, error)
-            duty.outcome = Failed(str(error), "blob")
+            logger.warning("task %s must wait: %s", held.task.id, error)
+            held.outcome = Failed(str(error), "blob")
             return
         except (StoreError, OSError) as error:
             outcome = Failed(f"worker {self.session}: {error}", "worker")
         except Exception as error:
-            logger.exception("task %s", duty.task.id)
+            logger.exception("task %s", held.task.id)
             outcome = Failed(f"worker {self.session}: {error!r}", "task")
         finally:
             timing = self.meter.end_task()
         if not isinstance(outcome, Failed | Fuzzed):
             outcome = replace(outcome, timing=timing)
         if isinstance(outcome, Failed):
-            logger.warning("task %s failed: %s", duty.task.id, outcome.reason)
+            logger.warning("task %s failed: %s", held.task.id, outcome.reason)
         # A broken worker fails fast, and would otherwise swallow more tasks than any other.
         self._failures = self._failures + 1 if isinstance(outcome, Failed) else 0
         rest_s = min(REST_S * self._failures**2, LONGEST_REST_S)
         if isinstance(outcome, Replayed):
             rest_s = self._give_way(outcome.attempt)
         self._rest_until_s = max(self._rest_until_s, _now_s() + rest_s)
-        duty.outcome = outcome
+        held.outcome = outcome
 
     def _give_way(self, attempt: Attempt) -> float:
         """How long to leave the machine's cores to others.
@@ -278,24 +278,24 @@ class Worker:
         logger.warning("a replay was starved of CPU; resting for %.0f s", rest_s)
         return rest_s
 
-    def _after(self, duty: _Duty) -> None:
-        if self._duty is duty:
-            if duty.outcome is None:
-                self._duty = None
+    def _after(self, held: _HeldTask) -> None:
+        if self._held is held:
+            if held.outcome is None:
+                self._held = None
             self._has_news.set()
 
-    async def _permit(self, duty: _Duty) -> float:
+    async def _permit(self, held: _HeldTask) -> float:
         self.meter.turn_to("permit")
         # A permit that is about to run out would not survive the way to the sandbox.
-        while _now_s() > duty.permit_until_s - 0.25:
-            duty.wants_permit = True
-            if duty.permit_until_s > float("-inf"):  # the first comes unasked
+        while _now_s() > held.permit_until_s - 0.25:
+            held.wants_permit = True
+            if held.permit_until_s > float("-inf"):  # the first comes unasked
                 self._has_news.set()
             self._permit_came.clear()
             await self._permit_came.wait()
-        duty.wants_permit, duty.has_started = False, True
+        held.wants_permit, held.has_started = False, True
         self.meter.turn_to("replay")
-        return duty.permit_until_s
+        return held.permit_until_s
 
 
 def _now_s() -> float:

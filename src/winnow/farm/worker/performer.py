@@ -33,9 +33,9 @@ from winnow.farm.store.interface import (
     NoSuchBlobError,
     StoreError,
 )
-from winnow.farm.worker import chores
-from winnow.farm.worker.booth import Booth, ChildFailedError
-from winnow.farm.worker.chores import ChildAnswer, Chore
+from winnow.farm.worker import child_requests
+from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
+from winnow.farm.worker.child_requests import ChildAnswer, ChildRequest
 from winnow.farm.worker.disk import BlobCache, Outbox, ReplayTimesLog
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
@@ -85,15 +85,15 @@ class SandboxedPerformer:
         self._meter = meter
         self._cache = BlobCache(folder / "cache", blobs)
         self._log = ReplayTimesLog(folder / "replays.jsonl", worker)
-        self._booth: Booth | None = None
+        self._child: ChildHandle | None = None
         self._spare = Spare(sandbox)
         self._spare.prepare()
-        self._job: str | None = None  # that the booth serves
+        self._job: str | None = None  # that the child serves
         self._is_loaded = False
 
     @property
     def warm_job(self) -> str | None:
-        return self._job if self._is_loaded and self._booth and self._booth.is_alive else None
+        return self._job if self._is_loaded and self._child and self._child.is_alive else None
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
         self._sandbox.require_room()
@@ -117,14 +117,14 @@ class SandboxedPerformer:
             return Failed(reason[-MAX_REASON_LENGTH:], "task")
 
     async def close(self) -> None:
-        booth, self._booth = self._booth, None
-        if booth is not None:
-            await booth.close()
+        child, self._child = self._child, None
+        if child is not None:
+            await child.close()
         await self._spare.close()
 
     async def _survey(self, task: Task, trace: str) -> Outcome:
         await self._load(task, trace, study=None)
-        answer = await self._ask(task, chores.SurveyTrace())
+        answer = await self._ask(task, child_requests.SurveyTrace())
         outline = answer.outline
         if outline is None:
             raise ChildFailedError("it gave no outline")
@@ -149,8 +149,8 @@ class SandboxedPerformer:
         ending = "lost"
         try:
             subsequence = None if replay.is_whole else replay.subsequence
-            chore = chores.RunAttempt(subsequence, replay.keep_log, start_by_s)
-            answer = await self._ask(task, chore)
+            request = child_requests.RunAttempt(subsequence, replay.keep_log, start_by_s)
+            answer = await self._ask(task, request)
             attempt = answer.attempt
             if attempt is None:
                 return Failed("its permit ran out before it could start", "worker")
@@ -170,7 +170,7 @@ class SandboxedPerformer:
             fetched = await asyncio.gather(*map(self._blobs.get, work.logs.values()))
         logs = dict(zip(work.logs, fetched, strict=True))
         await self._enter(task)
-        answer = await self._ask(task, chores.BuildResult(work.certificate, logs))
+        answer = await self._ask(task, child_requests.BuildResult(work.certificate, logs))
         if answer.file is None:
             raise ChildFailedError("it gave no result")
         has_explanation = 0 < len(answer.explanation) <= MAX_EXPLANATION_BYTES
@@ -193,7 +193,7 @@ class SandboxedPerformer:
             target = await self._build_for(trace, audit.build) if audit.build else None
         await self._enter(task)
         try:
-            await self._ask(task, chores.CheckFile(audit, trace, file, target))
+            await self._ask(task, child_requests.CheckFile(audit, trace, file, target))
         except ChildFailedError as error:
             self._sandbox.require_room()
             return Audited(str(error)[-MAX_REASON_LENGTH:] or "it gave no reason")
@@ -210,7 +210,9 @@ class SandboxedPerformer:
         await self._installer.provide(plan.target)
         if work.book is not None:
             return await self._work_shift(task, work, plan)
-        answer = await self._ask(task, chores.RunFuzzer(plan, campaign.seed, campaign.events))
+        answer = await self._ask(
+            task, child_requests.RunFuzzer(plan, campaign.seed, campaign.events)
+        )
         outcome = await self._hand_in(task, answer.file, answer.events, answer.unjudged)
         return await self._with_log(outcome, answer)
 
@@ -223,7 +225,7 @@ class SandboxedPerformer:
         book = None
         with suppress(StoreError):  # then this one shift starts from nothing
             book = await self._blobs.get(work.book or "")
-        shift = chores.WorkShift(plan, work.campaign, book, work.seconds, work.is_one_run)
+        shift = child_requests.WorkShift(plan, work.campaign, book, work.seconds, work.is_one_run)
         answer = await self._ask(task, shift)
         lesson = answer.lesson
         if lesson is None:
@@ -263,12 +265,12 @@ class SandboxedPerformer:
             return await self._blobs.put(data)
 
     async def _enter(self, task: Task) -> None:
-        if self._job != task.job or self._booth is None or not self._booth.is_alive:
-            booth, self._booth = self._booth, None
-            if booth is not None:
-                await booth.close()
+        if self._job != task.job or self._child is None or not self._child.is_alive:
+            child, self._child = self._child, None
+            if child is not None:
+                await child.close()
             self._job, self._is_loaded = task.job, False
-            self._booth = await self._spare.take()
+            self._child = await self._spare.take()
             self._spare.prepare()
 
     async def _load(
@@ -283,7 +285,7 @@ class SandboxedPerformer:
             recorded = (await asyncio.to_thread(parse_cover, data)).header.target
             target = await self._build_for(data, build) if build else None
             await self._installer.provide(target or recorded)
-            await self._ask(task, chores.Load(data, packed, target))
+            await self._ask(task, child_requests.Load(data, packed, target))
             self._is_loaded = True
 
     async def _fetch_study(self, study: str | None) -> bytes | None:
@@ -292,10 +294,10 @@ class SandboxedPerformer:
             return await self._cache.get(study) if study else None
         return None
 
-    async def _ask(self, task: Task, chore: Chore) -> ChildAnswer:
-        assert self._booth is not None
+    async def _ask(self, task: Task, request: ChildRequest) -> ChildAnswer:
+        assert self._child is not None
         async with self._with_room_throughout():
-            answer = await self._booth.ask(chore, task.limit_s)
+            answer = await self._child.ask(request, task.limit_s)
         if answer.complaint is not None:
             raise ChildFailedError(answer.complaint)
         return answer

@@ -9,8 +9,8 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
-from winnow.farm.worker import chores
-from winnow.farm.worker.booth import Booth, ChildFailedError
+from winnow.farm.worker import child_requests
+from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.sandbox import Sandbox
 
 SPARE_CHILD = (sys.executable, "-P", "-m", "winnow.farm.worker.spare_child")
@@ -25,7 +25,7 @@ _RENICE_TRIES, _RENICE_AGAIN_S = 4, 0.05
 class Spare:
     def __init__(self, sandbox: Sandbox) -> None:
         self._sandbox = sandbox
-        self._opening: asyncio.Task[Booth] | None = None
+        self._opening: asyncio.Task[ChildHandle] | None = None
         self._is_humble = False
 
     def prepare(self) -> None:
@@ -33,31 +33,31 @@ class Spare:
         if self._opening is None and not self._sandbox.kind.startswith("user:"):
             self._opening = asyncio.create_task(self._open())
 
-    async def take(self) -> Booth:
+    async def take(self) -> ChildHandle:
         """The spare, or a new child if it has died or is not ready. The job is never to blame."""
-        if booth := await self._hand_over():
+        if child := await self._hand_over():
             try:
-                if not self._is_humble or await _renice_session(booth, _ORDINARY):
-                    await booth.ask(chores.Greet(), READY_WITHIN_S)
-                    return booth
+                if not self._is_humble or await _renice_session(child, _ORDINARY):
+                    await child.ask(child_requests.Greet(), READY_WITHIN_S)
+                    return child
             except ChildFailedError:
                 pass
             except asyncio.CancelledError:
-                await booth.close()
+                await child.close()
                 raise
-            await booth.close()
-        return await Booth.open(self._sandbox)
+            await child.close()
+        return await ChildHandle.open(self._sandbox)
 
     async def close(self) -> None:
-        if booth := await self._hand_over():
-            await booth.close()
+        if child := await self._hand_over():
+            await child.close()
 
-    async def _open(self) -> Booth:
-        booth = await Booth.open(self._sandbox, SPARE_CHILD)
-        self._is_humble = await _renice_session(booth, _HUMBLE)
-        return booth
+    async def _open(self) -> ChildHandle:
+        child = await ChildHandle.open(self._sandbox, SPARE_CHILD)
+        self._is_humble = await _renice_session(child, _HUMBLE)
+        return child
 
-    async def _hand_over(self) -> Booth | None:
+    async def _hand_over(self) -> ChildHandle | None:
         if self._opening is None:
             return None
         await asyncio.wait([self._opening])
@@ -67,13 +67,13 @@ class Spare:
         return None
 
 
-async def _renice_session(booth: Booth, nice: int) -> bool:
+async def _renice_session(child: ChildHandle, nice: int) -> bool:
     """Many kernels share a core out among sessions first, whatever their threads' priorities."""
     for _ in range(_RENICE_TRIES):
-        if booth.pid is None:
+        if child.pid is None:
             return False
         try:
-            Path(f"/proc/{booth.pid}/autogroup").write_text(str(nice))
+            Path(f"/proc/{child.pid}/autogroup").write_text(str(nice))
         except BlockingIOError:
             await asyncio.sleep(_RENICE_AGAIN_S)
         except OSError:

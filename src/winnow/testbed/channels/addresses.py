@@ -73,7 +73,7 @@ class Addresses:
         return f"{LOOPBACK}:{endpoint.real_port if self._is_diverted else endpoint.front_port}"
 
     def routes_for(self, caller: ProcessId) -> dict[str, str]:
-        """What its keeper needs in the environment. A call to itself goes over no network."""
+        """What its reaper needs in the environment. A call to itself goes over no network."""
         others = [each for each in self.endpoints if each.owner != caller]
         if not (others and self._is_diverted):
             return {}

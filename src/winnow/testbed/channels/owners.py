@@ -1,6 +1,6 @@
 """Asks the kernel which process holds the other end of a loopback connection.
 
-This is for a caller that its keeper could not mark. It comes too late for one that has sent its
+This is for a caller that its reaper could not mark. It comes too late for one that has sent its
 message and closed the socket already, which is why it is not the first choice.
 """
 

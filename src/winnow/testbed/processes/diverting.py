@@ -5,16 +5,16 @@ etcd derives its cluster's id from the list, and OVSDB listens on the address th
 So the way to Winnow has to be taken inside `connect`:
 
     etcd 1 calls      connect(fd, 127.0.0.1:21000)          the raft port of etcd 0
-    its keeper does   bind(fd, 127.1.1.1:0)                 "process 1 of machine 1"
+    its reaper does   bind(fd, 127.1.1.1:0)                 "process 1 of machine 1"
                       connect(fd, 127.0.0.1:28713)          where Winnow answers for port 21000
     and etcd 1 gets the result, as if it had made the call itself.
 
-The kernel stops each `connect` for the keeper (seccomp_unotify(2)), and lends it the socket
+The kernel stops each `connect` for the reaper (seccomp_unotify(2)), and lends it the socket
 (pidfd_getfd(2)). That needs no root, no namespace and no library in the process, so it reaches Go
 and static programs too. No other call is stopped. journal/sitting-between-processes.md has the
 alternatives.
 
-The keeper loads this file, so it uses the standard library only, and the quicker half of that.
+The reaper loads this file, so it uses the standard library only, and the quicker half of that.
 """
 
 import ctypes
@@ -23,7 +23,7 @@ import os
 import struct
 import sys
 
-# The keeper is told "SOURCE_ADDRESS PORT:WINNOWS_PORT ..." in this variable.
+# The reaper is told "SOURCE_ADDRESS PORT:WINNOWS_PORT ..." in this variable.
 ROUTES_VARIABLE = "WINNOW_ROUTES"
 # Set it to 0 to do without, as on a machine that does not allow it.
 SWITCH_VARIABLE = "WINNOW_DIVERT"
@@ -42,7 +42,7 @@ _ANSWER = struct.Struct("=QqiI")  # its id, the result, the error, flags
 _INET, _INET6, _SOL_SOCKET, _SO_TYPE, _STREAM = 2, 10, 1, 3, 1
 _V4_IN_V6 = bytes(10) + b"\xff\xff"
 _LOOPBACK = bytes((127, 0, 0, 1))
-# The keeper is under the filter too. It passes this as a sixth argument, to be let through.
+# The reaper is under the filter too. It passes this as a sixth argument, to be let through.
 _OWN_CALL = 0x57494E4E
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -109,7 +109,7 @@ class Diverter:
         code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *i) for i in instructions))
         program = struct.pack("HP", len(instructions), ctypes.addressof(code))
         _libc.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_long, (1, 0, 0, 0)))
-        # Since Linux 5.19, a signal need not interrupt a call that the keeper is working on.
+        # Since Linux 5.19, a signal need not interrupt a call that the reaper is working on.
         for more_flags in (_WAIT_KILLABLE, 0):
             flags = _NEW_LISTENER | _SPEC_ALLOW | more_flags
             self.descriptor = _syscall(seccomp, _SET_MODE_FILTER, flags, program)

@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 
 from winnow.testbed.errors import StartError
-from winnow.testbed.processes import keeper
+from winnow.testbed.processes import reaper
 from winnow.trace import bundles
 from winnow.trace.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.placeholders import expand
@@ -98,13 +98,13 @@ def _fill(folder: Path, recipe: Target, confine: Confinement) -> None:
 
 
 def _run(command: Sequence[str], env: Mapping[str, str]) -> tuple[str, str]:
-    """Under a keeper, since an install that outlived its lock would write beside the next one."""
-    lifeline, keepers_end = socket.socketpair()
+    """Under a reaper, since an install that outlived its lock would write beside the next one."""
+    lifeline, reapers_end = socket.socketpair()
     with tempfile.TemporaryFile("w+", errors="replace") as output, lifeline:
-        with keepers_end:
+        with reapers_end:
             process = subprocess.Popen(
-                [sys.executable, "-I", "-S", keeper.__file__, *command],
-                stdin=keepers_end.fileno(),
+                [sys.executable, "-I", "-S", reaper.__file__, *command],
+                stdin=reapers_end.fileno(),
                 stdout=output,
                 stderr=output,
                 env=env,

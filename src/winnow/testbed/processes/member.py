@@ -35,14 +35,14 @@ class Member:
         machine: int,
         spec: ProcessSpec,
         placeholders: Mapping[str, str],
-        keepers_env: Mapping[str, str],
+        reapers_env: Mapping[str, str],
         around: Surroundings,
     ) -> None:
         target = around.target
         self.id = ProcessId(machine, spec.name)
         self.spec = spec
         self.placeholders = placeholders
-        self._keepers_env = keepers_env
+        self._reapers_env = reapers_env
         self._around = around
         self._here = Path(placeholders["here"])
         self._env = target.env | spec.env | around.options.env
@@ -103,11 +103,11 @@ class Member:
         self,
         command: Sequence[str],
         pid: int | None,
-        keepers_env: Mapping[str, str],
+        reapers_env: Mapping[str, str],
         on_line: Callable[[str], None],
     ) -> Process:
         # A state change that sat in an output buffer would be seen late, or never.
-        env = {"PYTHONUNBUFFERED": "1", **os.environ, **keepers_env}
+        env = {"PYTHONUNBUFFERED": "1", **os.environ, **reapers_env}
         env |= {name: expand(value, self.placeholders) for name, value in self._env.items()}
         # A word and no number, so that a signal for a dead replica can reach nobody else.
         values = {**self.placeholders, "pid": str(pid or "none")}
@@ -119,7 +119,7 @@ class Member:
         now_s = self._around.poller.tick()
         command = (*(self._clock.prefix(now_s) if self._clock else ()), *self.spec.command)
         self.readiness.restart()
-        self.process = self._spawn(command, None, self._keepers_env, self._read_line)
+        self.process = self._spawn(command, None, self._reapers_env, self._read_line)
         self.is_alive, self.is_due, self.is_overdue = True, False, False
         self.started_s = now_s
 

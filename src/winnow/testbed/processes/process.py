@@ -1,4 +1,4 @@
-"""A command of the target's, run under a keeper."""
+"""A command of the target's, run under a reaper."""
 
 import os
 import signal
@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from winnow.testbed.channels.poller import Poller
-from winnow.testbed.processes import keeper
+from winnow.testbed.processes import reaper
 from winnow.testbed.processes.idleness import IdleProbe
 
 _TAIL_LINES = 40
@@ -33,12 +33,12 @@ class Process:
     ) -> None:
         self._poller = poller
         self._on_line = on_line
-        self._lifeline, keepers_end = socket.socketpair()
+        self._lifeline, reapers_end = socket.socketpair()
         self._output, writing_end = os.pipe()
-        with keepers_end, open(writing_end, "wb") as output:  # noqa: PTH123
-            self._keeper = subprocess.Popen(
-                [sys.executable, "-I", "-S", keeper.__file__, *command],
-                stdin=keepers_end.fileno(),
+        with reapers_end, open(writing_end, "wb") as output:  # noqa: PTH123
+            self._reaper = subprocess.Popen(
+                [sys.executable, "-I", "-S", reaper.__file__, *command],
+                stdin=reapers_end.fileno(),
                 stdout=output,
                 stderr=output,
                 env=env,
@@ -47,7 +47,7 @@ class Process:
             )
         os.set_blocking(self._output, False)
         self._lifeline.settimeout(_KEEPER_PATIENCE_S)
-        self._probe = IdleProbe(self._keeper.pid)
+        self._probe = IdleProbe(self._reaper.pid)
         self._news = b""
         self._unfinished_line = b""
         self._is_watched = True
@@ -65,7 +65,7 @@ class Process:
         return f"exited with status {self.exit_status}"
 
     def pids(self) -> list[int]:
-        return keeper.descendants(self._keeper.pid) if self._is_watched else []
+        return reaper.descendants(self._reaper.pid) if self._is_watched else []
 
     def first_pid(self) -> int | None:
         """Of the command itself, while it lives."""
@@ -76,18 +76,18 @@ class Process:
 
     def send_signal(self, number: signal.Signals) -> None:
         if not self._news and self._is_watched:
-            self._serve_lifeline()  # waits until the keeper has made the process
-        keeper.send_signal(self.pids(), number)
+            self._serve_lifeline()  # waits until the reaper has made the process
+        reaper.send_signal(self.pids(), number)
 
     def kill(self) -> None:
-        """Returns at once. The keeper finishes the work, and `wait` waits for that."""
+        """Returns at once. The reaper finishes the work, and `wait` waits for that."""
         if self._is_watched:
-            keeper.send_signal(self.pids(), signal.SIGKILL)
+            reaper.send_signal(self.pids(), signal.SIGKILL)
             self._let_go()
 
     def wait(self) -> None:
         with suppress(subprocess.TimeoutExpired):
-            self._keeper.wait(_KEEPER_PATIENCE_S)
+            self._reaper.wait(_KEEPER_PATIENCE_S)
 
     def _serve_lifeline(self) -> None:
         try:

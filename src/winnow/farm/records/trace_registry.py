@@ -45,7 +45,7 @@ Mark = Saved | Deleting | Deleted
 _decoder: msgspec.json.Decoder[Mark] = msgspec.json.Decoder(Mark)
 
 
-class Shelf:
+class TraceRegistry:
     def __init__(self, storage: Storage, catalog: Catalog) -> None:
         self._storage = storage
         self._catalog = catalog

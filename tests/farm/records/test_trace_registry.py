@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from bench.farm.standin import Planted, standin_trace
 from tests.minimize.planted import Bug
 from winnow.farm.catalog import Catalog
-from winnow.farm.desk import Desk
+from winnow.farm.frontend import Frontend
 from winnow.farm.store.interface import UnavailableError
 from winnow.farm.store.memory import MemoryStorage
 from winnow.trace.file import encode_trace, parse_trace
@@ -15,18 +15,18 @@ from winnow.trace.file import encode_trace, parse_trace
 TRACE = standin_trace(Planted(Bug(5, ()), 1.0), "look", "run")
 
 
-def _desk() -> tuple[Desk, MemoryStorage]:
+def _frontend() -> tuple[Frontend, MemoryStorage]:
     storage = MemoryStorage()
-    return Desk(storage, Catalog(storage.ledger)), storage
+    return Frontend(storage, Catalog(storage.ledger)), storage
 
 
 def test_an_old_trace_goes_only_once_its_job_has_ended() -> None:
     async def story() -> None:
-        desk, storage = _desk()
-        receipt = await desk.submit(TRACE, "key", True, "me")
-        assert await desk.shelf.sweep(time.time() + 1) == 0
-        await desk.cancel(str(receipt.job), "me")
-        assert await desk.shelf.sweep(time.time() + 1) == 1
+        frontend, storage = _frontend()
+        receipt = await frontend.submit(TRACE, "key", True, "me")
+        assert await frontend.registry.sweep(time.time() + 1) == 0
+        await frontend.cancel(str(receipt.job), "me")
+        assert await frontend.registry.sweep(time.time() + 1) == 1
         assert receipt.trace not in storage.contents.blobs
 
     asyncio.run(story())
@@ -34,11 +34,11 @@ def test_an_old_trace_goes_only_once_its_job_has_ended() -> None:
 
 def test_submitting_a_trace_again_makes_it_young() -> None:
     async def story() -> None:
-        desk, storage = _desk()
-        await desk.submit(TRACE, "first", False, "me")
+        frontend, storage = _frontend()
+        await frontend.submit(TRACE, "first", False, "me")
         between = time.time()
-        receipt = await desk.submit(TRACE, "second", False, "me")
-        assert await desk.shelf.sweep(between) == 0
+        receipt = await frontend.submit(TRACE, "second", False, "me")
+        assert await frontend.registry.sweep(between) == 0
         assert storage.contents.blobs[receipt.trace] == TRACE
 
     asyncio.run(story())
@@ -46,11 +46,11 @@ def test_submitting_a_trace_again_makes_it_young() -> None:
 
 def test_a_result_that_is_submitted_as_a_trace_is_never_deleted() -> None:
     async def story() -> None:
-        desk, _ = _desk()
+        frontend, _ = _frontend()
         trace = parse_trace(TRACE)
         log = replace(trace, header=replace(trace.header, made_by="replay"))
-        await desk.submit(encode_trace(log), "key", False, "me")
-        assert await desk.shelf.sweep(time.time() + 1) == 0
+        await frontend.submit(encode_trace(log), "key", False, "me")
+        assert await frontend.registry.sweep(time.time() + 1) == 0
 
     asyncio.run(story())
 
@@ -59,7 +59,7 @@ def test_a_deletion_that_lands_late_spares_a_trace_that_was_submitted_again(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     async def story() -> None:
-        desk, storage = _desk()
+        frontend, storage = _frontend()
         has_begun, may_go_on, delete = asyncio.Event(), asyncio.Event(), storage.blobs.delete
 
         async def slow_delete(blob_id: str, generation: int) -> None:
@@ -68,14 +68,14 @@ def test_a_deletion_that_lands_late_spares_a_trace_that_was_submitted_again(
             await delete(blob_id, generation)
 
         monkeypatch.setattr(storage.blobs, "delete", slow_delete)
-        await desk.submit(TRACE, "first", False, "me")
-        sweep = asyncio.create_task(desk.shelf.sweep(time.time() + 1))
+        await frontend.submit(TRACE, "first", False, "me")
+        sweep = asyncio.create_task(frontend.registry.sweep(time.time() + 1))
         await has_begun.wait()
-        receipt = await desk.submit(TRACE, "second", False, "me")
+        receipt = await frontend.submit(TRACE, "second", False, "me")
         may_go_on.set()
         await sweep
         assert storage.contents.blobs[receipt.trace] == TRACE
-        assert await desk.shelf.sweep(time.time() + 1) == 1
+        assert await frontend.registry.sweep(time.time() + 1) == 1
         assert receipt.trace not in storage.contents.blobs
 
     asyncio.run(story())
@@ -85,17 +85,17 @@ def test_a_deletion_whose_coordinator_died_is_finished_by_another(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     async def story() -> None:
-        desk, storage = _desk()
+        frontend, storage = _frontend()
 
         async def die(blob_id: str, generation: int) -> None:
             raise UnavailableError("cut off")
 
         monkeypatch.setattr(storage.blobs, "delete", die)
-        receipt = await desk.submit(TRACE, "first", False, "me")
+        receipt = await frontend.submit(TRACE, "first", False, "me")
         with pytest.raises(UnavailableError):
-            await desk.shelf.sweep(time.time() + 1)
+            await frontend.registry.sweep(time.time() + 1)
         others = MemoryStorage(storage.contents)
-        assert await Desk(others, Catalog(others.ledger)).shelf.sweep(time.time() + 1) == 1
+        assert await Frontend(others, Catalog(others.ledger)).registry.sweep(time.time() + 1) == 1
         assert receipt.trace not in storage.contents.blobs
 
     asyncio.run(story())

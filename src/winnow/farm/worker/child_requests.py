@@ -22,15 +22,15 @@ LENGTH = struct.Struct(">I")
 MAX_ANSWER_BYTES = MAX_FILE_BYTES + 2**20
 
 
-class _ChildRequest(Struct, frozen=True, tag=True):
+class _TaggedRequest(Struct, frozen=True, tag=True):
     pass
 
 
-class Greet(_ChildRequest, frozen=True):
+class Greet(_TaggedRequest, frozen=True):
     """Only answer, to show that the imports are done."""
 
 
-class Load(_ChildRequest, frozen=True):
+class Load(_TaggedRequest, frozen=True):
     """Do all that comes before a replay, so that it can start the moment it is permitted."""
 
     trace: bytes
@@ -38,22 +38,22 @@ class Load(_ChildRequest, frozen=True):
     target: Target | None = None  # in place of the one that the trace carries
 
 
-class SurveyTrace(_ChildRequest, frozen=True, tag="Survey"):
+class SurveyTrace(_TaggedRequest, frozen=True, tag="Survey"):
     """Give the loaded trace's outline, and its study."""
 
 
-class RunAttempt(_ChildRequest, frozen=True):
+class RunAttempt(_TaggedRequest, frozen=True):
     subsequence: Subsequence | None  # None for the whole trace
     keep_log: bool
     start_by_s: float  # on the monotonic clock
 
 
-class BuildResult(_ChildRequest, frozen=True):
+class BuildResult(_TaggedRequest, frozen=True):
     certificate: Certificate
     logs: dict[int, bytes]
 
 
-class CheckFile(_ChildRequest, frozen=True):
+class CheckFile(_TaggedRequest, frozen=True):
     """Complain unless the file bears out what `audit` says of it."""
 
     audit: Audit
@@ -62,13 +62,13 @@ class CheckFile(_ChildRequest, frozen=True):
     target: Target | None = None  # that a log must be of, in place of the trace's own
 
 
-class RunFuzzer(_ChildRequest, frozen=True):
+class RunFuzzer(_TaggedRequest, frozen=True):
     plan: CampaignPlan
     seed: int
     events: int
 
 
-class WorkShift(_ChildRequest, frozen=True):
+class WorkShift(_TaggedRequest, frozen=True):
     plan: CampaignPlan
     campaign: Campaign
     book: bytes | None  # packed
@@ -76,11 +76,11 @@ class WorkShift(_ChildRequest, frozen=True):
     is_one_run: bool
 
 
-class Abort(_ChildRequest, frozen=True):
-    """Cuts short the chore at hand, if there is one. It has no answer of its own."""
+class Abort(_TaggedRequest, frozen=True):
+    """Cuts short the request at hand, if there is one. It has no answer of its own."""
 
 
-Chore = (
+ChildRequest = (
     Greet
     | Load
     | SurveyTrace
@@ -109,7 +109,7 @@ class ChildAnswer(Struct, frozen=True, omit_defaults=True):
     was_cut_short: bool = False
 
 
-def frame(message: Chore | ChildAnswer) -> bytearray:
+def frame(message: ChildRequest | ChildAnswer) -> bytearray:
     framed = bytearray(LENGTH.size)
     msgspec.msgpack.Encoder().encode_into(message, framed, LENGTH.size)
     LENGTH.pack_into(framed, 0, len(framed) - LENGTH.size)

@@ -14,7 +14,7 @@ OVERDUE_S = 10.0
 
 
 @dataclass(eq=False)
-class Duty:
+class Assignment:
     worker: "KnownWorker"
     task: Task
     run: JobRun
@@ -51,19 +51,19 @@ class Duty:
 class KnownWorker:
     call: Call  # its latest
     heard_s: float
-    duty: Duty | None = None
+    assignment: Assignment | None = None
     is_passed_over: bool = False  # when last it got no task, there were tasks for others
 
 
 @dataclass(eq=False)
-class Holding:
+class HeldJob:
     """A run, and the workers that it has."""
 
     run: JobRun
     claim: Claim
     is_first_of_group: bool
     started_s: float  # its latest replay; or when it was adopted
-    duties: dict[str, Duty] = field(default_factory=dict)
+    assignments: dict[str, Assignment] = field(default_factory=dict)
     counted: tuple[int, int] = (0, 0)  # its part of the claim's `waiting` and `spare_waiting`
     # When it lost a coordinator or a worker, if none of its replays has started since.
     interrupted_s: float | None = None
@@ -87,4 +87,7 @@ class Holding:
         )
 
     def _has_a_replay_out(self) -> bool:
-        return any(duty.is_replay and not duty.stop_reason for duty in self.duties.values())
+        return any(
+            assignment.is_replay and not assignment.stop_reason
+            for assignment in self.assignments.values()
+        )

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import msgspec
 
-from winnow.farm.worker import chores
-from winnow.farm.worker.chores import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, Chore
+from winnow.farm.worker import child_requests
+from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest
 from winnow.farm.worker.sandbox import Sandbox
 
 ABORT_PATIENCE_S = 1.0
@@ -25,7 +25,7 @@ class ChildFailedError(Exception):
     """It died, hung or talked nonsense, and has been killed."""
 
 
-class Booth:
+class ChildHandle:
     def __init__(self, process: asyncio.subprocess.Process, scratch: Path) -> None:
         self.is_alive = True
         self._process = process
@@ -34,7 +34,7 @@ class Booth:
         self._listener = asyncio.create_task(self._keep_tail())
 
     @classmethod
-    async def open(cls, sandbox: Sandbox, child: Sequence[str] = CHILD) -> "Booth":
+    async def open(cls, sandbox: Sandbox, child: Sequence[str] = CHILD) -> "ChildHandle":
         scratch = sandbox.make_scratch()
         pipe = asyncio.subprocess.PIPE
         process = await asyncio.create_subprocess_exec(
@@ -57,15 +57,15 @@ class Booth:
         """None once it has ended, since the number may then be another's."""
         return self._process.pid if self._process.returncode is None else None
 
-    async def ask(self, chore: Chore, limit_s: float) -> ChildAnswer:
+    async def ask(self, request: ChildRequest, limit_s: float) -> ChildAnswer:
         """If cancelled, it returns only when the child is at rest or dead."""
-        exchange = asyncio.create_task(self._exchange(chore))
+        exchange = asyncio.create_task(self._exchange(request))
         try:
             await asyncio.wait([exchange], timeout=limit_s)
         except asyncio.CancelledError:
-            if isinstance(chore, chores.RunAttempt) and not exchange.done():
-                await asyncio.sleep(0)  # lets the exchange send the chore first
-                self._write(chores.Abort())
+            if isinstance(request, child_requests.RunAttempt) and not exchange.done():
+                await asyncio.sleep(0)  # lets the exchange send the request first
+                self._write(child_requests.Abort())
                 await asyncio.wait([exchange], timeout=ABORT_PATIENCE_S)
             if not exchange.done() or exchange.exception():
                 exchange.cancel()
@@ -91,14 +91,14 @@ class Booth:
         self._listener.cancel()
         await asyncio.to_thread(shutil.rmtree, self._scratch, ignore_errors=True)
 
-    def _write(self, chore: Chore) -> None:
+    def _write(self, request: ChildRequest) -> None:
         assert self._process.stdin is not None
         if not self._process.stdin.is_closing():
-            self._process.stdin.write(chores.frame(chore))
+            self._process.stdin.write(child_requests.frame(request))
 
-    async def _exchange(self, chore: Chore) -> ChildAnswer:
+    async def _exchange(self, request: ChildRequest) -> ChildAnswer:
         assert self._process.stdout is not None
-        self._write(chore)
+        self._write(request)
         (size_bytes,) = LENGTH.unpack(await self._process.stdout.readexactly(LENGTH.size))
         if size_bytes > MAX_ANSWER_BYTES:
             raise ChildFailedError(f"an answer of {size_bytes} bytes")

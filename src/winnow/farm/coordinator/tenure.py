@@ -41,7 +41,7 @@ REPLAYS_IN_A_TURN = 400
 LEAST_TURN_S = 90.0  # a search with hundreds of workers has that many in a few rounds
 
 
-class Keeper:
+class Tenure:
     def __init__(
         self,
         job: Job,

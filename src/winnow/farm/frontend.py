@@ -28,7 +28,7 @@ from winnow.farm.jobs import (
     group_of,
     job_id_for,
 )
-from winnow.farm.shelf import Saved, Shelf
+from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.store.interface import (
     EMPTY,
     ConflictError,
@@ -57,9 +57,9 @@ class KeyInUseError(BadInputError):
         super().__init__(f"that key was used for something else, job {job.job} (choose another)")
 
 
-class Desk:
+class Frontend:
     def __init__(self, storage: Storage, catalog: Catalog) -> None:
-        self.shelf = Shelf(storage, catalog)
+        self.registry = TraceRegistry(storage, catalog)
         self._storage = storage
         self._catalog = catalog
         self._examining = asyncio.Semaphore(EXAMINE_AT_ONCE)
@@ -210,7 +210,7 @@ class Desk:
         self, data: bytes, cover: Cover, trace: str, job: Job | None, by: str
     ) -> Receipt:
         saved = Saved(time.time(), by, is_kept_for_good=cover.header.made_by == "replay")
-        await self.shelf.register(trace, data, saved)
+        await self.registry.register(trace, data, saved)
         if job is None:
             return Receipt(trace, None)
         with _partly_done():

@@ -1,5 +1,5 @@
-from winnow.farm.coordinator.keeper import advance
 from winnow.farm.coordinator.runs import JobProgress
+from winnow.farm.coordinator.tenure import advance
 from winnow.farm.jobs import Job
 
 

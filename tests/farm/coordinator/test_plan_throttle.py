@@ -1,6 +1,6 @@
 from unittest.mock import Mock
 
-from winnow.farm.coordinator.planner import MOST_PART, PlanThrottle
+from winnow.farm.coordinator.plan_throttle import MOST_PART, PlanThrottle
 
 
 def _strains(plan_s: float, every_s: float, count: int) -> list[float]:

@@ -24,7 +24,7 @@ _OUT_OF_REACH = 2**62
 logger = logging.getLogger(__name__)
 
 
-class Lookout:
+class StoreMonitor:
     def __init__(self, caller: Caller, folder: Path) -> None:
         self._caller = caller
         self._heard: dict[str, tuple[float, Report]] = {}
