@@ -66,10 +66,10 @@ class Bench:
 
     async def _do(self, kind: str, case: Case, job: str, work: Work) -> Outcome:
         async def permit() -> float:
-            self._meter.turn_to("replay")
+            self._meter.switch_to("replay")
             return math.inf
 
-        self._meter.turn_to("load")
+        self._meter.switch_to("load")
         outcome = await self.performer.perform(Task("task", job, work, 600), permit)
         timing = self._meter.end_task()
         row: Row = {name: spent_s for name, spent_s in timing.seconds.items() if name != "idle"}

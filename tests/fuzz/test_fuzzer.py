@@ -270,7 +270,7 @@ def test_it_steers_round_a_count_that_builds_up_over_a_whole_run() -> None:
     assert set(Counter(line.host for line in lines if line.do == "host-move").values()) == {4}
 
 
-def test_it_turns_round_messages_that_usually_come_in_one_order() -> None:
+def test_it_swaps_messages_that_usually_come_in_one_order() -> None:
     orders = [order for line in lines_of(usual_run("ring:8")) for order in line.orderings]
     pairs = {
         (order.first.contains, order.then.type) for order in orders if order.first and order.then

@@ -73,7 +73,7 @@ def test_a_verdict_waits_for_running_attempts_and_is_then_final() -> None:
     verdict = Sealed(SMALL.identity(), "does-not-reproduce", 2)
     with pytest.raises(LedgerError):
         ledger.record(verdict)
-    ledger.record(Lost(9, "fenced off"))
+    ledger.record(Lost(9, "written off"))
     ledger.record(verdict)
     for entry in (verdict, Started(10, SMALL)):
         with pytest.raises(LedgerError):

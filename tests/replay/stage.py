@@ -87,7 +87,7 @@ class Stage:
     def moment(self) -> Moment:
         return Moment(self.now_s, self.now_s, is_still=self._last_send_s < self.now_s)
 
-    def turn(self) -> None:
+    def run_once(self) -> None:
         assert self.now_s < _LONGEST_RUN_S, "deadlock"
         self.now_s += TICK_S
         while self._due and self._due[0][0] <= self.now_s:
@@ -130,7 +130,7 @@ class Stage:
         self.gate.load((cue.line for cue in cues), self.now_s)
         for cue in cues:
             while not self.gate.is_due(self.moment):
-                self.turn()
+                self.run_once()
             self.follow_orders()
             self.gate.put_in(cue.number, cue.line, is_armed=cue.is_armed)
             self._put_in(cue)
@@ -140,7 +140,7 @@ class Stage:
         if cue.number is None:
             began_us = self.now_us
             while self._due or self.held or self.now_s < self._last_send_s + QUIET_S:
-                self.turn()
+                self.run_once()
             self.records.append(Settle(self.now_us, cue.line, began_us, 0))
             return
         position = len(self.records)

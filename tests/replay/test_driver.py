@@ -95,16 +95,16 @@ def test_a_long_replay_carries_on_past_another_violation_and_never_hides_it(tmp_
 
 
 def frozen_once(case: Case, is_due: Callable[[Testbed], bool]) -> Attempt:
-    turn, is_spent = Testbed.turn, False
+    run_once, is_spent = Testbed.run_once, False
 
     def freezing(testbed: Testbed, *arguments: float) -> None:
         nonlocal is_spent
         if not is_spent and is_due(testbed):
             is_spent = True
             time.sleep(0.3)
-        turn(testbed, *arguments)
+        run_once(testbed, *arguments)
 
-    with patch.object(Testbed, "turn", freezing):
+    with patch.object(Testbed, "run_once", freezing):
         return Replayer(read_trace(case.path)).attempt(Subsequence(case.cause))
 
 

@@ -78,7 +78,7 @@ def test_any_witness_of_the_first_cause_is_a_hit() -> None:
     assert same_violation(showing(FIRST, DEAD_LINK, ON_ANOTHER_PATH), showing(ON_ANOTHER_PATH))
 
 
-def test_each_cause_can_be_followed_in_its_turn() -> None:
+def test_each_cause_can_be_followed() -> None:
     first, second = causes_of(showing(FIRST, ON_ANOTHER_PATH, DEAD_LINK))
     assert (first.witnesses[0], second.witnesses[0]) == (FIRST, DEAD_LINK)
     assert same_violation(second, showing(DEAD_LINK))

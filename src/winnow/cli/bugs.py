@@ -102,7 +102,7 @@ def mute(
     key: KeyOption = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Set a bug aside. It is still counted, but fails no night or `regress`, and makes no news."""
+    """Silence a bug. It is still counted, but fails no night or `regress`, and makes no news."""
     if not reason.strip():
         raise BadInputError("--reason: say why, for whoever finds the bug muted")
     _edit(bug, BugEdit(muted=reason.strip()), key, as_json)

@@ -299,7 +299,7 @@ def _go_on(access: "Access", as_json: bool) -> None:
     if absent:
         text += (
             f"\nWhatever only {' and '.join(absent)} held is given up. If they return, they follow"
-            " this epoch, and set such writes aside."
+            " this epoch, and keep such writes in a separate file."
         )
     result = {"epoch": started.epoch.number, "source": started.source, "absent": absent}
     finish(text, result, as_json)

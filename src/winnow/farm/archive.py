@@ -38,10 +38,10 @@ async def read_history(storage: Storage, job_id: str) -> list[bytes]:
 
 async def archive_ended_jobs(storage: Storage) -> None:
     """Those that have ended since the last call, by any coordinator. Two at once do no harm."""
-    turns = asyncio.Semaphore(JOBS_AT_ONCE)
+    slots = asyncio.Semaphore(JOBS_AT_ONCE)
 
     async def archive(job_id: str) -> None:
-        async with turns:
+        async with slots:
             await _archive(storage, history.log_name(job_id))
 
     cursor = await storage.ledger.read(CURSOR_LOG)

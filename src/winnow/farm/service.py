@@ -21,7 +21,7 @@ Serve = Callable[[Path, str, Path], Coroutine[Any, Any, None]]
 
 class _Loop(uvloop.Loop):
     def time(self) -> float:
-        # uvloop reads the clock once a turn, so a node could miss that it had been frozen.
+        # uvloop reads the clock once an iteration, so a node could miss that it had been frozen.
         return time.monotonic()
 
 

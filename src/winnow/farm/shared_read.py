@@ -15,12 +15,12 @@ class SharedRead:
     async def join(self) -> None:
         """All who ask while one read is on its way share the next."""
         if self._next is None:
-            self._next = asyncio.create_task(self._read_in_turn())
+            self._next = asyncio.create_task(self._read_after_the_last())
             # Everyone who waited for it may have given up by the time that it fails.
             self._next.add_done_callback(lambda read: read.cancelled() or read.exception())
         await asyncio.shield(self._next)
 
-    async def _read_in_turn(self) -> None:
+    async def _read_after_the_last(self) -> None:
         async with self._reading:
             self._next = None
             await self._read()

@@ -3,7 +3,7 @@
 One hit proves that a bug is still there. No number of misses proves that it is gone, so *fixed*
 needs all of these:
 
-1. The old build, replayed in turns with the new one, hits so often that a build which is just as
+1. The old build, replayed alternately with the new one, hits so often that a build which is just as
    bad would have been this clean less than once in a hundred checks.
 2. The new build breaks nothing else on the first trace, since that may be the bug in a new guise.
 3. The replays on the new build could set the race up, if there is one.

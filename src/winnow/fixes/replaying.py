@@ -69,7 +69,7 @@ class LocalReplays:
         self._replayers: dict[tuple[FailingTrace, int], tuple[Replayer, Target | None]] = {}
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
-        """They begin in their order, so that two builds which take turns meet the same load."""
+        """They begin in their order, so that two builds which alternate meet the same load."""
         replayers = [*map(self._replayer_for, orders)]
         ended: dict[int, Attempt] = {}
         pools: dict[int, Pool] = {}

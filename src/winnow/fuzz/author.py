@@ -116,7 +116,7 @@ class Author:
             names = min(some, key=lambda names: sum(_price(situations[name]) for name in names))
             drawn = self._chance.choices(names, k=_CONTESTANTS)
         else:
-            # A reboot makes ten times the situations of a move, but must not get as many turns.
+            # A reboot makes ten times the situations of a move, but must not be drawn as often.
             drawn = [
                 name
                 for name in self._chance.choices(self._names, k=8 * _CONTESTANTS)
@@ -272,7 +272,7 @@ class Author:
     def _traps_for(self, step: Step, count: int, sign: Sign | None = None) -> list[Trap]:
         chance = self._chance
         hold_weight, drop_weight = (self._weights.get(kind, 0) for kind in TRAP_KINDS)
-        # A trap that stays empty costs nothing, so rare messages get their turn.
+        # A trap that stays empty costs nothing, so rare messages are tried too.
         odds = {
             each: math.sqrt(share) * oddness
             for each, share, oddness in self._signs_after(step)
@@ -299,7 +299,7 @@ class Author:
         return traps
 
     def _reordered(self, step: Step) -> Step:
-        """Turns round two messages that reach the replicas soon after this kind of input.
+        """Swaps two messages that reach the replicas soon after this kind of input.
 
         A race that is won in this way is in the recording as an order, which a replay can keep.
         """

@@ -90,7 +90,7 @@ class Ended(_Entry, frozen=True):
 
 
 class Lost(_Entry, frozen=True):
-    """The attempt is fenced off. It says nothing of its subsequence, and a late answer is void."""
+    """The attempt is written off. It says nothing of its subsequence, and a late answer is void."""
 
     number: int
     reason: str

@@ -32,7 +32,7 @@ _MOST_CAUSES_TRIED = 4
 # Which candidate is replayed after the first try of the best match, and for which time. 0 is the
 # best match, 1 the same in its scenery, and 2 the next best. The best is seldom wrong, and a bug
 # that misses three times in ten should still be known again.
-_LATER_TURNS = ((0, 2), (1, 1), (2, 1), (0, 3))
+_LATER_TRIES = ((0, 2), (1, 1), (2, 1), (0, 3))
 _MOST_CAUSES_TRIED_AGAIN = 2
 _MOST_TRIES_WITHOUT = 4
 _MOST_INCONCLUSIVE = 3
@@ -81,7 +81,7 @@ class Probe:
                 return Conclusion("fails-without")
             if self._is_due(candidate, 1):
                 return candidate
-        for rank, times in _LATER_TURNS:
+        for rank, times in _LATER_TRIES:
             for at in positions[:_MOST_CAUSES_TRIED_AGAIN]:
                 found = [matches[at][0], staged[at], *matches[at][1:]]
                 if rank < len(found) and self._is_due(found[rank], times):

@@ -139,7 +139,7 @@ class Book(Struct):
             self.times_by_cause[identity] = self.times_by_cause.get(identity, 0) + 1
 
     def steer_round(self, causes: Iterable[tuple[Cause, int]]) -> None:
-        """Each time that a bug comes back before its turn, half as many runs may meet its trigger.
+        """Each time that a bug comes back too soon, half as many runs may meet its trigger.
 
         So a trigger that nearly always fails is nearly always avoided. One that seldom fails
         stays open to many runs, and so hides little else. With each cause comes the count of

@@ -1,4 +1,4 @@
-"""One worker's turn at fuzzing: run after run, until one fails or the time is up.
+"""One worker's stretch of fuzzing: run after run, until one fails or the time is up.
 
 A run mostly waits, for an election timer or for a quiet network, and uses a fraction of its core.
 So a shift has several runs going side by side, each in a process of its own with its own

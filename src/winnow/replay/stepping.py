@@ -96,7 +96,7 @@ class _SteppingPlayer(ReplayPlayer):
         testbed = self._testbed
         while (stride := self._guide(stop)) is None:
             testbed.recording.begin_step()  # or a long stop would be taken for a flood
-            testbed.turn()
+            testbed.run_once()
             testbed.recording.write_before(testbed.recording.next_position)
         self._stride = stride
         self.keeps_records = False

@@ -78,7 +78,7 @@ class Testbed:
         self.cut_channels: set[tuple[int, int]] = set()  # by switch and replica
         self.crash: Violation | None = None
         self.excused_exit = ""  # the latest, if `crash` is not among the invariants
-        # Everything was idle, with nothing to read, at the end of the last turn.
+        # Everything was idle, with nothing to read, at the end of the last iteration.
         self.is_still = False
         # Before any switch has a master or an entry, a stall only delays.
         self._harmless_stalls = Stalls()
@@ -161,7 +161,7 @@ class Testbed:
     def upsetting_stalls(self) -> Stalls:
         return self.poller.stalls.since(self._harmless_stalls)
 
-    def turn(self, longest_s: float = _LOOK_EVERY_S) -> None:
+    def run_once(self, longest_s: float = _LOOK_EVERY_S) -> None:
         """Moves the messages that are ready, waiting a moment for some if there are none."""
         poller = self.poller
         if self.tend():
@@ -190,13 +190,13 @@ class Testbed:
         self.is_still = False
         self._wait_s = _FIRST_LOOK_S
 
-    def turn_until(self, is_done: Callable[[], bool], longest_s: float) -> bool:
+    def run_until(self, is_done: Callable[[], bool], longest_s: float) -> bool:
         """False if time ran out, or a replica crashed, first."""
         deadline_s = self.poller.tick() + longest_s
         while not is_done():
             if self.crash or self.now_s >= deadline_s:
                 return False
-            self.turn(deadline_s - self.now_s)
+            self.run_once(deadline_s - self.now_s)
         return True
 
     def _is_idle(self) -> bool:
@@ -276,7 +276,7 @@ class Testbed:
         while controller.is_running and not port.has_been_reached and not self.crash:
             if self.now_s > controller.started_s + self.target.check.startup_s:
                 break
-            self.turn()
+            self.run_once()
         return port.has_been_reached
 
     def await_ready(self) -> None:
@@ -287,7 +287,7 @@ class Testbed:
             unready = (each for each in self.supervisor.unready() if not each.is_overdue)
             return [each for each in unready if not self._is_hindered(each.id.machine)]
 
-        if not (self.turn_until(lambda: not awaited(), startup_s) or self.crash):
+        if not (self.run_until(lambda: not awaited(), startup_s) or self.crash):
             for member in awaited():
                 member.is_overdue = True
                 self.recording.warn(
@@ -322,7 +322,7 @@ class Testbed:
             return process.exit_status is not None or (is_overdue is not None and is_overdue())
 
         try:
-            self.turn_until(is_over, inf if is_overdue else self.target.check.startup_s)
+            self.run_until(is_over, inf if is_overdue else self.target.check.startup_s)
         finally:
             process.kill()
             process.wait()

@@ -136,7 +136,7 @@ async def test_after_a_power_cut_three_stores_go_on_only_at_the_operator_s_word(
     await assert_saved(rig, blob_id)
 
 
-async def test_no_older_disk_overrides_the_word_and_what_it_held_is_set_aside(rig: Rig) -> None:
+async def test_no_older_disk_overrides_the_word_and_what_it_held_is_preserved(rig: Rig) -> None:
     access = rig.farm.config().store.access
     await rig.kill("store4", "store5")
     rig.back_up("store1")
@@ -159,8 +159,8 @@ async def test_no_older_disk_overrides_the_word_and_what_it_held_is_set_aside(ri
     await rig.up()
     assert (await entries_of(rig), await entries_of(rig, "given-up")) == ([b"since"], [])
 
-    (set_aside,) = rig.farm.folder_of("store2").glob("ledger/set-aside-*")
-    await restore(access, set_aside, may_replace=True)
+    (preserved,) = rig.farm.folder_of("store2").glob("ledger/set-aside-*")
+    await restore(access, preserved, may_replace=True)
     assert await entries_of(rig, "given-up") == ENTRIES
 
 

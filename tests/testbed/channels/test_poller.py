@@ -1,4 +1,4 @@
-"""Long turns, with a clock that the test moves."""
+"""Long iterations, with a clock that the test moves."""
 
 import socket
 import time
@@ -37,7 +37,7 @@ class Bench:
         self._resources.callback(wire.close)
         return wire, far
 
-    def turn(self, switches: int, each_s: float) -> None:
+    def run_once(self, switches: int, each_s: float) -> None:
         for _ in range(switches):
             _, far = self._wire(lambda _: self._work(each_s))
             far.send(b"report")
@@ -65,17 +65,17 @@ def bench(monkeypatch: pytest.MonkeyPatch) -> Iterator[Bench]:
         yield made
 
 
-def test_heartbeats_pass_in_the_middle_of_a_long_turn(bench: Bench) -> None:
-    bench.turn(switches=100, each_s=0.01)
+def test_heartbeats_pass_in_the_middle_of_a_long_iteration(bench: Bench) -> None:
+    bench.run_once(switches=100, each_s=0.01)
     assert len(bench.heard_at_s) >= 10
     assert bench.poller.stalls == pytest.approx((1.0, 0.0))
 
 
 def test_a_pause_that_even_heartbeats_sat_out_is_a_freeze(bench: Bench) -> None:
-    bench.turn(switches=1, each_s=0.3)
+    bench.run_once(switches=1, each_s=0.3)
     assert bench.poller.stalls == pytest.approx((0.3, 0.3))
 
 
-def test_a_short_turn_keeps_its_order_and_is_no_stall(bench: Bench) -> None:
-    bench.turn(switches=10, each_s=0.001)
+def test_a_short_iteration_keeps_its_order_and_is_no_stall(bench: Bench) -> None:
+    bench.run_once(switches=10, each_s=0.001)
     assert (bench.heard_at_s, bench.poller.stalls) == ([], (0.0, 0.0))

@@ -28,7 +28,7 @@ from winnow.farm.config import Identity, StoreConfig, load_config
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
 from winnow.trace.errors import BadInputError
 
-# Each holds a few chunks in memory, and more wait their turn. They are counted apart, so that a
+# Each holds a few chunks in memory, and more wait for a slot. They are counted apart, so that a
 # crowd of workers that fetch one large build cannot hold up a new trace.
 SAVES_AT_ONCE = 64
 READS_AT_ONCE = 256
@@ -163,7 +163,7 @@ def _key_in(request: web.Request) -> Key:
 
 
 async def _body_of(request: web.Request) -> AsyncIterator[bytes]:
-    """A sender that was frozen or cut off must not keep its turn."""
+    """A sender that was frozen or cut off must not keep its slot."""
     while True:
         try:
             async with asyncio.timeout(SILENCE_S):

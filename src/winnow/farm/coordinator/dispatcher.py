@@ -1,6 +1,6 @@
 """Matches the workers that call this coordinator with the tasks of its runs.
 
-A task is given back to its run only once it is fenced off: its worker has said that it does not
+A task is given back to its run only once it is written off: its worker has said that it does not
 hold it, or has been silent for longer than any permit lasts. So no replay starts after a verdict.
 """
 

@@ -222,7 +222,7 @@ class JobRun(ABC):
             self.absences[needs] = Absence(absence.reason, now_s, wait_s)
 
     def lose(self, task: Task, reason: str) -> None:
-        """The task is fenced off: it has stopped, or can never start."""
+        """The task is written off: it has stopped, or can never start."""
         self.tasks -= 1
         self._give_back(task.work, reason, was_tried=False)
 

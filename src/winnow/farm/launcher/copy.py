@@ -73,7 +73,7 @@ class Copy:
         self._digest = 0  # of the rows, inside a transaction
 
     async def open(self) -> None:
-        """Checks all that is on the disk. A damaged file is moved aside."""
+        """Checks all that is on the disk. A damaged file is quarantined."""
         self.close()
         try:
             head = await asyncio.to_thread(verify, self.path)
@@ -214,7 +214,7 @@ class Copy:
         if cover.after not in (EMPTY, own.version):
             raise MismatchError("it was offered the wrong part of the ledger")
         if cover.after == EMPTY and own.version and head.epoch.decree != own.epoch.decree:
-            self._set_aside(own)
+            self._preserve(own)
         with self._transaction():
             if cover.after == EMPTY:
                 self._run("DELETE FROM appends")
@@ -227,7 +227,7 @@ class Copy:
             self._save_head(head)
         self.head, self.sequence = head, 0 if is_new else cover.sequence
 
-    def _set_aside(self, own: Head) -> None:
+    def _preserve(self, own: Head) -> None:
         """It may hold acknowledged writes that an operator has given up, perhaps by mistake."""
         path = self.path.with_name(f"set-aside-{own.epoch.number}-{own.version}.sqlite")
         path.unlink(missing_ok=True)

@@ -18,8 +18,8 @@ from winnow.farm.store.bus import BEACON, BEACON_EVERY_S, dial, hang_up
 from winnow.farm.store.calls import Caller, Report
 
 WATCH_EVERY_S = 0.25
-# Founders create the stream in turn, so that it needs no particular one of them.
-FOUNDERS_TURN_S = 2.0
+# Founders try to create the stream one after another, so that it needs no particular one of them.
+FOUNDERS_STAGGER_S = 2.0
 # How long they wait for one another. The stream grows when a straggler comes.
 STRAGGLERS_S = 5.0
 # A server that stays behind for this long, though the others commit, is started afresh.
@@ -118,7 +118,7 @@ class Run:
     async def _found_the_stream(self, replica: Replica, ledger: Client) -> None:
         if not self._founders:
             return
-        await asyncio.sleep(FOUNDERS_TURN_S * self._founders.index(self._address.name))
+        await asyncio.sleep(FOUNDERS_STAGGER_S * self._founders.index(self._address.name))
         patient_until_s = time.monotonic() + STRAGGLERS_S
         while not self._copy.sequence:
             wanted = len(self._founders) if time.monotonic() < patient_until_s else QUORUM

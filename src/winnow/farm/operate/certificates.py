@@ -98,7 +98,7 @@ def _shake_hands(
         client.wrap_bio(back, there, server_hostname=host),
         server.wrap_bio(there, back, server_side=True),
     )
-    for end in ends * 3:  # no version of TLS takes more turns
+    for end in ends * 3:  # no version of TLS takes more round trips
         with contextlib.suppress(ssl.SSLWantReadError):
             end.do_handshake()
 

@@ -1,6 +1,6 @@
 """The sole right to append to one log.
 
-The fence is the log's own version. Taking a lease appends to the log, so whatever the last holder
+The log's own version enforces it. Taking a lease appends to the log, so whatever the last holder
 sends after that fails its compare-and-set, however long it slept and whatever its clock says. When
 to take a lease over is the caller's choice, and a wrong guess costs only time.
 """

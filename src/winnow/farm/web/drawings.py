@@ -56,7 +56,7 @@ class Drawings:
         return await self._once((job.job, job.result, moment), draw)
 
     async def _once(self, key: Hashable, draw: Callable[[], Coroutine[Any, Any, Markup]]) -> Markup:
-        async def in_turn() -> Markup:
+        async def when_free() -> Markup:
             async with self._drawing:
                 return await draw()
 
@@ -65,7 +65,7 @@ class Drawings:
                 self._kept.pop(key, None)
 
         if key not in self._kept:
-            self._kept[key] = asyncio.create_task(in_turn())
+            self._kept[key] = asyncio.create_task(when_free())
             self._kept[key].add_done_callback(forget_failure)
         self._kept.move_to_end(key)
         while len(self._kept) > KEPT:

@@ -109,7 +109,7 @@ class Outbox:
         waiting = self._receipts.get(path)
         is_awaited = waiting is not None and not waiting.done()
         if taken.complaint:
-            logger.error("%s was refused, and is set aside: %s", path, taken.complaint)
+            logger.error("%s was refused, and is quarantined: %s", path, taken.complaint)
             path.rename(path.with_suffix(".refused"))
             if waiting is not None and is_awaited:
                 waiting.set_exception(OSError(f"its trace was refused: {taken.complaint}"))

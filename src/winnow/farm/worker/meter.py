@@ -16,7 +16,7 @@ class Meter:
         self._untold_s: dict[Activity, float] = defaultdict(float)
         self._task_s: dict[Activity, float] = defaultdict(float)
 
-    def turn_to(self, activity: Activity) -> None:
+    def switch_to(self, activity: Activity) -> None:
         now_s = asyncio.get_running_loop().time()
         self._untold_s[self._activity] += now_s - self._since_s
         self._task_s[self._activity] += now_s - self._since_s
@@ -25,21 +25,21 @@ class Meter:
     @contextmanager
     def during(self, activity: Activity) -> Iterator[None]:
         before = self._activity
-        self.turn_to(activity)
+        self.switch_to(activity)
         try:
             yield
         finally:
-            self.turn_to(before)
+            self.switch_to(before)
 
     def tell(self) -> dict[Activity, float]:
         """The seconds since the last time that this was called."""
-        self.turn_to(self._activity)
+        self.switch_to(self._activity)
         untold_s, self._untold_s = self._untold_s, defaultdict(float)
         return dict(untold_s)
 
     def end_task(self) -> Timing:
         """Its idle seconds are those between the task before and this one."""
-        self.turn_to("idle")
+        self.switch_to("idle")
         task_s, self._task_s = self._task_s, defaultdict(float)
         busy_s = sum(task_s.values()) - task_s["idle"]
         ended_unix_s = time.time()

@@ -236,7 +236,7 @@ class Worker:
             held.runner.cancel()
 
     async def _run(self, held: _HeldTask) -> None:
-        self.meter.turn_to(_FIRST_ACTIVITY[type(held.task.work)])
+        self.meter.switch_to(_FIRST_ACTIVITY[type(held.task.work)])
         try:
             outcome = await self._performer.perform(held.task, lambda: self._permit(held))
         except (DamagedError, NoSuchBlobError) as error:
@@ -285,7 +285,7 @@ class Worker:
             self._has_news.set()
 
     async def _permit(self, held: _HeldTask) -> float:
-        self.meter.turn_to("permit")
+        self.meter.switch_to("permit")
         # A permit that is about to run out would not survive the way to the sandbox.
         while _now_s() > held.permit_until_s - 0.25:
             held.wants_permit = True
@@ -294,7 +294,7 @@ class Worker:
             self._permit_came.clear()
             await self._permit_came.wait()
         held.wants_permit, held.has_started = False, True
-        self.meter.turn_to("replay")
+        self.meter.switch_to("replay")
         return held.permit_until_s
 
 

@@ -47,8 +47,8 @@ class Certifying:
         standing, evidence = self._ledger.standings[trial.subsequence], self._bench.evidence
         if trial.verdict is not None:
             return False
-        has_turn = len(evidence.flaky) < _MOST_FAILED_BATCHES and may_have_batch(trial, evidence)
-        if not (trial.has_batch or has_turn):
+        may_start = len(evidence.flaky) < _MOST_FAILED_BATCHES and may_have_batch(trial, evidence)
+        if not (trial.has_batch or may_start):
             return False
         if sum(not each.attempt.was_starved for each in standing.replaced) >= _MOST_REPLACED:
             return False
@@ -63,7 +63,7 @@ class Certifying:
     def report(
         self, trial: Trial, near: Sequence[Trial] = (), was_steadied: bool = True
     ) -> Reported | None:
-        """Only if every remedy has had its turn may a low rate be put down to the controller."""
+        """Only if every remedy has been tried may a low rate be put down to the controller."""
         if trial.verdict != "certified" or not self.improves(trial):
             return None
         standing = self._ledger.standings[trial.subsequence]

@@ -1,7 +1,7 @@
 """Learns from one recording how a controller's messages say their kind, and which are chatter.
 
 In text, the kind is the first word that not all messages have: "update" in {"type":"update",...}.
-In binary it is the first byte that takes a few values by turns. Which forms keep a beat is worked
+In binary it is the first byte that alternates among a few values. Which forms keep a beat is worked
 out in beats.py. A target file can overrule that under [fingerprints].
 """
 
@@ -140,7 +140,7 @@ def _learn_kinds(messages: list[Message]) -> ControllerProfile:
 
 
 def _find_tag(sample: list[tuple[Node, bytes]]) -> int | None:
-    """The first byte that takes a few values by turns, even among one sender's messages."""
+    """The first byte that alternates among a few values, even among one sender's messages."""
     for place in range(min(_TAG_PLACES, *(len(body) for _, body in sample))):
         values = [(sender, body[place]) for sender, body in sample]
         by_sender = set(values)

@@ -70,13 +70,13 @@ def _lanes_in(nodes: set[int], timeline: Timeline) -> list[int]:
     return sorted({timeline.lane_of.get(node, len(timeline.lanes) - 1) for node in nodes})
 
 
-def _arrow_between(start: Point, end: Point, clearance: float, aside: float) -> str:
+def _arrow_between(start: Point, end: Point, clearance: float, offset: float) -> str:
     """An SVG path that stops short of both ends, and keeps to its right of the line between."""
     length = math.dist(start, end) or 1.0
     along_x, along_y = (end[0] - start[0]) / length, (end[1] - start[1]) / length
     clearance = min(clearance, length / 3)
     corners = (
-        (x + along_x * step - along_y * aside, y + along_y * step + along_x * aside)
+        (x + along_x * step - along_y * offset, y + along_y * step + along_x * offset)
         for (x, y), step in ((start, clearance), (end, -clearance))
     )
     return "M" + " L".join(f"{x:.1f} {y:.1f}" for x, y in corners)

@@ -160,11 +160,11 @@ def _laid_out(graph: "Graph", part: "Graph", topology: Topology) -> tuple[dict[i
     tier_of = _tiers(graph, topology)
     if any(tier_of[one] == tier_of[other] for one, other in part.edges):
         radius, order = 60 + 7 * len(part), list(nx.dfs_preorder_nodes(part))
-        centre, turn = _MARGIN + _HOST_DROP + radius, 2 * math.pi / len(order)
+        centre, arc = _MARGIN + _HOST_DROP + radius, 2 * math.pi / len(order)
         return {
             switch: (
-                WIDTH / 2 + radius * math.sin(at * turn),
-                centre - radius * math.cos(at * turn),
+                WIDTH / 2 + radius * math.sin(at * arc),
+                centre - radius * math.cos(at * arc),
             )
             for at, switch in enumerate(order)
         }, True
@@ -201,10 +201,10 @@ def _host_marks(faults: _Faults, points: dict[int, Point], is_round: bool) -> li
         names = [name for name, at in faults.visits if at == switch]
         angle = math.atan2(x - centre_x, y - centre_y) if is_round else 0.0
         for index, name in enumerate(names):
-            aside = (index - (len(names) - 1) / 2) * _HOST_SPACING
+            offset = (index - (len(names) - 1) / 2) * _HOST_SPACING
             at = (
-                x + _HOST_DROP * math.sin(angle) + aside * math.cos(angle),
-                y + _HOST_DROP * math.cos(angle) - aside * math.sin(angle),
+                x + _HOST_DROP * math.sin(angle) + offset * math.cos(angle),
+                y + _HOST_DROP * math.cos(angle) - offset * math.sin(angle),
             )
             has_left = faults.switch_of[name] != switch
             marks.append(HostMark(name, at, (x, y), faults.visits[name, switch], has_left))

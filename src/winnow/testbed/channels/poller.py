@@ -1,8 +1,8 @@
 """Non-blocking sockets under one epoll.
 
-One turn may read, write or dial a thousand sockets, and each wakes a controller that may share
+One iteration may read, write or dial a thousand sockets, and each wakes a controller that may share
 Winnow's core. The replicas' heartbeats cannot wait for the end of that, so their wires are
-*urgent*: they are served in the middle of a long turn too.
+*urgent*: they are served in the middle of a long iteration too.
 """
 
 import select
@@ -67,9 +67,9 @@ class Poller:
         else:
             ready = self._epoll.poll(max(timeout_s, 0))
         self._note_keeping_up()
-        turn_s, self._waited_at_s = self.now_s - self._waited_at_s, self.now_s
-        if turn_s > _STALL_S:
-            self.stalls = self.stalls._replace(lagged_s=self.stalls.lagged_s + turn_s)
+        iteration_s, self._waited_at_s = self.now_s - self._waited_at_s, self.now_s
+        if iteration_s > _STALL_S:
+            self.stalls = self.stalls._replace(lagged_s=self.stalls.lagged_s + iteration_s)
         return ready
 
     def keep_up(self) -> None:

@@ -36,7 +36,7 @@ def check_commands(
                 break
             if began_s >= deadline_s or elapsed_s() >= limit_s:
                 return testbed.crash or Violation(invariant.name, (witness,))
-            testbed.turn_until(lambda: False, own_grace_s / _TRIES_PER_GRACE)
+            testbed.run_until(lambda: False, own_grace_s / _TRIES_PER_GRACE)
     return testbed.crash
 
 

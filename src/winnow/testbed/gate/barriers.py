@@ -10,7 +10,7 @@ from winnow.testbed.policy import Moment
 
 # How long a controller that stays busy may take over one thing before it is given the next. Any
 # longer, and the heartbeats that wait behind a held message would be missed.
-_LONGEST_TURN_S = 0.05
+_LONGEST_BUSY_S = 0.05
 
 
 class OrderingKey(NamedTuple):
@@ -81,7 +81,7 @@ class Barriers:
 
     def tick(self, now: Moment) -> None:
         self._now = now
-        met = [each for each in self._standing if self._has_had_its_turn(each)]
+        met = [each for each in self._standing if self._may_come_down(each)]
         if met:
             self._take_down(met)
             return
@@ -93,11 +93,11 @@ class Barriers:
                 self._take_down([barrier])
                 return
 
-    def _has_had_its_turn(self, barrier: Barrier) -> bool:
-        """Writing to two sockets in turn does not make a replica read them in turn."""
+    def _may_come_down(self, barrier: Barrier) -> bool:
+        """Writing to two sockets in order does not make a replica read them in order."""
         if barrier.met_at_s is None:
             return False
-        is_overdue = self._now.now_s - barrier.met_at_s >= _LONGEST_TURN_S
+        is_overdue = self._now.now_s - barrier.met_at_s >= _LONGEST_BUSY_S
         return self._now.is_still or is_overdue or not barrier.holding_since
 
     def take_all_down(self) -> None:

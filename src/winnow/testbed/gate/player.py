@@ -64,7 +64,7 @@ class Player:
             testbed.tend()
 
     def _pass_time(self, cue: Cue, longest_s: float) -> None:
-        self._testbed.turn(longest_s)
+        self._testbed.run_once(longest_s)
 
     def _put_in(self, cue: Cue) -> None:
         line = self._cast.take(cue)

@@ -48,7 +48,7 @@ class Queues:
         self._by_reason.setdefault(reason, []).append(waiting)
 
     def doom(self, message: SentMessage) -> None:
-        """For a message that is still waiting: it is lost when its turn comes."""
+        """For a message that is still waiting: it is lost when it reaches the front."""
         self._by_position[message.position].is_doomed = True
 
     def waiting_but_for(self, kind: type) -> list[SentMessage]:

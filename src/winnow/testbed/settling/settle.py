@@ -53,11 +53,11 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
             is_ready and all(port.has_been_reached for port in testbed.control_ports)
         )
 
-    testbed.turn_until(is_decided, limit_s)
+    testbed.run_until(is_decided, limit_s)
     _require_alive(testbed)
     _require_ready(testbed)
     _require_listening(testbed)
-    testbed.turn_until(lambda: False, testbed.target.check.warmup_s)
+    testbed.run_until(lambda: False, testbed.target.check.warmup_s)
     left_s = max(deadline_s - testbed.now_s, testbed.target.check.grace_s)
     settled = settle(testbed, quiet_s, grace_s=left_s, patience_s=left_s, awaits_warmup=True)
     if not settled.violation:
@@ -119,7 +119,7 @@ def settle(
     looked_at, has_seemed_sound = None, False
     violated_since_s = sound_since_s = seen_s = 0.0
     while not testbed.crash:
-        testbed.turn()
+        testbed.run_once()
         elapsed_s = clock.elapsed_s()
         work.look()
         is_still = testbed.is_still and not testbed.exchange.holds_any

@@ -1,8 +1,9 @@
 """How short of CPU a run was, and whether that may have changed what the controller did.
 
 Winnow carries the replicas' heartbeats, so to *freeze* it is to partition them. It *lags* when one
-turn of its loop takes long, while the heartbeats still pass. On a single core that happens whenever
-hundreds of switches are busy at once, and is no fault, as long as the core went to the controller.
+iteration of its loop takes long, while the heartbeats still pass. On a single core that happens
+whenever hundreds of switches are busy at once, and is no fault, as long as the core went to the
+controller.
 """
 
 import resource
