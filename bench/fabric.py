@@ -14,9 +14,9 @@ from statistics import median
 import networkx
 
 from tests.fabric import messages as of
-from winnow.fabric.invariants import Checker
+from winnow.fabric.checking.invariants import Checker
+from winnow.fabric.checking.paths import Paths
 from winnow.fabric.network import Network
-from winnow.fabric.paths import Paths
 from winnow.trace.target import Switches
 from winnow.trace.topology import Host, Topology
 from winnow.trace.topology_file import load_topology

@@ -15,8 +15,8 @@ import msgspec
 from msgspec import Struct
 
 from bench.main import Measurement
-from winnow.farm.history import AttemptRow
 from winnow.farm.messages import Activity, Timing
+from winnow.farm.records.history import AttemptRow
 
 STEP_S = 10
 # Any longer than the worker's own count, and another task lay between the two.

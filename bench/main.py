@@ -23,8 +23,8 @@ from bench.disguise import disguised
 from bench.farm.rig import farm_or_local, machine
 from bench.meanwhile import busy, worker_seconds
 from winnow.farm.client import Client, FarmError
-from winnow.farm.history import JobHistory
 from winnow.farm.jobs import Job
+from winnow.farm.records.history import JobHistory
 from winnow.minimize.certificate import CertificateError, verify
 
 POLL_S = 0.5

@@ -17,8 +17,8 @@ import msgspec
 from bench.corpus import BUGS, SIZES, Case, make_case
 from bench.farm.rig import machine
 from bench.main import choose_mix
+from tests.farm.store.memory import MemoryStorage
 from winnow.farm.messages import Outcome, Replay, Replayed, Survey, Surveyed, Task, Work
-from winnow.farm.store.memory import MemoryStorage
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter

@@ -15,7 +15,7 @@ from matplotlib.patches import Patch
 from msgspec import Struct
 
 from bench.main import Measurement, Row
-from winnow.farm.history import AttemptRow, ChoreRow
+from winnow.farm.records.history import AttemptRow, ChoreRow
 
 COLOURS = {
     "queue, ledger": "#bdbdbd",

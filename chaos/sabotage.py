@@ -75,7 +75,7 @@ SABOTAGES = {
         _CALM * 2,
         (
             Edit(
-                "farm/coordinator/minimize_run.py",
+                "farm/coordinator/job_runs/minimize_run.py",
                 "inputs=best.inputs if best else None",
                 "inputs=best.inputs if best else "
                 "sum(len(each.subsequence.inputs) for each in ledger.running.values())",
@@ -110,7 +110,7 @@ SABOTAGES = {
         ("clock-skew:store", "kill:coordinator", "pause:coordinator") * 3,
         (
             Edit(
-                "farm/history.py",
+                "farm/records/history.py",
                 "def log_name(job_id: str) -> str:\n",
                 "def log_name(job_id: str) -> str:\n    job_id += str(__import__('os').getpid())\n",
             ),

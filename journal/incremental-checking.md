@@ -47,7 +47,7 @@ One learned address puts the destination into the mask, after which no two frame
 
 ## How we know that it is right
 
-`tests/fabric/test_paths.py` makes 3,000 rounds of random changes of every kind to a small network, and after each
+`tests/fabric/checking/test_paths.py` makes 3,000 rounds of random changes of every kind to a small network, and after each
 compares the incremental verdicts, witnesses included, with a checker started from scratch that shares nothing. It also
 compares which invariants are violated with a plain reading of their definitions on networkx. To see that this test can
 fail, eight lines of the voiding, sharing and loop logic were broken one at a time. It caught all eight.

@@ -12,7 +12,7 @@ from unittest.mock import patch
 import networkx
 
 from bench.fabric import Bench, measure_flooding
-from winnow.fabric import paths
+from winnow.fabric.checking import paths
 from winnow.trace.topology_file import load_topology
 
 

@@ -9,8 +9,8 @@ from bench.farm.delays import describe_causes
 from bench.farm.fleet import Sighting
 from bench.farm.standin import Planted, standin_trace
 from tests.farm.simulation.world import World
+from tests.farm.store.memory import MemoryLedger
 from tests.minimize.planted import Bug
-from winnow.farm.store.memory import MemoryLedger
 
 WORKERS, JOBS, INPUTS = 100, 40, 100
 REPLAY_S, LOAD_S = 3.5, 0.17

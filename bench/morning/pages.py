@@ -21,8 +21,8 @@ import msgspec
 from bench.farm.rig import Rig, cpu_s, local_farm, machine, memory_mib, percentile
 from bench.farm.standin import Planted, standin_trace
 from tests.minimize.planted import Bug
-from winnow.farm.catalog import append_settled
 from winnow.farm.jobs import Job, group_of
+from winnow.farm.records.catalog import append_settled
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import EMPTY
 from winnow.report.page.explanation import explain

@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import Any
 
 from bench.farm.rig import wait_until
+from tests.cli.farm.test_night import farm, hook  # noqa: F401 (fixtures)
 from tests.cli.test_commands import as_json
-from tests.cli.test_night import farm, hook  # noqa: F401 (fixtures)
 from tests.fixes.toy_builds import toy_build
 from winnow.farm.operate.local import LocalFarm
 

@@ -1,9 +1,9 @@
 """A small network with two replicas connected, for tests to drive by hand."""
 
 from tests.fabric.messages import HELLO, apply, flow_mod, match, output
-from winnow.fabric.describe import describe_message
-from winnow.fabric.invariants import Checker
+from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import Network
+from winnow.fabric.openflow.describe import describe_message
 from winnow.fabric.view import NetworkView
 from winnow.trace.target import Switches
 from winnow.trace.topology import EdgePort, Host, Link, Topology

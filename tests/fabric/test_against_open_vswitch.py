@@ -12,7 +12,7 @@ from tests.fabric import open_vswitch
 from tests.fabric.open_vswitch import OpenVSwitch, Outcome, in_words
 from tests.fabric.traffic import PORTS, TABLES, Traffic
 from winnow.fabric.frame import ipv4_frame
-from winnow.fabric.switch import Switch
+from winnow.fabric.switches.switch import Switch
 from winnow.trace.target import Switches
 
 pytestmark = pytest.mark.skipif(

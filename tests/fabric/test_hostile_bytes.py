@@ -6,9 +6,9 @@ from hypothesis import strategies as st
 from tests.fabric import messages as of
 from tests.fabric.rig import Rig
 from tests.fabric.traffic import Traffic
-from winnow.fabric import fields
-from winnow.fabric.describe import describe_message
 from winnow.fabric.frame import parse_frame
+from winnow.fabric.openflow import fields
+from winnow.fabric.openflow.describe import describe_message
 
 thorough = settings(max_examples=400, deadline=None)
 

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from tests.fabric import messages as of
 from tests.fabric.messages import apply, flow_mod, match, output
 from tests.fabric.rig import EDGE, LIMITS, MACS, SPARE, TOPOLOGY, Rig
-from winnow.fabric.invariants import Checker
+from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import MAX_STORM_COPIES, MAX_WARNINGS, Network
 from winnow.fabric.storms import MAX_PASSES, STORM_WARNING
-from winnow.fabric.switch import Switch, SwitchLike
+from winnow.fabric.switches.switch import Switch, SwitchLike
 from winnow.trace.target import Switches
 from winnow.trace.topology import EdgePort
 from winnow.trace.topology_file import load_topology

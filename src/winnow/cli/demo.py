@@ -38,7 +38,7 @@ def demo(
 
     It takes a minute or two, and ends with the list of bugs and a page for each.
     """
-    from winnow.cli.runs import interrupted_by_sigterm
+    from winnow.cli.local.runs import interrupted_by_sigterm
 
     # A small replay mostly waits for the controller's timers, so a core can take two.
     workers = min(2 * len(os.sched_getaffinity(0)), MOST_WORKERS)

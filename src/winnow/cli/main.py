@@ -14,25 +14,10 @@ import typer
 from typer.core import TyperGroup
 
 from winnow import __version__
-from winnow.cli import (
-    admin,
-    backup,
-    bugs,
-    demo,
-    export,
-    fixes,
-    jobs,
-    minimize,
-    night,
-    nodes,
-    onboarding,
-    operate,
-    regress,
-    replay,
-    runs,
-    show,
-    topology,
-)
+from winnow.cli import demo
+from winnow.cli.farm import bugs, fixes, jobs, night, regress
+from winnow.cli.local import export, minimize, onboarding, replay, runs, show, topology
+from winnow.cli.operator import admin, backup, nodes, operate
 from winnow.cli.output import (
     JSON_WANTED,
     CommandError,

@@ -6,8 +6,15 @@ from struct import pack
 
 from msgspec import Struct
 
-from winnow.fabric import fields
-from winnow.fabric.fields import VLAN_DEI, VLAN_PCP, VLAN_PRESENT, VLAN_TPID, VLAN_VID, Field
+from winnow.fabric.openflow import fields
+from winnow.fabric.openflow.fields import (
+    VLAN_DEI,
+    VLAN_PCP,
+    VLAN_PRESENT,
+    VLAN_TPID,
+    VLAN_VID,
+    Field,
+)
 from winnow.trace.reach import PLAIN_TRAFFIC
 
 ETHERNET_HEADER_BYTES = 14

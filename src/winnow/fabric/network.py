@@ -4,13 +4,13 @@ from collections import Counter, deque
 from collections.abc import Iterable, Sequence
 from math import inf
 
-from winnow.fabric.datapath import Effects
+from winnow.fabric.checking.paths import Paths
+from winnow.fabric.checking.reachability import Reachability
+from winnow.fabric.checking.walk import Arrival
 from winnow.fabric.frame import Frame
-from winnow.fabric.paths import Paths
-from winnow.fabric.reachability import Reachability
 from winnow.fabric.storms import STORM_WARNING, Storms
-from winnow.fabric.switch import MakeSwitch, Switch
-from winnow.fabric.walk import Arrival
+from winnow.fabric.switches.datapath import Effects
+from winnow.fabric.switches.switch import MakeSwitch, Switch
 from winnow.fabric.wiring import LinkEnds, Place, Wiring
 from winnow.trace.reach import PLAIN_TRAFFIC, ReachRule
 from winnow.trace.target import Switches

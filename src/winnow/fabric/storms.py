@@ -6,8 +6,8 @@ that too. Real links fill up and lose frames. Ours would not, so the run would d
 
 from collections import Counter
 
+from winnow.fabric.checking.walk import Arrival
 from winnow.fabric.frame import Frame
-from winnow.fabric.walk import Arrival
 from winnow.fabric.wiring import Place
 
 # Several replicas may each pass a frame on, so a few copies are no storm.

@@ -2,9 +2,9 @@
 
 from msgspec import Struct
 
+from winnow.fabric.checking.walk import Arrival, walk
 from winnow.fabric.network import Network
-from winnow.fabric.pipeline import Forwarding
-from winnow.fabric.walk import Arrival, walk
+from winnow.fabric.switches.pipeline import Forwarding
 from winnow.fabric.wiring import LinkEnds
 from winnow.trace.reach import BROADCAST, PLAIN_TRAFFIC
 from winnow.trace.topology import Host

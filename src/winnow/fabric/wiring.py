@@ -4,8 +4,8 @@ from ipaddress import IPv4Address, IPv4Network
 
 from msgspec import structs
 
-from winnow.fabric.fields import ETH_DST
 from winnow.fabric.frame import Frame, arp_reply, gratuitous_arp, ipv4_frame
+from winnow.fabric.openflow.fields import ETH_DST
 from winnow.trace.reach import BROADCAST, PLAIN_TRAFFIC
 from winnow.trace.topology import Host, Topology
 

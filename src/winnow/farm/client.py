@@ -35,9 +35,9 @@ from winnow.farm.api.shapes import (
     WorkerListing,
 )
 from winnow.farm.config import Right
-from winnow.farm.history import JobHistory
 from winnow.farm.jobs import Job, Receipt
-from winnow.farm.roster import WorkerState
+from winnow.farm.records.history import JobHistory
+from winnow.farm.records.roster import WorkerState
 from winnow.farm.triage.records import (
     Bug,
     BugDetail,

@@ -13,9 +13,6 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from winnow.farm import history
-from winnow.farm.archive import read_history
-from winnow.farm.catalog import Catalog, append_settled
 from winnow.farm.jobs import (
     CAMPAIGNS,
     REPLAYS,
@@ -28,6 +25,9 @@ from winnow.farm.jobs import (
     group_of,
     job_id_for,
 )
+from winnow.farm.records import history
+from winnow.farm.records.archive import read_history
+from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.store.interface import (
     EMPTY,

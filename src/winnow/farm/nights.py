@@ -23,7 +23,6 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm.api.shapes import NightReport, NightRequest
-from winnow.farm.catalog import Catalog
 from winnow.farm.coordinator.screening import Screening
 from winnow.farm.jobs import (
     CAMPAIGNS,
@@ -37,6 +36,7 @@ from winnow.farm.jobs import (
     State,
     job_id_for,
 )
+from winnow.farm.records.catalog import Catalog
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, Storage, StoreError
 from winnow.farm.triage.sorting import Sorter
 from winnow.fuzz.drawing import usable_weights

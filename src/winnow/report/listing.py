@@ -6,7 +6,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from winnow.fabric.describe import describe_message
+from winnow.fabric.openflow.describe import describe_message
 from winnow.trace.events import (
     Caught,
     Connection,

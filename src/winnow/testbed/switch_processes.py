@@ -11,7 +11,7 @@ from multiprocessing.connection import Connection
 from typing import Any, NoReturn, cast
 
 from winnow.fabric.network import Network
-from winnow.fabric.switch import Switch, SwitchLike
+from winnow.fabric.switches.switch import Switch, SwitchLike
 from winnow.testbed.options import Options
 from winnow.trace.target import Switches, Target
 from winnow.trace.topology import Topology

@@ -6,7 +6,7 @@ from contextlib import ExitStack, closing
 from functools import partial
 from math import inf
 
-from winnow.fabric.invariants import Checker
+from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import Network
 from winnow.testbed.channels.addresses import Addresses, ProcessId
 from winnow.testbed.channels.control import ControlPort

@@ -9,10 +9,10 @@ from dataclasses import dataclass
 
 import uvicorn
 
+from tests.farm.store.memory import Contents, MemoryStorage
 from winnow.farm.api.app import make_app
 from winnow.farm.config import Token
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.store.memory import Contents, MemoryStorage
 from winnow.minimize.search import Limits
 
 TOKENS = (

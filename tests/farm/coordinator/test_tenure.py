@@ -1,4 +1,4 @@
-from winnow.farm.coordinator.runs import JobProgress
+from winnow.farm.coordinator.job_runs.base import JobProgress
 from winnow.farm.coordinator.tenure import advance
 from winnow.farm.jobs import Job
 

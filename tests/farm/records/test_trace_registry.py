@@ -5,11 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from bench.farm.standin import Planted, standin_trace
+from tests.farm.store.memory import MemoryStorage
 from tests.minimize.planted import Bug
-from winnow.farm.catalog import Catalog
 from winnow.farm.frontend import Frontend
+from winnow.farm.records.catalog import Catalog
 from winnow.farm.store.interface import UnavailableError
-from winnow.farm.store.memory import MemoryStorage
 from winnow.trace.file import encode_trace, parse_trace
 
 TRACE = standin_trace(Planted(Bug(5, ()), 1.0), "look", "run")

@@ -13,9 +13,9 @@ from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from tests.farm.simulation.flood import Kind, planted_as
 from tests.farm.simulation.world import Node, World
 from tests.minimize.planted import Bug
-from winnow.farm import history
 from winnow.farm.coordinator import admission, tenure
 from winnow.farm.jobs import CampaignPlan, Job
+from winnow.farm.records import history
 from winnow.farm.store.interface import StoreError
 from winnow.minimize.entries import Certificate, Ended, Lost, Sealed
 

@@ -17,7 +17,6 @@ from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.world import World
 from tests.minimize.planted import RECORDED, Bug
-from winnow.farm import history
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import (
     Assemble,
@@ -29,6 +28,7 @@ from winnow.farm.messages import (
     Replayed,
     Task,
 )
+from winnow.farm.records import history
 from winnow.farm.worker.node import Permit
 from winnow.replay.attempt import Attempt
 

@@ -9,8 +9,8 @@ from bench.farm.standin import Planted, hungry_trace
 from tests.farm.simulation.flood import COMMON, Kind, planted_as, submit_planted
 from tests.farm.simulation.schedule import check_answer, check_records, check_starts
 from tests.farm.simulation.world import World
-from winnow.farm import history
 from winnow.farm.coordinator import admission, tenure
+from winnow.farm.records import history
 
 NEEDS_MORE = Kind(("link-down", "link-up", *COMMON))
 NEEDS_LESS = Kind(needless=1)

@@ -8,9 +8,10 @@ import pytest
 from bench.farm import fairness
 from bench.farm.standin import Planted, StandinPerformer, hungry_trace, plan_for_ever, standin_trace
 from tests.farm.simulation.world import World
+from tests.farm.store.memory import MemoryStorage
 from tests.minimize.planted import Bug
 from winnow.farm.coordinator.admission import LEAST_ACTIVE
-from winnow.farm.coordinator.minimize_run import MinimizeRun
+from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.messages import Assemble, Failed, Outcome, Replay, Task
 from winnow.farm.store.interface import (
     DamagedError,
@@ -19,7 +20,6 @@ from winnow.farm.store.interface import (
     StoreError,
     StoreHealth,
 )
-from winnow.farm.store.memory import MemoryStorage
 from winnow.farm.worker.node import Permit
 from winnow.minimize.search import Plan, Search
 

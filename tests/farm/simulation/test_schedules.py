@@ -3,10 +3,10 @@
 import pytest
 
 from tests.farm.simulation.schedule import run_flooded_schedule, run_schedule
-from winnow.farm.catalog import Catalog
 from winnow.farm.coordinator import dispatcher
 from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import Job
+from winnow.farm.records.catalog import Catalog
 
 
 @pytest.mark.parametrize("seed", range(40))

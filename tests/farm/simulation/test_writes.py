@@ -7,9 +7,9 @@ import pytest
 from bench.farm.standin import Planted, plan_for_ever, standin_trace
 from tests.farm.simulation.world import World
 from tests.minimize.planted import Bug
-from winnow.farm import history
-from winnow.farm.coordinator.runs import STRIKES_TO_FAIL
+from winnow.farm.coordinator.job_runs.base import STRIKES_TO_FAIL
 from winnow.farm.messages import WRITE_OFF_S
+from winnow.farm.records import history
 from winnow.minimize.evidence.agenda import Ask
 from winnow.minimize.search import Plan, Search
 from winnow.replay.attempt import Subsequence

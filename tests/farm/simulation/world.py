@@ -11,11 +11,11 @@ import msgspec
 from bench.farm import fairness, fleet
 from bench.farm.standin import Planted, StandinPerformer
 from tests.farm.simulation.clock import Machine, SimulatedLoop, current_machine
+from tests.farm.store.memory import Contents, Faults, MemoryStorage
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job
 from winnow.farm.messages import Place, Replay
 from winnow.farm.store.interface import Bus, UnavailableError
-from winnow.farm.store.memory import Contents, Faults, MemoryStorage
 from winnow.farm.worker.node import Worker
 from winnow.minimize.search import Limits
 

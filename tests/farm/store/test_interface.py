@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from bench.storage.rig import running_stores
+from tests.farm.store.memory import Contents, MemoryStorage
 from winnow.farm.store.interface import (
     EMPTY,
     MAX_APPEND_BYTES,
@@ -17,7 +18,6 @@ from winnow.farm.store.interface import (
     Storage,
 )
 from winnow.farm.store.lease import DeposedError, Lease
-from winnow.farm.store.memory import Contents, MemoryStorage
 from winnow.trace import hashing
 
 pytestmark = pytest.mark.anyio

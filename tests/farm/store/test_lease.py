@@ -3,10 +3,10 @@ import random
 
 import pytest
 
+from tests.farm.store.memory import Faults, MemoryStorage
 from winnow.farm.store import lease as lease_module
 from winnow.farm.store.interface import EMPTY, MAX_APPEND_BYTES
 from winnow.farm.store.lease import Lease
-from winnow.farm.store.memory import Faults, MemoryStorage
 
 pytestmark = pytest.mark.anyio
 

@@ -11,11 +11,11 @@ import httpx
 import pytest
 
 from tests.farm.simulation.world import Node, World
+from tests.farm.store.memory import Contents, Faults, MemoryStorage
 from tests.farm.triage.failures import failure, save
-from winnow.farm.catalog import Catalog
 from winnow.farm.config import Webhook
+from winnow.farm.records.catalog import Catalog
 from winnow.farm.store.interface import StoreError
-from winnow.farm.store.memory import Contents, Faults, MemoryStorage
 from winnow.farm.triage.records import LOG, FixCheck
 from winnow.farm.triage.service import Triage
 from winnow.farm.triage.sorting import pile_of

@@ -20,12 +20,12 @@ from typer.testing import CliRunner
 
 from tests.browsing import PHONE, browsing, too_wide_in
 from tests.farm.api.served import Served, served
+from tests.farm.store.memory import Contents, MemoryStorage
 from tests.farm.triage.failures import failure, save
 from tests.report.examples import HOSTILE, result_of, trace_of
 from winnow.cli.main import app
 from winnow.farm.client import Client
 from winnow.farm.jobs import Job, Ranking
-from winnow.farm.store.memory import Contents, MemoryStorage
 from winnow.farm.triage.records import FixCheck
 from winnow.farm.triage.sorting import pile_of
 from winnow.report.page.explanation import explain

@@ -1,9 +1,9 @@
 import asyncio
 from pathlib import Path
 
+from tests.farm.store.memory import MemoryStorage
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Taken
-from winnow.farm.store.memory import MemoryStorage
 from winnow.farm.worker.disk import BlobCache, Outbox
 
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from winnow.farm.store.memory import MemoryStorage
+from tests.farm.store.memory import MemoryStorage
 from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.sandbox import Sandbox

@@ -8,10 +8,10 @@ import msgspec
 import pytest
 
 from bench.corpus import make_case
+from tests.farm.store.memory import MemoryStorage
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Replay, Replayed, Survey, Surveyed, Task
 from winnow.farm.store.interface import Blobs
-from winnow.farm.store.memory import MemoryStorage
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter

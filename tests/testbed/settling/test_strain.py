@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.testbed.toys import RING, toy
-from winnow.cli.summary import doubt_lines
+from winnow.cli.local.summary import doubt_lines
 from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.recorder import record
 from winnow.testbed.settling.strain import Strain, Usage

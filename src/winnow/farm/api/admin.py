@@ -6,8 +6,8 @@ from winnow.farm.api.bugs import body_of
 from winnow.farm.api.common import Admin, ApiError, Farm, Reader, answer, gives, takes
 from winnow.farm.api.shapes import Named, NewToken, TokenInfo, TokenListing, WorkerListing
 from winnow.farm.config import Token
+from winnow.farm.records.tokens import TokenHolder
 from winnow.farm.store.interface import ConflictError
-from winnow.farm.tokens import TokenHolder
 
 router = APIRouter(prefix="/v1")
 

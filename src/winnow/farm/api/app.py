@@ -25,9 +25,9 @@ from winnow.farm.config import Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend import KeyInUseError
 from winnow.farm.jobs import NotFoundError
-from winnow.farm.roster import Roster
+from winnow.farm.records.roster import Roster
+from winnow.farm.records.tokens import TokenBook
 from winnow.farm.store.interface import StoreError, UnknownOutcomeError
-from winnow.farm.tokens import TokenBook
 from winnow.farm.web import pages, session
 from winnow.farm.web.drawings import Drawings
 from winnow.trace.errors import BadInputError

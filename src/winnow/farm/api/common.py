@@ -13,9 +13,9 @@ from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 from winnow.farm.api.shapes import Code, Problem
 from winnow.farm.config import Right
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.roster import Roster
+from winnow.farm.records.roster import Roster
+from winnow.farm.records.tokens import TokenBook, TokenHolder
 from winnow.farm.store.interface import StoreError
-from winnow.farm.tokens import TokenBook, TokenHolder
 
 STATUS_OF: dict[Code, int] = {
     "bad-input": 400,

@@ -21,8 +21,8 @@ from winnow.farm.api.common import ApiError, Farm, Reader, gives
 from winnow.farm.api.reading import view_of
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import State
+from winnow.farm.records.roster import Roster
 from winnow.farm.replay_counts import REPLAYS
-from winnow.farm.roster import Roster
 from winnow.farm.triage.records import BugState
 from winnow.farm.triage.service import RECENT_S
 

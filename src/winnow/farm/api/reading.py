@@ -9,8 +9,8 @@ from fastapi.responses import StreamingResponse
 from winnow.farm.api.common import ApiError, Context, Farm, Reader, Submitter, answer, gives
 from winnow.farm.api.shapes import MAX_PAGE, FarmView, FileName, JobPage, Ready, Share
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.history import JobHistory
 from winnow.farm.jobs import Job, Kind, NotFoundError, State
+from winnow.farm.records.history import JobHistory
 from winnow.farm.records.trace_registry import Deleted, Deleting
 from winnow.farm.store.interface import NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import is_blob_id

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from winnow.farm.config import Right
 from winnow.farm.jobs import Job
-from winnow.farm.roster import WorkerState
+from winnow.farm.records.roster import WorkerState
 from winnow.farm.store.interface import StoreHealth
 from winnow.farm.triage.records import Bug, StoredBuild
 from winnow.night.coverage import Coverage

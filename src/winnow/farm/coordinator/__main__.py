@@ -15,10 +15,10 @@ import uvicorn
 
 from winnow.farm import service
 from winnow.farm.api.app import make_app
-from winnow.farm.archive import archive_ended_jobs
 from winnow.farm.config import CoordinatorConfig, Identity, load_config
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.messages import new_session
+from winnow.farm.records.archive import archive_ended_jobs
 from winnow.farm.records.trace_registry import TraceRegistry
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import StoreError

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from winnow.farm.coordinator.runs import JobRun
+from winnow.farm.coordinator.job_runs.base import JobRun
 from winnow.farm.coordinator.scheduler import Claim
 from winnow.farm.jobs import CAMPAIGNS
 from winnow.farm.messages import Call, Replay, Task

@@ -10,9 +10,9 @@ from itertools import islice
 
 from winnow.farm.coordinator.assignments import Assignment, HeldJob, KnownWorker
 from winnow.farm.coordinator.census import sample_of
-from winnow.farm.coordinator.minimize_run import MinimizeRun
+from winnow.farm.coordinator.job_runs.base import JobRun, LoggedRun
+from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.coordinator.plan_throttle import PlanThrottle
-from winnow.farm.coordinator.runs import JobRun, LoggedRun
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
 from winnow.farm.jobs import CAMPAIGNS
 from winnow.farm.messages import (

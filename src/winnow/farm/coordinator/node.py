@@ -10,7 +10,6 @@ from typing import Any
 import msgspec
 
 from winnow.farm import messages
-from winnow.farm.catalog import Catalog
 from winnow.farm.coordinator.admission import Peers, admit, home_of
 from winnow.farm.coordinator.backlog import Backlog
 from winnow.farm.coordinator.dispatcher import Dispatcher
@@ -21,6 +20,7 @@ from winnow.farm.frontend import Frontend
 from winnow.farm.jobs import Lane, Receipt
 from winnow.farm.messages import Call, Found, Taken, ToCoordinator, ToWorker
 from winnow.farm.nights import Nights
+from winnow.farm.records.catalog import Catalog
 from winnow.farm.store.interface import EMPTY, NoSuchBlobError, Storage, StoreError
 from winnow.farm.triage.service import Triage
 from winnow.minimize.search import Limits

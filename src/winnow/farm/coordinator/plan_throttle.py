@@ -8,8 +8,8 @@ time, searches plan further ahead, and so less often. Only if that is not enough
 import math
 from collections.abc import Callable
 
-from winnow.farm.coordinator.minimize_run import MinimizeRun
-from winnow.farm.coordinator.runs import JobRun
+from winnow.farm.coordinator.job_runs.base import JobRun
+from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 
 # Parts of a coordinator's time. Past the first, searches plan ahead; past the second, they wait.
 EASY_PART, MOST_PART = 0.15, 0.4
@@ -50,8 +50,8 @@ class PlanThrottle:
         if not run.should_plan(slots, now_s, strain):
             self.late.pop(run, None)
             return []
-        is_in_turn = is_urgent or next(iter(self.late), run) is run
-        if not self.has_time or not is_in_turn:
+        is_next = is_urgent or next(iter(self.late), run) is run
+        if not self.has_time or not is_next:
             self.late[run] = None
             return []
         self.late.pop(run, None)

@@ -10,18 +10,18 @@ from typing import TypeVar
 
 from msgspec.structs import asdict, replace
 
-from winnow.farm import history
-from winnow.farm.catalog import Catalog
 from winnow.farm.coordinator.admission import is_first_of_group
 from winnow.farm.coordinator.backlog import Backlog
-from winnow.farm.coordinator.campaign_run import CampaignRun
 from winnow.farm.coordinator.dispatcher import Dispatcher
-from winnow.farm.coordinator.minimize_run import MinimizeRun
-from winnow.farm.coordinator.probe_run import ProbeRun
-from winnow.farm.coordinator.replay_run import ReplayRun
-from winnow.farm.coordinator.runs import JobProgress, JobRun, LoggedRun
+from winnow.farm.coordinator.job_runs.base import JobProgress, JobRun, LoggedRun
+from winnow.farm.coordinator.job_runs.campaign_run import CampaignRun
+from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
+from winnow.farm.coordinator.job_runs.probe_run import ProbeRun
+from winnow.farm.coordinator.job_runs.replay_run import ReplayRun
 from winnow.farm.jobs import OPEN_STATES, Job, Lane, Ranking
 from winnow.farm.messages import PERMIT_S
+from winnow.farm.records import history
+from winnow.farm.records.catalog import Catalog
 from winnow.farm.store.interface import EMPTY, MAX_APPEND_BYTES, ConflictError, Ledger, StoreError
 from winnow.farm.store.lease import Lease
 from winnow.minimize.search import Limits

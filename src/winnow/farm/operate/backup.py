@@ -105,7 +105,7 @@ async def _save(chunks: AsyncIterator[bytes], path: Path) -> None:
 
 
 async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
-    """`source` is a backup, or a superseded ledger that a store has kept. The farm's own blobs stay."""
+    """`source` is a backup, or a superseded ledger of a store. The farm's own blobs stay."""
     with tempfile.TemporaryDirectory() as scratch:
         backup = Copy(Path(scratch) / LEDGER_FILE)
         transfer = Transfer(_copy_ledger(source, backup.path).version)

@@ -16,7 +16,7 @@ import time
 import msgspec
 from msgspec import Struct
 
-from winnow.farm.catalog import Catalog, append_settled
+from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.store.interface import EMPTY, Append, ConflictError, Storage
 
 SWEEP_AT_ONCE = 50_000

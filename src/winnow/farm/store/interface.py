@@ -106,7 +106,7 @@ class Blobs(Protocol):
     async def size_bytes(self, blob_id: str) -> int: ...
 
     async def delete(self, blob_id: str, generation: int = 0) -> None:
-        """Only once the ledger says so (see `TraceRegistry`). Other generations of the blob stay."""
+        """Only once the ledger says so (see `TraceRegistry`). Its other generations stay."""
 
 
 class Bus(Protocol):

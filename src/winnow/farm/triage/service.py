@@ -12,9 +12,9 @@ from contextlib import suppress
 import msgspec
 
 from winnow.farm import ids
-from winnow.farm.catalog import Catalog, append_settled
 from winnow.farm.jobs import NotFoundError
-from winnow.farm.shared_read import SharedRead
+from winnow.farm.records.catalog import Catalog, append_settled
+from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.store.interface import EMPTY, ConflictError, Ledger
 from winnow.farm.triage.records import (
     LOG,

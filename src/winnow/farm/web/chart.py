@@ -5,8 +5,8 @@ from collections import Counter
 
 from msgspec import Struct
 
-from winnow.farm.history import JobHistory
 from winnow.farm.jobs import Job
+from winnow.farm.records.history import JobHistory
 
 LEFT, RIGHT, TOP, BOTTOM = 56, 1080, 16, 270
 

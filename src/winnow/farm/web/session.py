@@ -14,7 +14,7 @@ from typing import Annotated
 from fastapi import APIRouter, Depends, Request, Response
 
 from winnow.farm.api.common import ApiError, Farm
-from winnow.farm.tokens import derived
+from winnow.farm.records.tokens import derived
 from winnow.farm.web.html import HEADERS, PageRoute, form_of, page, see
 from winnow.report.page.render import stylesheet
 

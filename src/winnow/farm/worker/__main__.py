@@ -12,7 +12,7 @@ from winnow import __version__
 from winnow.farm import service
 from winnow.farm.config import WorkerConfig, load_config
 from winnow.farm.messages import Place, new_session
-from winnow.farm.roster import Presence, keep_present
+from winnow.farm.records.roster import Presence, keep_present
 from winnow.farm.store.client import connect
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer

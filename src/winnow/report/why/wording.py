@@ -15,7 +15,7 @@ from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
 
-from winnow.fabric.describe import describe_message
+from winnow.fabric.openflow.describe import describe_message
 from winnow.trace.events import Message, Trace
 
 HIDDEN = "\N{MIDDLE DOT}"

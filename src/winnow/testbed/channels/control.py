@@ -4,7 +4,7 @@ from collections import deque
 from socket import socket
 
 from winnow.fabric.network import Network
-from winnow.fabric.wire import VERSION
+from winnow.fabric.openflow.wire import VERSION
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.poller import OpenWire, Poller
 from winnow.testbed.exchange import Exchange

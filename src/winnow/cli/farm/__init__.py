@@ -1,0 +1,1 @@
+"""The commands of those who use a farm. `fixed`, `bisect` and `regress` can do without one."""

@@ -1,0 +1,196 @@
+"""The commands of triage: `bugs`, `builds`, `rename`, `link`, `mute`, `merge` and `split`."""
+
+import time
+import uuid
+from typing import Annotated, NoReturn
+
+import msgspec
+import typer
+
+from winnow.cli.farm.jobs import LISTED, KeyOption, at_the_farm
+from winnow.cli.output import JsonFlag, counted, example, finish
+from winnow.farm.triage.records import Bug, BugDetail, BugEdit, BugFilter, BugState
+from winnow.trace.errors import BadInputError
+
+app = typer.Typer()
+
+BugArgument = Annotated[str, typer.Argument(metavar="BUG", help="As `winnow bugs` lists it.")]
+
+
+@app.command(
+    epilog=example(
+        "winnow bugs --hours 12",
+        "winnow bugs --state new --search 'link down'",
+        "winnow bugs 3f9a1c07b2de",
+    )
+)
+def bugs(
+    bug: Annotated[str | None, typer.Argument(metavar="[BUG]")] = None,
+    hours: Annotated[
+        float,
+        typer.Option(min=0, metavar="H", help="A bug is new if it was first seen this lately."),
+    ] = 24,
+    search: Annotated[
+        str, typer.Option(metavar="WORDS", help="Only those with all of these words.")
+    ] = "",
+    state: Annotated[BugState | None, typer.Option(help="Only those in this state.")] = None,
+    target: Annotated[str, typer.Option(metavar="NAME", help="Only those of this target.")] = "",
+    invariant: Annotated[str, typer.Option(metavar="NAME", help="Only those that break it.")] = "",
+    build: Annotated[
+        str, typer.Option(metavar="LABEL", help="Only those seen in it. A digest's start will do.")
+    ] = "",
+    as_json: JsonFlag = False,
+) -> None:
+    """List the farm's distinct bugs, or one bug's failures.
+
+    Two failures are one bug if they break the same invariant in the same way, and their minimal
+    traces have the same shape, or one is the other with some inputs more.
+    """
+    with at_the_farm(as_json) as client:
+        if bug is not None:
+            detail = client.bug(bug)
+            finish(_describe_failures(detail), msgspec.structs.asdict(detail), as_json)
+        wanted = BugFilter(search, state, target, invariant, build)
+        listing = client.bugs(max(time.time() - 3600 * hours, 0), wanted)
+    nothing = "No bug has been found." if wanted == BugFilter() else "No bug is like that."
+    lines = [*map(describe_bug, listing.bugs)] or [nothing]
+    runs = listing.runs
+    lines.append(runs.warning() or f"Runs: {runs.clean:,} clean, {runs.failing:,} failing.")
+    lines += [
+        f"{counted(each.runs, 'run')} of {each.target}: {each.reason}" for each in runs.setbacks
+    ]
+    finish("\n".join(lines), msgspec.structs.asdict(listing), as_json)
+
+
+@app.command(epilog=example("winnow builds"))
+def builds(as_json: JsonFlag = False) -> None:
+    """List the builds on which nights and campaigns have run, oldest first."""
+    with at_the_farm(as_json) as client:
+        stored = list(dict.fromkeys(client.builds()))
+    lines = [f"{each.build.digest[:12]}  {each.target}  {each.build.label}" for each in stored]
+    finish("\n".join(lines) or "There are none.", {"builds": stored}, as_json)
+
+
+@app.command(epilog=example("winnow rename 3f9a1c 'A flap is lost while it is replicated'"))
+def rename(
+    bug: BugArgument,
+    title: Annotated[str, typer.Argument(metavar="TITLE", help="An empty one takes it away.")],
+    key: KeyOption = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Give a bug a title, which lists and pages show in place of its shape."""
+    _edit(bug, BugEdit(title=title.strip()), key, as_json)
+
+
+@app.command(epilog=example("winnow link 3f9a1c https://tracker.example.org/NET-412"))
+def link(
+    bug: BugArgument,
+    ticket: Annotated[
+        str, typer.Argument(metavar="TICKET", help="A URL or a name. An empty one takes it away.")
+    ],
+    key: KeyOption = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Link a bug to its ticket."""
+    _edit(bug, BugEdit(ticket=ticket.strip()), key, as_json)
+
+
+@app.command(epilog=example("winnow mute 3f9a1c --reason 'Waits for the new election code'"))
+def mute(
+    bug: BugArgument,
+    reason: Annotated[str, typer.Option(metavar="TEXT", help="Shown beside the bug.")],
+    key: KeyOption = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Silence a bug. It is still counted, but fails no night or `regress`, and makes no news."""
+    if not reason.strip():
+        raise BadInputError("--reason: say why, for whoever finds the bug muted")
+    _edit(bug, BugEdit(muted=reason.strip()), key, as_json)
+
+
+@app.command(epilog=example("winnow unmute 3f9a1c"))
+def unmute(bug: BugArgument, key: KeyOption = None, as_json: JsonFlag = False) -> None:
+    """Undo `winnow mute`."""
+    _edit(bug, BugEdit(muted=""), key, as_json)
+
+
+def _edit(bug: str, edit: BugEdit, key: str | None, as_json: bool) -> NoReturn:
+    key = key or uuid.uuid4().hex
+    with at_the_farm(as_json, key) as client:
+        edited = client.edit(bug, edit, key)
+    finish("\n".join(_describe_record(edited)), msgspec.structs.asdict(edited), as_json)
+
+
+@app.command(epilog=example("winnow merge 3f9a1c07b2de 81d0c4e6a975"))
+def merge(
+    bugs: Annotated[
+        list[str], typer.Argument(metavar="BUG...", help="As `winnow bugs` lists them.")
+    ],
+    into: Annotated[str, typer.Argument(metavar="INTO", help="The bug that they become part of.")],
+    key: KeyOption = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Make several bugs one. Later failures of any of them go to it too."""
+    key = key or uuid.uuid4().hex
+    with at_the_farm(as_json, key) as client:
+        for bug in bugs:
+            merged = client.merge(bug, into, key)
+    finish(describe_bug(merged), msgspec.structs.asdict(merged), as_json)
+
+
+@app.command(
+    epilog=example("winnow split 3f9a1c07b2de 5c1e0a7b9d3f42e68a10", "winnow split 81d0c4e6a975")
+)
+def split(
+    bug: BugArgument,
+    jobs: Annotated[
+        list[str] | None, typer.Argument(metavar="[JOB]...", help="The failures to take out.")
+    ] = None,
+    key: KeyOption = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Make a new bug of some of a bug's failures; or, with no jobs, undo the merges into it."""
+    key = key or uuid.uuid4().hex
+    with at_the_farm(as_json, key) as client:
+        made = client.split(bug, jobs or (), key)
+    finish(describe_bug(made), msgspec.structs.asdict(made), as_json)
+
+
+def describe_bug(bug: Bug) -> str:
+    what = bug.name
+    if bug.state == "unsorted":
+        what = f"no minimal trace, {counted(bug.open_jobs, 'job')} at work"
+    elif bug.shapes > 1:
+        what += f" (and {counted(bug.shapes - 1, 'other shape')})"
+    failures = counted(bug.failures, "failure")
+    return f"{bug.bug}  {bug.state:<9}  {failures:>14}  {bug.invariant} in {bug.target}: {what}"
+
+
+def _describe_record(bug: Bug) -> list[str]:
+    check = bug.check
+    facts = {
+        "Ticket": bug.ticket,
+        "Muted": bug.muted,
+        "Brought in by": " or ".join(map(str, bug.brought_in)),
+        "First seen in": bug.first_build,
+        "Last seen in": bug.last_build,
+        "Fixed in": bug.fixed_build,
+        "Came back in": bug.back_build,
+        "Last checked in": check and f"{check.checked_build}: {check.verdict}: {check.reason}",
+    }
+    told = [f"  {name:<16} {value}" for name, value in facts.items() if value]
+    return [describe_bug(bug), f"  {bug.symptom}", *told]
+
+
+def _describe_failures(detail: BugDetail) -> str:
+    bug = detail.bug
+    lines = _describe_record(bug)
+    if bug.inputs is not None:
+        lines.append(f"  Its smallest trace: winnow fetch {bug.bug} -o {bug.bug}.trace")
+    lines += [
+        f"{each.job}  {each.state:<13}  {each.build or ''}  {each.shape or ''}"
+        for each in detail.failures[:LISTED]
+    ]
+    if bug.failures > LISTED:
+        lines.append(f"and {bug.failures - LISTED:,} more (--json gives them all)")
+    return "\n".join(lines)

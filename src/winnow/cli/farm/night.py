@@ -1,0 +1,265 @@
+"""`winnow night`: a night's fuzzing as one command, for cron."""
+
+import hashlib
+import os
+import random
+import sys
+import time
+from collections import Counter
+from dataclasses import dataclass
+from datetime import date
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import msgspec
+import typer
+
+from winnow.cli.farm.bugs import describe_bug
+from winnow.cli.farm.fixes import JunitOption
+from winnow.cli.farm.jobs import at_the_farm, riding_out_failures
+from winnow.cli.local.runs import (
+    BuildOption,
+    EnvOption,
+    TargetArgument,
+    WeightOption,
+    load_target_with,
+    with_weights,
+)
+from winnow.cli.local.topology import TOPOLOGY_HELP
+from winnow.cli.output import JsonFlag, Status, counted, example, finish, note, write_file
+from winnow.farm.jobs import Job
+from winnow.farm.triage.records import Bug
+from winnow.trace.build import build_of
+
+if TYPE_CHECKING:
+    from winnow.farm.api.shapes import NightReport
+    from winnow.farm.client import Client
+    from winnow.farm.rechecks.known_bugs import Origin, Recheck
+
+app = typer.Typer()
+
+LOOK_EVERY_S = 1.0
+PROGRESS_EVERY_S = 15.0
+# The fuzzing waits for the replays of the known bugs, but not for a build that hangs in them.
+RECHECK_WITHIN_S = 1200.0
+
+
+@dataclass(frozen=True)
+class _Night:
+    report: "NightReport"
+    bugs: list[tuple[Bug, int]]  # each with its count of this night's failures
+    rechecks: list["Recheck"]
+    origins: list["Origin"]
+    alarms: set[str]  # the bugs for which the night fails
+
+    @property
+    def failing(self) -> int:
+        return sum(times for _, times in self.bugs)
+
+    @property
+    def clean(self) -> int:
+        return max(self.report.coverage.runs - self.failing, 0)
+
+    @property
+    def complaints(self) -> list[str]:
+        """Why it is not the night that was asked for."""
+        job, main = self.report.job, self.report.coverage.topologies[0]
+        if job.state != "done":
+            return [f"The night is {job.state}: {job.reason}"]
+        unseen = [] if main.runs else [f"No run on {main.topology} came to a verdict."]
+        if main.runs and not self.report.coverage.is_telling:
+            unseen.append("Half of the runs or more came to no verdict.")
+        return unseen + [
+            f"{counted(times, 'campaign')} failed: {why}" for why, times in self.report.setbacks
+        ]
+
+
+@app.command(
+    epilog=example("winnow night target.toml --topology fat-tree:400 --hours 8 --junit night.xml")
+)
+def night(
+    target_path: TargetArgument,
+    topology_specs: Annotated[
+        list[str], typer.Option("--topology", "-t", help=f"{TOPOLOGY_HELP} May be repeated.")
+    ],
+    smaller: Annotated[
+        bool,
+        typer.Option(help="Also fuzz on smaller networks of the same family, as far as it pays."),
+    ] = True,
+    seed: Annotated[
+        int | None, typer.Option(metavar="N", help="Of the first campaign. Default: from the key.")
+    ] = None,
+    count: Annotated[
+        int | None, typer.Option(min=1, metavar="N", help="End sooner, after this many runs.")
+    ] = None,
+    events: Annotated[
+        int, typer.Option(min=0, metavar="N", help="Stop each run after about this many events.")
+    ] = 200_000,
+    runs_per_core: Annotated[
+        int,
+        typer.Option(min=1, max=4, metavar="N", help="At most so many runs share a worker's core."),
+    ] = 4,
+    weight: WeightOption = None,
+    env: EnvOption = None,
+    build: BuildOption = None,
+    fail_on: Annotated[
+        Literal["any", "new"],
+        typer.Option(help="Exit with 1 for any bug, or only for one that is new or has come back."),
+    ] = "any",
+    hours: Annotated[
+        float,
+        typer.Option(
+            min=0,
+            metavar="H",
+            help="How long it lasts. The last tenth, or 15 minutes, is kept for minimizing.",
+        ),
+    ] = 8,
+    key: Annotated[
+        str | None, typer.Option(help="Names the night, and picks its seeds. Default: the date.")
+    ] = None,
+    junit: JunitOption = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Keep the farm fuzzing for some hours, minimize what is new, and list the bugs.
+
+    It begins by replaying the known bugs on this build, and ends by bisecting the new ones. The
+    night runs on the farm, so it goes on if this command is stopped; `winnow cancel` ends it. Run
+    again on the same day with the same build, it takes up the same night, unless that did nothing.
+    It exits with 1 for a bug that is not muted, and otherwise with 3 if runs could not be made.
+    """
+    from winnow.farm.api.shapes import NightRequest
+    from winnow.farm.rechecks.known_bugs import KnownBugs, fails_a_night
+    from winnow.night.topologies import with_smaller
+    from winnow.trace.topology_file import load_topology
+
+    began_s = time.monotonic()
+    target = with_weights(load_target_with(target_path, env, build), weight)
+    specs = with_smaller(topology_specs) if smaller else topology_specs
+    topologies = {spec[-200:]: load_topology(spec) for spec in specs}
+    name = key or date.today().isoformat()
+    asked = (name, target, topologies, events, str(seed), count)
+    digest = hashlib.sha256(msgspec.msgpack.encode(asked)).hexdigest()
+    seed = random.Random(digest).randrange(10**9) if seed is None else seed
+    with at_the_farm(as_json, name) as client:
+        deadline_s = began_s + 3600 * hours
+        known = KnownBugs(client, target, f"night {digest}")
+        rechecks = known.recheck(min(began_s + 3600 * hours / 2, began_s + RECHECK_WITHIN_S))
+        left_s = max(deadline_s - time.monotonic(), 0)
+        request = NightRequest(target, topologies, left_s, seed, events, count, runs_per_core)
+        report = _follow(client, client.start_night(request, digest))
+        every, bugs = client.bugs(report.job.submitted_unix_s).bugs, report.bugs
+        origins = known.bisect([bug for bug, _ in bugs], time.monotonic() + RECHECK_WITHIN_S)
+    alarms = {bug.bug for bug, _ in bugs if fails_a_night(bug, every, fail_on == "new")}
+    back = [bug for bug in known.back_in_this_build(every, rechecks) if bug.bug not in alarms]
+    bugs = [*bugs, *((bug, 0) for bug in back)]
+    alarms |= {bug.bug for bug in back}
+    outcome = _Night(report, bugs, rechecks, origins, alarms)
+
+    seconds = time.monotonic() - began_s
+    if junit is not None:
+        _write_junit(junit, target.name, outcome, seconds)
+    result = {
+        "job": report.job.job,
+        "runs": report.coverage.runs,
+        "clean": outcome.clean,
+        "failing": outcome.failing,
+        "unfinished": sum(times for _, times in report.setbacks),
+        "unsettled": report.unsettled,
+        "complaints": outcome.complaints,
+        "coverage": report.coverage,
+        "bugs": [msgspec.structs.asdict(bug) | {"tonight": times} for bug, times in outcome.bugs],
+        "known": rechecks,
+        "bisected": origins,
+        "build": build_of(target),
+        "seed": seed,
+        "seconds": round(seconds, 1),
+    }
+    status = Status.REFUSED if outcome.complaints else Status.DONE
+    finish(_describe(outcome), result, as_json, Status.VIOLATION if alarms else status)
+
+
+def _follow(client: "Client", job: Job) -> "NightReport":
+    """Until it is over, riding out failures of the farm. A log gets fewer lines than a terminal."""
+    every_s = PROGRESS_EVERY_S if sys.stderr.isatty() else 20 * PROGRESS_EVERY_S
+    if job.is_open:
+        note(f"The night is job {job.job}: {_address()}/jobs/{job.job}")
+    told_s = time.monotonic()
+    while True:
+        with riding_out_failures():
+            job = client.status(job.job)
+            if not job.is_open:
+                return client.night(job.job)
+            if time.monotonic() - told_s >= every_s:
+                note(_progress_of(client.night(job.job)))
+                told_s = time.monotonic()
+            time.sleep(LOOK_EVERY_S)
+
+
+def _progress_of(report: "NightReport") -> str:
+    coverage, night = report.coverage, report.job.night
+    left_min = max(night.until_unix_s - time.time(), 0) / 60 if night else 0
+    bugs = sum(bug.state != "unsorted" for bug, _ in report.bugs)
+    return (
+        f"{left_min:,.0f} min to go: {counted(coverage.runs, 'run')}, "
+        f"{counted(sum(coverage.faults.values()), 'fault')}, "
+        f"{counted(coverage.situations, 'situation')}; {counted(bugs, 'bug')}, "
+        f"{counted(coverage.failures.get('duplicate', 0), 'duplicate')}, "
+        f"{report.unsettled:,} to settle."
+    )
+
+
+def _address() -> str:
+    return os.environ["WINNOW_URL"].split(",")[0].strip().rstrip("/")
+
+
+def _page_of(bug: Bug) -> str:
+    return f"{_address()}/bugs/{bug.bug}"
+
+
+def _describe(outcome: _Night) -> str:
+    bugs = [bug for bug, _ in outcome.bugs if bug.state != "unsorted"]
+    new = sum(bug.state == "new" for bug in bugs)
+    lines = [
+        f"{counted(outcome.report.coverage.runs, 'run')}: {outcome.clean:,} clean, "
+        f"{outcome.failing:,} failing. {counted(len(bugs), 'bug')}, of which {new:,} new.",
+        *outcome.report.coverage.in_words(),
+        f"What it covered: {_address()}/jobs/{outcome.report.job.job}",
+    ]
+    for bug, times in outcome.bugs:
+        lines += ["", describe_bug(bug), f"  {times:,} tonight. {_page_of(bug)}"]
+        lines += [f"  Bisected: {each.reason}." for each in outcome.origins if each.bug == bug.bug]
+    if outcome.rechecks:
+        findings = Counter(each.finding.replace("-", " ") for each in outcome.rechecks)
+        told = ", ".join(f"{times} {finding}" for finding, times in sorted(findings.items()))
+        lines += ["", f"{counted(len(outcome.rechecks), 'known bug')} replayed: {told}."]
+        lines += [
+            f"{describe_bug(each.bug)}\n  {each.finding.capitalize()}: {each.reason}"
+            for each in outcome.rechecks
+            if not each.finding.startswith("still")
+        ]
+    return "\n".join([*lines, *outcome.complaints])
+
+
+def _write_junit(path: Path, target: str, outcome: _Night, seconds: float) -> None:
+    from winnow.report.junit import Case, junit_of
+
+    # A bug's case has the same name every night, so that a CI server can show its history.
+    cases = [
+        Case(
+            f"{bug.bug} {bug.invariant}: {bug.shape or 'not sorted'}",
+            "failure" if bug.bug in outcome.alarms else "passed",
+            bug.symptom,
+            f"{bug.state}; {times:,} tonight, {bug.failures:,} in all\n{_page_of(bug)}",
+        )
+        for bug, times in outcome.bugs
+    ]
+    complaints = outcome.complaints
+    message = (
+        complaints[0]
+        if complaints
+        else f"{outcome.clean:,} of {outcome.report.coverage.runs:,} were clean"
+    )
+    cases.append(
+        Case("every run ends", "error" if complaints else "passed", message, "\n".join(complaints))
+    )
+    write_file(path, junit_of(f"winnow.night.{target}", cases, seconds))

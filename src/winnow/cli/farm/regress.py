@@ -1,0 +1,203 @@
+"""`winnow regress`: the check for a pull request."""
+
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import msgspec
+import typer
+
+from winnow.cli.farm.fixes import JobsOption, JunitOption, replays_here
+from winnow.cli.farm.jobs import at_the_farm
+from winnow.cli.local.runs import (
+    BuildOption,
+    EnvOption,
+    TargetArgument,
+    install_aloud,
+    load_target_with,
+)
+from winnow.cli.output import JsonFlag, Status, counted, example, finish, note, write_file
+from winnow.trace.errors import BadInputError
+from winnow.trace.target import Target
+
+if TYPE_CHECKING:
+    from winnow.farm.client import Client
+    from winnow.farm.triage.records import Bug
+    from winnow.fixes.regressing import Regression
+    from winnow.fixes.replaying import FailingTrace, ReplaySite
+
+app = typer.Typer()
+
+# A farm gets this many times the budget before replays that have not ended are given up.
+_OVERRUN = 5
+
+_JUNIT_OUTCOMES: dict[str, Literal["passed", "failure", "error"]] = {
+    "clean": "passed",
+    "back": "failure",
+    "inconclusive": "error",
+}
+
+
+@app.command(
+    epilog=example(
+        "winnow regress target.toml --junit regress.xml",
+        "winnow regress target.toml tests/fixed-bugs/",
+    )
+)
+def regress(
+    target_path: TargetArgument,
+    results: Annotated[
+        list[Path] | None,
+        typer.Argument(
+            metavar="[RESULTS]...", help="Results, or folders of them, in place of a farm's bugs."
+        ),
+    ] = None,
+    times: Annotated[
+        int, typer.Option(min=1, metavar="N", help="Clean replays that are wanted of each bug.")
+    ] = 5,
+    seconds: Annotated[
+        float,
+        typer.Option(
+            min=0, metavar="S", help="Begin no more replays after this long. Each bug gets one."
+        ),
+    ] = 100,
+    on_farm: Annotated[
+        bool | None,
+        typer.Option(
+            "--on-farm/--here",
+            help="Where the replays run. Default: a farm's bugs on its workers, if it has any.",
+        ),
+    ] = None,
+    env: EnvOption = None,
+    build: BuildOption = None,
+    jobs: JobsOption = None,
+    junit: JunitOption = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Replay the bugs that were fixed against a build, and see that none is back.
+
+    It exits with 1 if one is, and otherwise with 4 if one could not be judged. It changes no bug's
+    state, since the build may never be merged.
+    """
+    from winnow.fixes.regressing import look_for
+
+    began_s = time.monotonic()
+    target = load_target_with(target_path, env, build)
+    deadline_s = began_s + _OVERRUN * max(seconds, 60)
+
+    def look(traces: dict[str, list["FailingTrace"]], site: "ReplaySite | None") -> None:
+        if site is None and traces:
+            install_aloud(target)
+        budget_s = began_s + seconds - time.monotonic()
+        found.update(look_for(traces, target, times, site or replays_here(jobs), budget_s))
+
+    found: dict[str, Regression] = {}
+    bugs: dict[str, Bug] = {}
+    if results and not on_farm:
+        look(_traces_in(results), None)
+    else:
+        with at_the_farm(as_json) as client:
+            bugs = {} if results else _fixed_bugs(client)
+            traces = _traces_in(results) if results else _traces_of(client, bugs, target)
+            look(traces, _farm_site(client, target, on_farm, deadline_s) if traces else None)
+    _report(target, found, bugs, time.monotonic() - began_s, junit, as_json)
+
+
+def _traces_in(paths: list[Path]) -> dict[str, list["FailingTrace"]]:
+    from winnow.fixes.replaying import FailingTrace
+    from winnow.trace.file import is_trace_file, read_trace_bytes
+
+    files = []
+    for path in paths:
+        within = sorted(filter(is_trace_file, path.rglob("*"))) if path.is_dir() else [path]
+        if not within:
+            raise BadInputError(f"{path}: it holds no trace (`winnow fetch BUG` gives a bug's)")
+        files += within
+    return {str(file): [FailingTrace(str(file), read_trace_bytes(file))] for file in files}
+
+
+def _fixed_bugs(client: "Client") -> dict[str, "Bug"]:
+    """With those that have come back since."""
+    return {bug.bug: bug for bug in client.bugs().bugs if bug.fixed_build and not bug.muted}
+
+
+def _traces_of(
+    client: "Client", bugs: dict[str, "Bug"], target: Target
+) -> dict[str, list["FailingTrace"]]:
+    """Of this controller's bugs. Its name may have changed, as "faucet-1.9" to "faucet-1.10"."""
+    from winnow.farm.rechecks.bug_traces import traces_of_bug
+    from winnow.fixes.comparable import comparable_build
+    from winnow.fixes.replaying import FailingTrace
+
+    own, others = {}, set()
+    for name, bug in bugs.items():
+        traces = traces_of_bug(client, bug, with_original=False, other_shapes=1)
+        try:
+            if bug.target != target.name:
+                comparable_build(traces[0].cover.header.target, target)
+        except BadInputError:
+            others.add(bug.target)
+        else:
+            own[name] = [
+                FailingTrace(f"{name}, {each.name}", each.data, each.blob) for each in traces
+            ]
+    if others:
+        note(f"Leaving out the fixed bugs of other controllers: {', '.join(sorted(others))}.")
+    return own
+
+
+def _farm_site(
+    client: "Client", target: Target, on_farm: bool | None, deadline_s: float
+) -> "ReplaySite | None":
+    """None if the replays are to run here."""
+    from winnow.farm.client import RefusedError
+    from winnow.farm.rechecks.farm_replays import FarmReplays
+
+    if on_farm is False or (on_farm is None and not client.farm().workers):
+        return None
+    try:
+        stored = client.store_build(target, "replays")
+    except RefusedError as error:
+        if on_farm:
+            raise
+        # A pull request's CI is often given a token that may only read.
+        note(f"Replaying here, since the farm will not: {error}.")
+        return None
+    return FarmReplays(client, deadline_s=deadline_s, stored=[stored])
+
+
+def _report(
+    target: Target,
+    found: dict[str, "Regression"],
+    bugs: dict[str, "Bug"],
+    seconds: float,
+    junit: Path | None,
+    as_json: bool,
+) -> None:
+    from winnow.report.junit import Case, junit_of
+    from winnow.trace.build import build_of
+
+    verdicts = [each.verdict for each in found.values()]
+    back, doubtful = verdicts.count("back"), verdicts.count("inconclusive")
+    titles = {name: f"{name} {bugs[name].name}" if name in bugs else name for name in found}
+    lines = [
+        f"{each.verdict:<12}  {titles[name]}\n{'':14}{each.reason}" for name, each in found.items()
+    ]
+    lines.append(
+        f"{counted(len(found), 'fixed bug')} of {target.name} in {seconds:.0f} s: {back} back"
+        + (f", {doubtful} inconclusive." if doubtful else ".")
+    )
+    if junit is not None:
+        cases = [
+            Case(titles[name], _JUNIT_OUTCOMES[each.verdict], each.reason)
+            for name, each in found.items()
+        ]
+        write_file(junit, junit_of(f"winnow.regress.{target.name}", cases, seconds))
+    rows = [
+        (msgspec.structs.asdict(bugs[name]) if name in bugs else {"bug": name})
+        | msgspec.structs.asdict(each)
+        for name, each in found.items()
+    ]
+    result = {"bugs": rows, "back": back, "build": build_of(target), "seconds": round(seconds, 3)}
+    status = Status.VIOLATION if back else Status.NOT_CERTIFIED if doubtful else Status.DONE
+    finish("\n".join(lines), result, as_json, status)

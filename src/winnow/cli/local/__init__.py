@@ -1,0 +1,1 @@
+"""The commands that need no farm, and what they print."""

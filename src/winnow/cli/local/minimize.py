@@ -1,0 +1,241 @@
+"""`winnow minimize` and `winnow verify`."""
+
+import os
+import time
+from contextlib import closing
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, NoReturn
+
+import typer
+from msgspec.structs import replace
+
+from winnow.cli.local.runs import install_aloud
+from winnow.cli.output import CommandError, JsonFlag, Status, counted, example, finish, note
+from winnow.cli.trace_argument import TraceArgument
+from winnow.trace.errors import BadInputError
+from winnow.trace.words import describe_speed, describe_violation
+
+if TYPE_CHECKING:
+    from winnow.minimize.entries import Certificate
+    from winnow.minimize.ledger import Ledger
+    from winnow.trace.events import Trace
+
+app = typer.Typer()
+
+# More replays at once than this seldom shorten the wait by much.
+_MOST_JOBS_BY_DEFAULT = 32
+_CAUSES_SHOWN = 5
+
+
+@app.command(
+    epilog=example(
+        "winnow minimize failure.trace -o minimal.trace",
+        "winnow minimize failure.trace -o minimal.trace --jobs 15 --max-seconds 60",
+    )
+)
+def minimize(
+    trace_path: Annotated[Path, typer.Argument(metavar="TRACE", help="A trace with a violation.")],
+    out: Annotated[
+        Path, typer.Option("--output", "-o", metavar="RESULT", help="Where to write the result.")
+    ],
+    jobs: Annotated[
+        int | None,
+        typer.Option(
+            "--jobs", "-j", min=1, metavar="N", help="Replays at a time. Default: half the cores."
+        ),
+    ] = None,
+    max_replays: Annotated[
+        int, typer.Option(min=12, metavar="N", help="Start no more replays than this in all.")
+    ] = 5000,
+    max_seconds: Annotated[
+        float | None,
+        typer.Option(min=0, metavar="S", help="End within this long, with the best result."),
+    ] = None,
+    topology: Annotated[
+        bool, typer.Option(help="Whether the result may be on fewer switches.")
+    ] = True,
+    cause: Annotated[
+        int, typer.Option(min=1, metavar="N", help="Which cause to follow, if it has several.")
+    ] = 1,
+    work: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="DIR",
+            help="Keep the log of the search here. By default it is in RESULT.work until the end.",
+        ),
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Shrink a failing trace to the few inputs and orderings that matter, and certify the result.
+
+    RESULT is written again each time that a smaller one is certified. If the search is stopped in
+    any way, the same command carries on with it. If nothing could be certified, it exits with 4,
+    and the best trace that it has is beside RESULT, with `.uncertified` in its name.
+    """
+    began_s = time.monotonic()
+    from winnow.cli.local.search_display import SearchDisplay
+    from winnow.minimize.local.driver import Driver
+    from winnow.minimize.local.work_folder import WorkFolder
+    from winnow.minimize.outline import outline_of
+    from winnow.minimize.search import Limits, Search
+    from winnow.replay.driver import Replayer
+    from winnow.trace.file import read_trace
+
+    trace = read_trace(trace_path)
+    if trace.summary.violation is None:
+        raise BadInputError(f"{trace_path}: it has no violation, so there is nothing to minimize")
+    if out.is_dir() or (out.exists() and out.samefile(trace_path)):
+        raise BadInputError(f"-o {out}: name a file, and another one than the trace itself")
+    trace = _following(trace, cause)
+    install_aloud(trace.header.target)
+    search = Search(outline_of(trace), Limits(max_replays, topology))
+    ledger = search.ledger
+    heading = trace.header.run_id if cause == 1 else f"{trace.header.run_id}, cause {cause}"
+    folder = WorkFolder(work or out.with_name(f"{out.name}.work"), heading)
+    driver = Driver(search, folder, Replayer(trace).attempt, out)
+    if folder.entries:
+        note(f"Carrying on from {folder.path}.")
+    left_s = None if max_seconds is None else max_seconds - (time.monotonic() - began_s)
+    with closing(folder), SearchDisplay(search, out, began_s) as display:
+        try:
+            driver.run(jobs or _default_jobs(), left_s, display.update)
+        except KeyboardInterrupt:
+            raise CommandError(_when_interrupted(ledger, out), Status.INTERRUPTED) from None
+        if driver.ran_to_its_end and work is None:
+            folder.remove()
+    _finish_search(ledger, out, time.monotonic() - began_s, driver.ran_to_its_end, as_json)
+
+
+@app.command(epilog=example("winnow verify minimal.trace"))
+def verify(
+    path: TraceArgument,
+    logs: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Also unpack its logs into this folder.")
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Check a result's certificate against the five logs that it holds. Nothing is run.
+
+    It exits with 2 if they do not bear it out.
+    """
+    from winnow.minimize.certificate import CertificateError, log_name, verify_trace
+    from winnow.trace.file import read_trace
+
+    result = read_trace(path)
+    try:
+        certificate = verify_trace(result)
+    except CertificateError as error:
+        raise BadInputError(f"{path}: not certified: {error}") from error
+    lines = [f"{path} is certified: {_size_of(certificate)}."]
+    attempts = (*certificate.attempts, *certificate.replaced)
+    for each in sorted(attempts, key=lambda each: each.number):
+        attempt = each.attempt
+        reason = f" ({attempt.reason})" if attempt.reason else ""
+        lines.append(f"  attempt {each.number}: {attempt.outcome}, {attempt.seconds:.1f} s{reason}")
+        log = result.attachments.get(log_name(each.number))
+        if logs is not None and log is not None:
+            _unpack(log, logs / f"attempt-{each.number}.trace")
+    finish("\n".join(lines), {"ok": True, **_fields_of(certificate)}, as_json)
+
+
+def _unpack(log: bytes, path: Path) -> None:
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(log)
+    except OSError as error:
+        raise BadInputError(f"--logs: cannot write {path}: {error.strerror}") from error
+
+
+def _default_jobs() -> int:
+    return max(1, min(_MOST_JOBS_BY_DEFAULT, len(os.sched_getaffinity(0)) // 2))
+
+
+def _following(trace: "Trace", cause: int) -> "Trace":
+    from winnow.trace.sameness import causes_of
+
+    assert trace.summary.violation is not None
+    causes = causes_of(trace.summary.violation)
+    if cause > len(causes):
+        raise BadInputError(f"--cause {cause}: the violation has {counted(len(causes), 'cause')}")
+    if len(causes) > 1:
+        note("The violation may have several causes. The search follows one (--cause N):")
+        for number, each in enumerate(causes[:_CAUSES_SHOWN], 1):
+            note(f"{'>' if number == cause else ' '} {number}. {each.witnesses[0].text}")
+    return replace(trace, summary=replace(trace.summary, violation=causes[cause - 1]))
+
+
+def _finish_search(
+    ledger: "Ledger", out: Path, seconds: float, is_complete: bool, as_json: bool
+) -> NoReturn:
+    from winnow.minimize.local.driver import finding_path, uncertified_path
+    from winnow.report.form import form_of
+    from winnow.report.shape import shape_of
+    from winnow.report.story import story_of
+    from winnow.trace.file import read_trace
+
+    finished, best = ledger.finished, ledger.best
+    assert finished is not None
+    spent = f"after {counted(ledger.replays, 'replay')} in {seconds:.0f} s: {finished.reason}."
+    fields: dict[str, object] = {
+        "certified": best is not None,
+        "reason": finished.reason,
+        "result": best and str(out),
+        **_fields_of(best),
+        "replays": ledger.replays,
+        "seconds": round(seconds, 3),
+        "uncertified": None,
+    }
+    if best is None:
+        lines = [f"Not certified, {spent}"]
+    else:
+        result = read_trace(out)
+        lines = [f"Certified, {spent}", "", *story_of(result, best, str(out))]
+        fields["switches"] = len(result.header.topology.switches)
+        fields |= {"shape": shape_of(result), "form": form_of(result)}
+    if (trace := finished.uncertified) is not None:
+        path = uncertified_path(out)
+        lines.append(
+            f"Its best trace is in {path}. That is uncertified: {counted(trace.inputs, 'input')}, "
+            f"which came back in {trace.rate.hits} of {counted(trace.rate.replays, 'replay')}."
+        )
+        fields["uncertified"] = {"trace": str(path), "inputs": trace.inputs, "rate": trace.rate}
+    findings = []
+    for finding in ledger.findings.values():
+        path = finding_path(out, finding.attempt_number)
+        lines.append(f"Another violation, in {path}: {describe_violation(finding.violation)}")
+        findings.append({"trace": str(path), "invariant": finding.violation.invariant})
+    if not is_complete:
+        lines.append("The same command, with a larger budget, carries on from here.")
+    status = Status.DONE if best is not None else Status.NOT_CERTIFIED
+    finish("\n".join(lines), fields | {"findings": findings}, as_json, status)
+
+
+def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
+    if certificate is None:
+        return {"inputs": None, "orderings": None, "certificate": None}
+    return {
+        "inputs": certificate.inputs,
+        "orderings": certificate.orderings,
+        "rate": certificate.rate,
+        "is_random": certificate.is_random,
+        "certificate": {
+            "replays": len(certificate.attempts),
+            "reproduced": certificate.reproduced,
+            "inconclusive": len(certificate.replaced),
+            "speed": certificate.original.speed,
+            "subsequence": certificate.subsequence,
+        },
+    }
+
+
+def _size_of(certificate: "Certificate") -> str:
+    return (
+        f"{counted(certificate.inputs, 'input')} and {counted(certificate.orderings, 'ordering')}, "
+        f"reproduced in {certificate.reproduced} of {len(certificate.attempts)} fresh replays"
+        f"{describe_speed(certificate.original.speed)}"
+    )
+
+
+def _when_interrupted(ledger: "Ledger", out: Path) -> str:
+    so_far = f"{out} has {_size_of(ledger.best)}" if ledger.best else "nothing is certified yet"
+    return f"interrupted: {so_far}. The same command carries on from here."

@@ -1,0 +1,202 @@
+"""`winnow show`."""
+
+import itertools
+import math
+from collections import Counter
+from datetime import UTC, datetime
+from enum import StrEnum
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from winnow.cli.local.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
+from winnow.cli.output import JsonFlag, counted, example, finish, say
+from winnow.cli.trace_argument import TraceArgument
+from winnow.trace.build import build_of
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Input, Message, StateChange, Trace
+from winnow.trace.flaws import listing, suggestion
+from winnow.trace.layout import machine_count
+from winnow.trace.lines import ACTIONS
+from winnow.trace.openflow_types import TYPE_NAMES
+from winnow.trace.words import describe_speed
+
+if TYPE_CHECKING:
+    from winnow.report.listing import Filter, ListedRecord
+
+app = typer.Typer()
+
+_INPUTS_IN_SUMMARY = 20
+_TYPES_IN_SUMMARY = 6
+
+
+class RecordKind(StrEnum):
+    INPUT = "input"
+    SETTLE = "settle"
+    OPENFLOW = "openflow"
+    PEER = "peer"
+    STATE = "state"
+    CONNECTION = "connection"
+
+
+@app.command(
+    epilog=example(
+        "winnow show failure.trace",
+        "winnow show failure.trace --switch 7 --type FLOW_MOD --inputs 120-",
+        "winnow show failure.trace --kind input --kind state --time 2.5-3",
+    )
+)
+def show(
+    path: TraceArgument,
+    everything: Annotated[bool, typer.Option("--all", help="List every record.")] = False,
+    switch: Annotated[list[int] | None, typer.Option(help="Only what concerns it.")] = None,
+    replica: Annotated[list[int] | None, typer.Option(help="Only what concerns it.")] = None,
+    kind: Annotated[list[RecordKind] | None, typer.Option(help="Only this kind.")] = None,
+    types: Annotated[
+        list[str] | None,
+        typer.Option("--type", help="Only this OpenFlow type, kind of input or state name."),
+    ] = None,
+    contains: Annotated[str, typer.Option(help="Only rows with this text.")] = "",
+    inputs: Annotated[
+        str, typer.Option(metavar="FIRST-LAST", help="Only these inputs, and what follows each.")
+    ] = "",
+    time: Annotated[
+        str, typer.Option(metavar="FROM-TO", help="Only these seconds of the run.")
+    ] = "",
+    limit: Annotated[int | None, typer.Option(min=0, help="List at most this many.")] = None,
+    logs: Annotated[bool, typer.Option("--logs", help="Show how each log ends.")] = False,
+    as_json: JsonFlag = False,
+) -> None:
+    """Summarize a trace, or list its records.
+
+    Any filter turns the summary into a list. Repeat a filter to allow several values, and leave
+    either end of a range open.
+    """
+    from winnow.report.listing import Filter, rows_of
+    from winnow.trace.file import read_trace
+
+    wanted = Filter(
+        switches=frozenset(switch or ()),
+        replicas=frozenset(replica or ()),
+        kinds=frozenset(kind or ()),
+        types=frozenset(name.lower() for name in types or ()),
+        contains=contains,
+        inputs=_parse_range(inputs, "--inputs"),
+        time_s=_parse_range(time, "--time"),
+    )
+    trace = read_trace(path)
+    _check_names(wanted, types or [], trace)
+    result = _fields_of(trace)
+    if everything or limit is not None or wanted != Filter():
+        rows = itertools.islice(rows_of(trace, wanted), limit)
+        if as_json:
+            result["records"] = list(rows)
+        for row in rows:
+            say(_format_row(row))
+        lines = []
+    else:
+        lines = _summary_lines(trace, path)
+    if logs:
+        result["logs"] = trace.summary.log_tails
+        for number, tail in enumerate(trace.summary.log_tails):
+            lines += ["", f"The end of replica {number}'s log:", tail or "(empty)"]
+    finish("\n".join(lines), result, as_json)
+
+
+def _parse_range(text: str, option: str) -> tuple[float, float]:
+    first, dash, last = text.partition("-")
+    try:
+        return float(first or -math.inf), float((last if dash else first) or math.inf)
+    except ValueError as error:
+        raise BadInputError(
+            f'{option}: "{text}" is no range (write 10-20, 10-, -20 or 10)'
+        ) from error
+
+
+def _check_names(wanted: "Filter", types: list[str], trace: Trace) -> None:
+    target, switches = trace.header.target, trace.header.topology.switches
+    for switch in wanted.switches.difference(switches):
+        raise BadInputError(f"--switch: there is no switch {switch} (it has {listing(switches)})")
+    replicas = range(machine_count(target))
+    for replica in wanted.replicas.difference(replicas):
+        raise BadInputError(
+            f"--replica: there is no replica {replica} (it has {listing(replicas)})"
+        )
+    known = [*TYPE_NAMES, *ACTIONS, *(state.name for state in target.states)]
+    for name in types:
+        if name.lower() not in map(str.lower, known):
+            raise BadInputError(f'--type: there is no type "{name}" ({suggestion(name, known)})')
+
+
+def _fields_of(trace: Trace) -> dict[str, object]:
+    header = trace.header
+    return {
+        **summary_fields(trace.summary),
+        "target": header.target.name,
+        "build": build_of(header.target),
+        "replicas": header.target.replicas,
+        "switches": len(header.topology.switches),
+        "links": len(header.topology.links),
+        "hosts": len(header.topology.hosts),
+        "made_by": header.made_by,
+        "seed": header.seed,
+        "run_id": header.run_id,
+        "attachments": list(trace.attachments),
+    }
+
+
+def _summary_lines(trace: Trace, path: Path) -> list[str]:
+    from winnow.minimize.certificate import read_certificate
+    from winnow.report.listing import Filter, rows_of
+    from winnow.report.story import story_of
+
+    header, summary = trace.header, trace.summary
+    topology = header.topology
+    started = datetime.fromtimestamp(header.started_unix_s, UTC)
+    seed = "" if header.seed is None else f", seed {header.seed}"
+    lines = [
+        f"Target    {header.target.name}, {counted(header.target.replicas, 'replica')}"
+        f"{describe_speed(header.target.speed)}",
+        f"Build     {build_of(header.target)}",
+        f"Network   {counted(len(topology.switches), 'switch', 'switches')}, "
+        f"{counted(len(topology.links), 'link')}, {counted(len(topology.hosts), 'host')}",
+        f"Made by   {header.made_by}{seed}, at {started:%Y-%m-%d %H:%M:%S} UTC",
+        f"Run       {counted(summary.events, 'event')} in {summary.seconds:.1f} s "
+        f"({summary.startup_s:.1f} s of start-up)",
+        *_count_lines(trace),
+    ]
+    if trace.attachments:
+        lines.append(f"Attached  {', '.join(trace.attachments)}")
+    if certificate := read_certificate(trace.attachments):
+        return [*lines, "", *warning_lines(summary), *story_of(trace, certificate, str(path))]
+    inputs = list(rows_of(trace, Filter(kinds=frozenset(["input"]))))
+    if inputs:
+        is_cut = len(inputs) > _INPUTS_IN_SUMMARY
+        lines += ["", "The last inputs (--kind input lists all):" if is_cut else "The inputs:"]
+        lines += map(_format_row, inputs[-_INPUTS_IN_SUMMARY:])
+    verdict = [*verdict_lines(summary), *doubt_lines(summary)]
+    return [*lines, "", *warning_lines(summary), *verdict]
+
+
+def _count_lines(trace: Trace) -> list[str]:
+    from winnow.report.listing import classify
+
+    titles = {"input": "Inputs", "openflow": "OpenFlow", "peer": "Peers", "state": "States"}
+    counts: dict[str, Counter[str]] = {kind: Counter() for kind in titles}
+    for record in trace.records:
+        if isinstance(record, Message | Input | StateChange):
+            its_kind, its_type = classify(record)
+            counts[its_kind][its_type] += 1
+    lines = []
+    for kind, title in titles.items():
+        commonest = counts[kind].most_common(_TYPES_IN_SUMMARY)
+        parts = [f"{count:,} {name}" for name, count in commonest if name]
+        parts += ["..."] * (len(counts[kind]) > _TYPES_IN_SUMMARY)
+        details = f" ({', '.join(parts)})" if parts else ""
+        lines.append(f"{title:<10}{counts[kind].total():,}{details}")
+    return lines
+
+
+def _format_row(row: "ListedRecord") -> str:
+    return f"{'#' + str(row.position):>8} {row.time_s:9.4f}  {row.text}"

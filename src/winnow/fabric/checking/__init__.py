@@ -1,0 +1,1 @@
+"""Judges the invariants, by following frames through the tables. Start at invariants.py."""

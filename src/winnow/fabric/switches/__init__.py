@@ -1,0 +1,1 @@
+"""One emulated switch. Start at switch.py."""

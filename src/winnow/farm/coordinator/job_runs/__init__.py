@@ -1,0 +1,1 @@
+"""What a coordinator does with each kind of job that it holds. Start at base.py."""

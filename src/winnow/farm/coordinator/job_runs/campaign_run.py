@@ -1,0 +1,134 @@
+"""The run of a campaign: one fuzzing run, or one shift of a night.
+
+A failure needs no check here, since its trace is replayed elsewhere. But "no violation" would be
+one worker's word, and a worker that does no work is always free, so it would get every campaign.
+
+- A single run counts as clean once another machine has checked its trace. If two reject that, the
+  run is made again on another worker.
+- A shift has many runs, whose traces are too many to keep. It counts as clean only if it lasted
+  its time by the coordinator's clock, and is otherwise made again too. So a faulty worker can
+  spoil no more than its own share of a night, while the others fuzz the same controller.
+"""
+
+import logging
+import time
+from collections.abc import Callable
+
+from winnow.farm.coordinator.audits import Audits
+from winnow.farm.coordinator.census import Census
+from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, JobRun
+from winnow.farm.jobs import Job
+from winnow.farm.messages import Audit, Audited, CleanRun, Fuzz, Fuzzed, Outcome, Place, Task, Work
+from winnow.farm.nights import shift_seconds
+
+logger = logging.getLogger(__name__)
+
+_LEAST_SHARE_OF_A_SHIFT = 0.9
+_MOST_REJECTED_RUNS = 3
+
+
+class CampaignRun(JobRun):
+    """If it is lost, it starts again from its seed."""
+
+    def __init__(self, job: Job, look_up: Callable[[str], Job | None], census: Census) -> None:
+        super().__init__(job)
+        self._look_up = look_up
+        self._audits = Audits(census)
+        self._maker: Place | None = None
+        self._is_disputed = False  # the run that is being checked, by one worker so far
+        self._rejected_runs = 0
+        self._took_s = 0.0  # the latest task
+        self._outcome: Fuzzed | None = None
+
+    @property
+    def is_over(self) -> bool:
+        return self._outcome is not None or self.failure is not None
+
+    def _wants(self) -> tuple[int, int]:
+        return int(not self.tasks and not self.is_over and self._may_try("plan")), 0
+
+    def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
+        if self._audits.waiting:
+            audit = self._audits.hand_out(place)
+            return (audit, CHORE_LIMIT_S) if audit else None
+        if place.is_among(self._audits.shunned):
+            return None
+        campaign, self._maker = self.job.campaign, place
+        assert campaign is not None
+        # Only now, since it may have waited long for a worker, while the night learned more.
+        night = self._look_up(self.job.part_of) if self.job.part_of else None
+        if night and night.night:
+            seconds = shift_seconds(night, time.time())
+            is_one_run = night.night.most_campaigns is not None
+            return Fuzz(campaign, night.night.book, seconds, is_one_run), CHORE_LIMIT_S + seconds
+        # A controller with slow timers may make only a few events a second.
+        return Fuzz(campaign), CHORE_LIMIT_S + campaign.events
+
+    def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
+        self._took_s = now_s - began_s
+        super().finish(task, outcome, began_s, now_s)
+
+    def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
+        match work, outcome:
+            case Fuzz(), Fuzzed(is_clean=False):
+                self._outcome = outcome
+            case Fuzz(is_one_run=False, seconds=seconds), Fuzzed():
+                if self._took_s >= _LEAST_SHARE_OF_A_SHIFT * seconds:
+                    self._outcome = outcome
+                else:
+                    self._reject(f"its shift of {seconds:.0f} s was over in {self._took_s:.0f} s")
+            case Fuzz(campaign), Fuzzed(events, log=str() as log):
+                assert self._maker is not None
+                # A night ends its runs on time, and draws their seeds from the campaign's.
+                claim = CleanRun(events) if work.book else CleanRun(campaign.events, campaign.seed)
+                self._audits.add(
+                    (work, outcome), Audit(campaign.plan, log, clean=claim), self._maker
+                )
+                self._is_disputed = False
+            case Audit(), Audited(objection):
+                self._take_audit(work, objection)
+            case _:
+                return False
+        return True
+
+    def _take_audit(self, audit: Audit, objection: str) -> None:
+        checked = self._audits.conclude(audit, is_sound=not objection)
+        if not objection:
+            assert isinstance(checked.answer[1], Fuzzed)
+            self._outcome = checked.answer[1]
+        elif not self._is_disputed:  # it may be the checker that is at fault
+            self._is_disputed = True
+            self._audits.add(checked.answer, audit, checked.maker)
+        else:
+            self._reject(checked.dispute(objection))
+
+    def _reject(self, reason: str) -> None:
+        assert self._maker is not None
+        logger.warning("job %s is taken from %s: %s", self.job.job, self._maker.worker, reason)
+        self._audits.discredited |= {self._maker.worker}
+        self._rejected_runs += 1
+        if self._rejected_runs >= _MOST_REJECTED_RUNS:
+            self.failure = f"no verdict: {reason}"
+
+    def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
+        if isinstance(work, Audit):
+            self._audits.give_back(work)
+
+    def _progress(self) -> JobProgress:
+        outcome = self._outcome
+        if outcome is None:
+            return JobProgress(self._open_state())
+        if outcome.receipt is None and outcome.unjudged:
+            return JobProgress("failed", f"no verdict: {outcome.unjudged}", lesson=outcome.lesson)
+        if outcome.receipt is None:
+            return JobProgress(
+                "done", f"no violation in {outcome.events} events", lesson=outcome.lesson
+            )
+        return JobProgress(
+            "done",
+            f"{outcome.invariant} was violated after {outcome.events} events",
+            trace=outcome.receipt.trace,
+            invariant=outcome.invariant,
+            found_job=outcome.receipt.job,
+            lesson=outcome.lesson,
+        )

@@ -1,0 +1,76 @@
+"""Moves the histories of jobs that have ended out of the ledger, which keeps that small.
+
+A job's log has an entry or three for each replay, and is most of what the ledger ever holds. Once
+the job is over, the entries go into one blob, and a last append, which names it, supersedes them:
+
+    Claimed, Outlined, Started 1, Permitted 1, ... 4,000 more    becomes    Archived(blob)
+
+That append is a compare-and-set like any other, so nothing can be added in between and lost.
+"""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+import zstandard
+
+from winnow.farm.jobs import Job
+from winnow.farm.records import history
+from winnow.farm.store.interface import EMPTY, ConflictError, Storage
+
+# The version up to which the jobs' records have been gone through.
+CURSOR_LOG = "archive"
+RECORDS_AT_ONCE = 200
+JOBS_AT_ONCE = 4
+# A shorter history would take more room as three files than it does in the ledger.
+LEAST_BYTES = 4096
+
+
+async def read_history(storage: Storage, job_id: str) -> list[bytes]:
+    """The entries of a job's log, wherever they are."""
+    entries = (await storage.ledger.read(history.log_name(job_id))).entries
+    if entries and isinstance(last := history.decode(entries[-1]).entry, history.Archived):
+        packed = zstandard.decompress(await storage.blobs.get(last.blob))
+        return msgspec.msgpack.decode(packed, type=list[bytes])
+    return entries
+
+
+async def archive_ended_jobs(storage: Storage) -> None:
+    """Those that have ended since the last call, by any coordinator. Two at once do no harm."""
+    slots = asyncio.Semaphore(JOBS_AT_ONCE)
+
+    async def archive(job_id: str) -> None:
+        async with slots:
+            await _archive(storage, history.log_name(job_id))
+
+    cursor = await storage.ledger.read(CURSOR_LOG)
+    done_up_to, version = int((cursor.entries or [b"0"])[-1]), cursor.version
+    while (page := await storage.ledger.read("job.*", done_up_to, RECORDS_AT_ONCE)).appends:
+        jobs = [msgspec.json.decode(entry, type=Job) for entry in page.entries]
+        ended = {job.job for job in jobs if not job.is_open and job.owner is None}
+        await asyncio.gather(*map(archive, ended))
+        done_up_to = page.version
+        try:
+            entry = b"%d" % done_up_to
+            version = await storage.ledger.append(CURSOR_LOG, [entry], version, keep_up_to=EMPTY)
+        except ConflictError:
+            return
+        if len(page.appends) < RECORDS_AT_ONCE:
+            return
+
+
+async def _archive(storage: Storage, log: str) -> None:
+    while True:
+        page = await storage.ledger.read(log)
+        entries = page.entries
+        if sum(map(len, entries)) < LEAST_BYTES:
+            return
+        if isinstance(history.decode(entries[-1]).entry, history.Archived):
+            return
+        packed = await asyncio.to_thread(zstandard.compress, msgspec.msgpack.encode(entries))
+        pointer = history.encode(history.Archived(await storage.blobs.put(packed)), time.time())
+        # The owner of a job that was cancelled may not have heard of that yet.
+        with contextlib.suppress(ConflictError):
+            await storage.ledger.append(log, [pointer], page.version, keep_up_to=EMPTY)
+            return

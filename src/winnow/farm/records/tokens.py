@@ -1,0 +1,139 @@
+"""Who may use the farm: the tokens in the coordinators' file, and those made by command since.
+
+The ledger holds only hashes, so a backup of it opens nothing. Every coordinator reads the news
+every second or two. One that is cut off from the stores takes no request that changes anything, so
+a revoked token can then do no more than read what that coordinator can still give.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import hmac
+import math
+import time
+from collections.abc import Iterable
+
+import msgspec
+from msgspec import Struct
+
+from winnow.farm.config import Right, Token
+from winnow.farm.jobs import NotFoundError
+from winnow.farm.records.catalog import append_settled
+from winnow.farm.records.shared_read import SharedRead
+from winnow.farm.store.interface import EMPTY, ConflictError, Ledger, StoreError
+from winnow.trace.errors import BadInputError
+
+LOG = "tokens"
+READ_EVERY_S = 1.5
+# A request that changes something is judged by news no older than this.
+FRESH_S = 3.0
+
+
+class TokenHolder(Struct, frozen=True, tag="made"):
+    name: str
+    right: Right
+    digest: str  # of the secret
+    cookie_digest: str
+    made_by: str = ""  # empty for one from the file
+    made_unix_s: float = 0.0
+
+
+class _Revoked(Struct, frozen=True, tag="revoked"):
+    digest: str
+    by: str
+    unix_s: float
+
+
+_decoder: msgspec.json.Decoder[TokenHolder | _Revoked]
+_decoder = msgspec.json.Decoder(TokenHolder | _Revoked)
+
+
+def digest_of(secret: str) -> str:
+    return hashlib.sha256(secret.encode(errors="replace")).hexdigest()
+
+
+def derived(secret: str, purpose: str) -> str:
+    """Another secret, from which the first cannot be worked out."""
+    return hmac.new(secret.encode(errors="replace"), purpose.encode(), "sha256").hexdigest()
+
+
+def holder_of(token: Token, made_by: str = "", made_unix_s: float = 0.0) -> TokenHolder:
+    digests = digest_of(token.secret), digest_of(derived(token.secret, "cookie"))
+    return TokenHolder(token.name, token.right, *digests, made_by, made_unix_s)
+
+
+class TokenBook:
+    def __init__(self, ledger: Ledger, from_file: Iterable[Token]) -> None:
+        self._ledger = ledger
+        # By digest, so that the time that a look-up takes tells nothing.
+        self._holders = {holder.digest: holder for holder in map(holder_of, from_file)}
+        self._revoked: set[str] = set()
+        self._version = EMPTY
+        self._read_s = -math.inf
+        self._reads = SharedRead(self._read)
+
+    @property
+    def is_fresh(self) -> bool:
+        return time.monotonic() - self._read_s < FRESH_S
+
+    @property
+    def was_ever_read(self) -> bool:
+        return self._read_s > -math.inf
+
+    def holders(self) -> list[TokenHolder]:
+        return list(self._holders.values())
+
+    def by_secret(self, secret: str) -> TokenHolder | None:
+        return self._holders.get(digest_of(secret))
+
+    def by_cookie(self, cookie: str) -> TokenHolder | None:
+        digest = digest_of(cookie)
+        return next((each for each in self.holders() if each.cookie_digest == digest), None)
+
+    async def refresh(self) -> None:
+        await self._reads.join()
+
+    async def keep_fresh(self) -> None:
+        while True:
+            with contextlib.suppress(StoreError):
+                await self.refresh()
+            await asyncio.sleep(READ_EVERY_S)
+
+    async def make(self, token: Token, by: str) -> TokenHolder:
+        """Safe to repeat, since the caller chooses the secret."""
+        made = holder_of(token, by, time.time())
+        while True:
+            await self.refresh()
+            known = self._holders.get(made.digest)
+            if known is not None and (known.name, known.right) == (made.name, made.right):
+                return known
+            if known is not None or made.digest in self._revoked:
+                raise BadInputError("that secret has been used (choose a new one)")
+            if any(each.name == made.name for each in self.holders()):
+                raise BadInputError(f"there is a token {made.name!r} already (revoke it first)")
+            await self._try_to_write(made)
+
+    async def revoke(self, name: str, by: str) -> None:
+        await self.refresh()
+        if not any(each.name == name for each in self.holders()):
+            raise NotFoundError(f"there is no token {name!r} (`winnow token list` shows them)")
+        while named := [each for each in self.holders() if each.name == name]:
+            if not any(each.right == "admin" and each.name != name for each in self.holders()):
+                raise BadInputError(f"{name!r} is the last admin's token (make another first)")
+            await self._try_to_write(_Revoked(named[0].digest, by, time.time()))
+            await self.refresh()
+
+    async def _try_to_write(self, entry: TokenHolder | _Revoked) -> None:
+        with contextlib.suppress(ConflictError):
+            await append_settled(self._ledger, LOG, msgspec.json.encode(entry), self._version)
+
+    async def _read(self) -> None:
+        began_s = time.monotonic()
+        page = await self._ledger.read(LOG, self._version)
+        for entry in map(_decoder.decode, page.entries):
+            if isinstance(entry, TokenHolder):
+                self._holders[entry.digest] = entry
+            else:
+                self._holders.pop(entry.digest, None)
+                self._revoked.add(entry.digest)
+        self._version, self._read_s = page.version, began_s

@@ -1,0 +1,69 @@
+"""What keeps the ledger small, and lets coordinators of two versions share it."""
+
+import json
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from tests.farm.store.memory import MemoryStorage
+from winnow.farm.jobs import Job
+from winnow.farm.records import history
+from winnow.farm.records.archive import archive_ended_jobs, read_history
+from winnow.farm.records.catalog import Catalog
+from winnow.farm.store.interface import EMPTY, ConflictError
+
+pytestmark = pytest.mark.anyio
+
+ENTRIES = [history.encode(history.Permitted(number, "worker"), 0.0) for number in range(500)]
+
+
+async def new_job(storage: MemoryStorage, job_id: str) -> Catalog:
+    catalog = Catalog(storage.ledger)
+    fields = {"target": "t", "group": "g", "submitted_by": "me"}
+    await catalog.create(Job(job=job_id, kind="minimize", submitted_unix_s=time.time(), **fields))  # type: ignore[arg-type]
+    await catalog.refresh()
+    return catalog
+
+
+async def test_an_ended_job_s_history_leaves_the_ledger_and_reads_as_before() -> None:
+    storage = MemoryStorage()
+    versions = {}
+    for job_id in ("open", "ended"):
+        catalog = await new_job(storage, job_id)
+        versions[job_id] = await storage.ledger.append(history.log_name(job_id), ENTRIES, EMPTY)
+    await archive_ended_jobs(storage)
+    await catalog.update("ended", lambda job: replace(job, state="cancelled"))
+    for _ in range(2):
+        await archive_ended_jobs(storage)
+
+    for job_id, count in [("open", len(ENTRIES)), ("ended", 1)]:
+        assert len((await storage.ledger.read(history.log_name(job_id))).entries) == count
+        assert await read_history(storage, job_id) == ENTRIES
+    with pytest.raises(ConflictError):
+        await storage.ledger.append(history.log_name("ended"), ENTRIES[:1], versions["ended"])
+
+
+async def test_a_count_of_replays_supersedes_only_the_count_before_it() -> None:
+    storage = MemoryStorage()
+    catalog = await new_job(storage, "job")
+    await catalog.update("job", lambda job: replace(job, state="running", owner="me"))
+    for inputs in (9, 5):
+        await catalog.update("job", lambda job, inputs=inputs: replace(job, inputs=inputs))  # type: ignore[misc]
+        for _ in range(10):
+            await catalog.update("job", lambda job: replace(job, replays=job.replays + 1))
+    records = [json.loads(entry) for entry in (await storage.ledger.read("job.job")).entries]
+    kept = [(record["inputs"], record["replays"]) for record in records]
+    assert kept == [(None, 0), (None, 0), (9, 0), (9, 10), (5, 10), (5, 20)]
+
+
+async def test_an_older_coordinator_keeps_the_fields_that_a_newer_one_added() -> None:
+    storage = MemoryStorage()
+    catalog = await new_job(storage, "job")
+    page = await storage.ledger.read("job.job")
+    added = {"priority": 3, "ranking": {"line": "novel", "why": "", "since": 7}}
+    newer = json.dumps(json.loads(page.entries[0]) | added).encode()
+    await storage.ledger.append("job.job", [newer], page.version)
+    await catalog.update("job", lambda job: replace(job, state="running"))
+    record = json.loads((await storage.ledger.read("job.job")).entries[-1])
+    assert record == json.loads(newer) | {"state": "running", "version": 2}
