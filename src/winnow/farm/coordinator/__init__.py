@@ -1,4 +1,4 @@
 """A coordinator: takes jobs under leases, and hands their replays to workers.
 
-`scheduler`, `runs`, `dispatcher` and `admission` decide, with no I/O. The other modules act.
+`scheduler`, `job_runs`, `dispatcher` and `admission` decide, with no I/O. The other modules act.
 """
