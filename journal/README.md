@@ -60,6 +60,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [Not taking a worker at its word](not-trusting-workers.md)
 - [Breaking the farm](breaking-the-farm.md)
 - [The baseline](baseline.md)
+- [The figures of the first version](figures-of-the-first-version.md)
 - [Following the bottleneck](following-the-bottleneck.md)
 - [What an attempt costs a coordinator](what-an-attempt-costs.md)
 - [Gaps between a worker's tasks](gaps-between-tasks.md)

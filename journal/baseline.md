@@ -1,6 +1,6 @@
 # The baseline
 
-The main benchmark first ran from start to finish at `241c8ca`, which is tagged `baseline`. From there
+The main benchmark first ran from start to finish at `241c8ca`, which is the baseline. From there
 on, the sample controller's timers and the corpus never get easier.
 
 `python -m bench.main --traces 8 --workers 16 --seed 5000`: eight full-size traces of eight bugs, on one
@@ -21,7 +21,7 @@ whatever it keeps.
 (load 17 to 24). The two commits ran alternately, three times each, on the same eight traces, which the baseline had
 recorded. A trace carries its controller, so that is the same too. The flaky bug is among them.
 
-| | `baseline` | `c2e2854` | Ratio of the medians |
+| | `241c8ca` | `c2e2854` | Ratio of the medians |
 |---|---|---|---|
 | Finished, with exactly the true cause | 24 of 24 | 24 of 24 | |
 | Slowest wait (the aim is 300 s) | 98.8, 87.7, 90.6 s | 66.6, 67.9, 63.0 s | 0.74 |

@@ -41,11 +41,25 @@ disk. Every trace was read back and compared. The first row is three runs of eac
 | reading, one at a time | 254-347 MB/s | 221-241 MB/s |
 
 The bucket's column flatters it, since it writes a third as much and syncs nothing. Neither is a
-bottleneck. These are the blobs alone; docs/performance.md has the whole way through a coordinator.
+bottleneck. These are the blobs alone; the next section has the whole way through a coordinator.
 
 A killed store with 20 GB (6,792 traces) served a trace again after 0.4 to 0.7 s, with the page cache
 dropped (`bench.storage.blobs restart`). There is nothing to read at the start: a file gets its name
 only when it is whole and synced.
+
+## On separate machines
+
+Five stores on VMs of 3 cores each, with five coordinators on a sixth. Each figure is one run, on `c977cba`.
+
+| | | Command |
+|---|---|---|
+| 5.8 GB a minute, for a minute, while 100 stand-in workers replay | acknowledged in 0.15 s at the median, **0.68 s at the 99th percentile**, 1.5 s at worst; all 1,494 traces read back | `bench.farm.ingest 6:60 --config` |
+| Flat out, straight to the stores | 16.4 GB a minute. Writes to the ledger meanwhile: 36 ms at the median, 477 ms at worst | `bench.storage.bulk fill` |
+| The leader is killed with 20 GB, and its page cache dropped | it serves blobs after 0.8 s, and votes after 5.2 s, election included | its log |
+| A store with 19 GB is wiped | it votes after 4.5 s, and has all its blobs after 69 s | its log |
+
+On one idle machine, an append to the ledger takes 8 to 10 ms at 2,000 a second (`bench.storage.speed ledger`). A store checks its copy of the ledger
+before it votes: 5 s for 500,000 appends of 1 kB, on a busy machine. [Another entry](a-ledger-that-waits.md) compares the design with the one before it.
 
 ## Decisions on the way
 

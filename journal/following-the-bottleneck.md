@@ -4,7 +4,7 @@
 machines. So each task was first made to say where its time went, and `bench.waits` follows a job's wait back from its
 end, one task for each round. That chain is an approximation: a task is taken to have waited for the last answer before it.
 
-The figures are in [docs/performance.md](../docs/performance.md). This is the order in which things were found.
+The figures are in [another entry](figures-of-the-first-version.md). This is the order in which things were found.
 
 | What the picture showed | What was done | |
 |---|---|---|

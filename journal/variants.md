@@ -1,6 +1,6 @@
 # One bug, many shapes
 
-**The problem.** In [a night of 500 campaigns](../docs/performance.md#a-night), 286 results of eight bugs made 110 groups, since
+**The problem.** In [a night of 500 campaigns](figures-of-the-first-version.md#a-night), 286 results of eight bugs made 110 groups, since
 [two results were one bug](grouping.md) only if they had the same shape. The crash alone had 63.
 
 ## Why one bug's results differ
