@@ -32,6 +32,9 @@ def _arguments() -> argparse.Namespace:
     parser.add_argument(
         "--short-turns", action="store_true", help="set jobs aside after 10 replays"
     )
+    parser.add_argument(
+        "--restore", action="store_true", help="at the end, wipe the stores and restore a backup"
+    )
     parser.add_argument("--stores", type=int, default=5, help="those past five hold only blobs")
     parser.add_argument("--folder", type=Path, help="by default, out/chaos/SEED-TIME")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only check an earlier run")
@@ -54,7 +57,9 @@ def main() -> int:
     if arguments.short_turns:
         edited_copy(SHORT_TURNS, folder / "src")
         os.environ["PYTHONPATH"] = str(folder / "src")
-    run(lab, mix, arguments.seed, arguments.rounds or drawn)
+    last = ["back-up-among-faults"] if arguments.restore else []
+    rounds = itertools.chain(arguments.rounds or drawn, last)
+    run(lab, mix, arguments.seed, rounds, arguments.restore)
     if not _judge(folder, arguments.light):
         print(f"\nThe machines' disks are kept, in {folder / 'disks'}")
         return 1

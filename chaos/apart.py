@@ -2,6 +2,7 @@
 
     serve     on each machine: runs one node, starts it again if it ends, and keeps its notes
     harm      on a machine: backs up, restores or wipes a node's folder, or flips a bit in it
+    signal    on a machine: pauses, resumes or kills one process of a node
     clients   on a machine of their own: the load, and then the audit
     judge     anywhere: merges the history with the notes and a list of the faults, and checks it
 
@@ -12,6 +13,7 @@ coordinator.json needs a webhook with a secret, at a free port of the clients' m
 import argparse
 import json
 import random
+import signal
 import subprocess
 import sys
 import time
@@ -25,6 +27,7 @@ from chaos.client import WINNOW, read_access
 from chaos.disks import Disk
 from chaos.history import FILE_NAME, Event, History, Recorder, Spell, Struck, read_events
 from chaos.load import FULL, Load
+from chaos.machine import PARTS, pids_of, send_signal
 from chaos.verdict import judge
 
 _STARTS = Path("/tmp/tripwire-starts")
@@ -48,7 +51,9 @@ def serve(role: str, name: str, config: Path, disk: Disk, notes: Path) -> None:
             _follow(followed, notes / f"{name}.{followed.name}")
     with (notes / f"{name}.log").open("ab") as log:
         while True:
-            subprocess.run([*command, "--dir", str(disk.folder)], stdout=log, stderr=log)
+            node = subprocess.Popen([*command, "--dir", str(disk.folder)], stdout=log, stderr=log)
+            (notes / f"{name}.pid").write_text(str(node.pid))
+            node.wait()
             time.sleep(2)
 
 
@@ -100,6 +105,10 @@ def _arguments() -> argparse.Namespace:
     serving.add_argument("name")
     harming = commands.add_parser("harm")
     harming.add_argument("how", choices=_HARMS)
+    signalling = commands.add_parser("signal")
+    signalling.add_argument("signal", choices=("STOP", "CONT", "KILL"))
+    signalling.add_argument("name")
+    signalling.add_argument("part", choices=PARTS)
     loading = commands.add_parser("clients")
     loading.add_argument("--seed", type=int, required=True)
     loading.add_argument("--minutes", type=float, required=True)
@@ -109,7 +118,7 @@ def _arguments() -> argparse.Namespace:
         command.add_argument("--config", type=Path, required=True, help="from `winnow configure`")
     for command in (serving, harming):
         command.add_argument("--disk", type=Path, required=True)
-    for command in (serving, loading, judging):
+    for command in (serving, signalling, loading, judging):
         command.add_argument("--notes", type=Path, required=True)
     return parser.parse_args()
 
@@ -120,6 +129,9 @@ def main() -> int:
         serve(given.role, given.name, given.config, Disk(given.disk), given.notes)
     elif given.command == "harm":
         _HARMS[given.how](Disk(given.disk))
+    elif given.command == "signal":
+        pids = pids_of(int((given.notes / f"{given.name}.pid").read_text()), given.part)
+        send_signal(pids, signal.Signals[f"SIG{given.signal}"])
     elif given.command == "clients":
         clients(given.config, given.notes, given.seed, given.minutes)
     elif not judge(merged_history(given.notes, given.faults), with_deadlines=True):

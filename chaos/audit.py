@@ -62,6 +62,11 @@ class Audit:
         self._for_each({*traces, *found}, self._fetch)
         self._for_each([each for each in statuses if each.kind == "minimize"], self._read_job)
 
+    def unreadable(self, traces: Iterable[str]) -> tuple[str, ...]:
+        failed: list[str] = []
+        self._for_each(traces, lambda trace: self._fetch(trace) or failed.append(trace))
+        return tuple(failed)
+
     def read_bugs(self, merged: list[str], split: list[str], announced: set[str]) -> None:
         """`announced` grows meanwhile. A post that failed is tried again within a minute."""
         listed = self._insist(self._client().list_bugs).bugs
@@ -71,6 +76,7 @@ class Audit:
             if len(announced) > heard:
                 heard, heard_s = len(announced), time.monotonic()
             time.sleep(1)
+        self._insist(self._client().list_builds)
         bugs = {*listed, *merged, *split}
         self._for_each(bugs, lambda bug: self._insist(lambda: self._client().follow(bug)))
 

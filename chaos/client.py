@@ -17,7 +17,10 @@ from msgspec.structs import replace
 
 from chaos.answers import JobLog, ReplayLog, Result, Status
 from chaos.history import (
+    BUILDER,
     BugsListed,
+    BuildsListed,
+    BuildStored,
     Call,
     Event,
     Examined,
@@ -30,6 +33,7 @@ from chaos.history import (
     Polled,
     Recorder,
     Regrouped,
+    Renamed,
     SplitOff,
     Submitted,
 )
@@ -169,8 +173,24 @@ class Client:
         if not call.is_ok:
             return self._noted(Followed(call, bug))
         detail = json.loads(body)
-        failures = tuple(each["job"] for each in detail["failures"])
-        return self._noted(Followed(call, bug, detail["bug"]["bug"], failures))
+        found, failures = detail["bug"], tuple(each["job"] for each in detail["failures"])
+        return self._noted(Followed(call, bug, found["bug"], failures, found["title"]))
+
+    def rename(self, bug: str, title: str) -> Call:
+        request = msgspec.json.encode({"title": title})
+        call, _ = self._send("POST", f"/v1/bugs/{bug}/edit?key={title}", request)
+        return self._noted(Renamed(call, bug, title)).call
+
+    def store_build(self, request: bytes, target: str) -> BuildStored:
+        call, body = self._send("POST", f"/v1/builds?use=campaign&key={target}", request)
+        blob = json.loads(body)["blob"] if call.is_ok else None
+        return self._noted(BuildStored(call, target, blob))
+
+    def list_builds(self) -> BuildsListed:
+        call, body = self._send("GET", "/v1/builds")
+        builds = json.loads(body)["builds"] if call.is_ok else []
+        ours = tuple(each["target"] for each in builds if each["target"].startswith(BUILDER))
+        return self._noted(BuildsListed(call, ours))
 
     def commonest_bug(self) -> tuple[str, dict[str, str]]:
         """Its id, and the shape of each of its failures by job. Empty if there is none."""

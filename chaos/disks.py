@@ -35,6 +35,7 @@ class Disk:
         self.root = root
         self.folder = root / "node"  # what the node is given
         self.backup = root.with_name(f"{root.name}.backup")
+        self.flipped_blob: tuple[Path, int, int] | None = None  # where, and the byte as it is now
 
     def prepare(self) -> None:
         self.folder.mkdir(parents=True)
@@ -49,9 +50,10 @@ class Disk:
         # The kernel may still be removing a file for a process that has just been paused.
         subprocess.run(["cp", "-a", self.folder, self.backup], stderr=subprocess.DEVNULL)
 
-    def restore(self) -> None:
-        shutil.rmtree(self.folder)
-        subprocess.run(["cp", "-a", self.backup, self.folder], check=True)
+    def restore(self, only: str = "") -> None:
+        """`only` is a folder within the node's."""
+        shutil.rmtree(self.folder / only)
+        subprocess.run(["cp", "-a", self.backup / only, self.folder / only], check=True)
         subprocess.run(["sync", "--file-system", self.folder], check=True)
 
     def flip_a_bit(self, rng: random.Random) -> str:
@@ -64,10 +66,25 @@ class Disk:
         [path] = rng.choices(paths, weights)
         offset = rng.randrange(sizes[path])
         with contextlib.suppress(OSError, IndexError), path.open("r+b", buffering=0) as file:
-            byte = os.pread(file.fileno(), 1, offset)[0]
-            os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)
+            byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << rng.randrange(8)
+            os.pwrite(file.fileno(), bytes([byte]), offset)
             os.fsync(file.fileno())
+            if path.match("blobs/??/*.0"):
+                self.flipped_blob = (path, offset, byte)
         return f"{path.relative_to(self.folder)} at {offset}"
+
+    def has_unnoticed_damage(self) -> bool:
+        """Such a disk is one of the two that may be bad, though its store cannot know it yet."""
+        if self.flipped_blob is None:
+            return False
+        path, offset, byte = self.flipped_blob
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+            return os.pread(file.fileno(), 1, offset) == bytes([byte])
+        return False
+
+    def blob_ids(self) -> set[str]:
+        """Of a store's copies, by the names that docs/blobs.md gives them."""
+        return {path.name.partition(".")[0] for path in self.folder.glob("blobs/??/*")}
 
     def used_bytes(self) -> int:
         return sum(self._sizes().values())

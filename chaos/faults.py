@@ -35,6 +35,21 @@ def _pause(stage: Stage, victims: Machines) -> None:
         _outage(stage)
 
 
+def _pause_one_process(stage: Stage, victims: Machines) -> None:
+    with stage.partly_paused(victims, stage.any_part(victims[0])):
+        _outage(stage)
+
+
+def _kill_one_process(stage: Stage, victims: Machines) -> None:
+    stage.kill_part(victims, stage.any_part(victims[0]))
+    stage.wait(2, 4)
+
+
+def _close_a_port(stage: Stage, victims: Machines) -> None:
+    with stage.port_closed(victims):
+        _outage(stage)
+
+
 def _isolate(stage: Stage, victims: Machines) -> None:
     with stage.partitioned(victims, stage.others(victims)):
         _outage(stage)
@@ -80,6 +95,9 @@ def _flip_bits(stage: Stage, victims: Machines) -> None:
     # A running node may serve the good copy from memory for ever.
     if stage.rng.random() < 0.7:
         with stage.killed(victims):
+            for victim in victims:
+                # From here on, it is for the store to say when its disk is good again.
+                victim.disk.flipped_blob = None
             stage.wait(0, 1)
 
 
@@ -117,6 +135,9 @@ def _skew_clocks(stage: Stage, victims: Machines) -> None:
 FAULTS = {
     "kill": Fault(_kill),
     "pause": Fault(_pause),
+    "pause-one-process": Fault(_pause_one_process),
+    "kill-one-process": Fault(_kill_one_process),
+    "close-a-port": Fault(_close_a_port, needs_root=True),
     "isolate": Fault(_isolate, needs_root=True),
     "mute": Fault(_mute, needs_root=True),
     "deafen": Fault(_deafen, needs_root=True),

@@ -22,6 +22,8 @@ FILE_NAME = "history.jsonl.zst"
 AUDITOR = "auditor"
 # How a client's name begins if it reads while only one store runs.
 PROBER = "prober"
+# How the names begin of the client that stores builds, and of their targets.
+BUILDER = "builder"
 
 # Jobs look alike only if their targets have one name, and all such names begin with this. Every
 # other target is named by its label.
@@ -119,6 +121,26 @@ class Followed(_Event, frozen=True):
     bug: str
     leads_to: str | None = None
     failures: tuple[str, ...] = ()  # their jobs
+    title: str = ""
+
+
+class Renamed(_Event, frozen=True):
+    """No title is asked for twice, but by a repeat of the same request."""
+
+    call: Call
+    bug: str
+    title: str
+
+
+class BuildStored(_Event, frozen=True):
+    call: Call
+    target: str
+    blob: str | None = None
+
+
+class BuildsListed(_Event, frozen=True):
+    call: Call
+    targets: tuple[str, ...] = ()
 
 
 class SplitOff(_Event, frozen=True):
@@ -197,10 +219,40 @@ class Stuck(_Event, frozen=True):
     at_s: float
 
 
+class LedgerHead(Struct, frozen=True):
+    epoch: int
+    version: int
+    digest: str
+
+
+class Counted(_Event, frozen=True):
+    """What was on the stores' disks just after the farm had called itself whole."""
+
+    at_s: float
+    blobs: int  # that had been acknowledged
+    too_few: dict[str, int]  # the number of copies of each that had under three
+    ledgers: dict[str, LedgerHead]
+
+
+class BackedUp(_Event, frozen=True):
+    """`winnow backup` said that it had succeeded."""
+
+    began_s: float
+    lacking: tuple[str, ...] = ()  # of the blobs that had been acknowledged before it began
+
+
+class Restored(_Event, frozen=True):
+    """What the farm had once the last backup was restored to empty disks, and its jobs ended."""
+
+    statuses: tuple[Status, ...]
+    unreadable: tuple[str, ...] = ()  # of the traces that had been acknowledged before the backup
+
+
 _AboutJobs = Submitted | Launched | Polled | Listed | Fetched | Inspected | Examined
-Request = _AboutJobs | Regrouped | Followed | SplitOff | BugsListed
+_AboutBugs = Regrouped | Followed | SplitOff | BugsListed | Renamed | BuildStored | BuildsListed
+Request = _AboutJobs | _AboutBugs
 _Note = Planted | ReplayStarted | ControllerStarts | Struck | Spell | Exited | Stuck | Announced
-Event = Request | _Note
+Event = Request | _Note | Counted | BackedUp | Restored
 
 Kind = TypeVar("Kind", bound=_Event)
 

@@ -18,13 +18,14 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import httpx
 
 from chaos import network
 from chaos.client import WINNOW, read_access
 from chaos.disks import Disk, ImageDisk, only_seeing
-from chaos.history import Exited, Recorder, Stuck
+from chaos.history import Counted, Exited, LedgerHead, Recorder, Stuck
 from chaos.machine import Machine, Role
 
 # A store refuses new work once it has less than this free.
@@ -36,6 +37,7 @@ _ISOLATE = ("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "-
 _LEADER = re.compile(rb"\] (\S+ \S+) \[INF\] JetStream cluster new stream leader for 'ledger")
 _LOG_TAIL_BYTES = 2**19
 _PORTS = 50
+_COPIES = 3
 _HEALING_S = 180
 # What a coordinator says of the stores may be two seconds old.
 _STALENESS_S = 2.5
@@ -136,9 +138,39 @@ class Lab:
                 return f"{url} sees only {view['workers']} workers"
             if view.get("resting_workers") and not may_workers_rest:
                 return f"{url} sees {view['resting_workers']} workers that take no task"
-        command = [*WINNOW, "stores", "--config", str(self.folder / "config" / "store.json")]
-        stores = subprocess.run(command, capture_output=True, text=True)
+        if damaged := [each.name for each in self.stores if each.disk.has_unnoticed_damage()]:
+            return f"{damaged} has not found its damaged blob"
+        # Under steady ingest, a store now and then lacks a blob that is still on its way.
+        stores = self.operate("stores", "--wait", "2")
         return f"not every store is whole: {stores.stdout}" if stores.returncode else None
+
+    def operate(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        """Runs one of the operator's commands."""
+        command = [*WINNOW, *arguments, "--config", str(self.folder / "config" / "store.json")]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def ledgers(self) -> dict[str, LedgerHead]:
+        """As each store that answers tells of its own."""
+        rows = json.loads(self.operate("stores", "--json").stdout)["stores"]
+        return {row["name"]: LedgerHead(**row["ledger"]) for row in rows if row.get("ledger")}
+
+    def count_copies(self, blobs: list[str]) -> Counted:
+        at_s, held = time.time(), [store.disk.blob_ids() for store in self.stores]
+        scarce = {blob for blob in blobs if sum(blob in ids for ids in held) < _COPIES}
+        # A copy may have moved to a store that was looked at. It is made before one is dropped.
+        if scarce:
+            held = [ids | each.disk.blob_ids() for ids, each in zip(held, self.stores, strict=True)]
+        counts = {blob: sum(blob in ids for ids in held) for blob in scarce}
+        too_few = {blob: count for blob, count in counts.items() if count < _COPIES}
+        return Counted(at_s, len(blobs), too_few, self.ledgers())
+
+    def settings(self, role: Role) -> dict[str, Any]:
+        settings: dict[str, Any] = json.loads((self.folder / f"config/{role}.json").read_text())
+        return settings
+
+    def store_port(self, kind: str) -> int:
+        """With a machine each, the stores all have the same."""
+        return int(self.settings("store")["access"]["stores"][0][f"{kind}_port"])
 
     def leader(self) -> Machine:
         """The store that last said in its log that it leads the ledger."""

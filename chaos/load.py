@@ -11,9 +11,11 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from chaos import material
 from chaos.client import Access, Client
-from chaos.history import FLOOD_TARGET, PROBER, Call, Planted, Recorder, Submitted
+from chaos.history import BUILDER, FLOOD_TARGET, PROBER, Call, Planted, Recorder, Submitted
 from chaos.material import Specimen
 from chaos.webhook import Receiver
 
@@ -77,6 +79,7 @@ class Load:
         self._clients: list[Future[None]] = []
         self.traces: list[str] = []
         self.jobs: list[str] = []
+        self.builds: list[str] = []  # their blobs
         self.merged_bugs: list[str] = []
         self.receiver = Receiver(access.webhook, recorder, random.Random(seed))
         self._guests = itertools.count()  # numbers the clients that a plot brings in
@@ -93,6 +96,9 @@ class Load:
             ("reader", self._read, mix.readers),
             ("namesake", self._submit_variants, 1),
             ("lister", self._list_bugs, 1),
+            (BUILDER, self._store_builds, 1),
+            # A merge would leave it open whose title a bug should have.
+            ("editor", self._rename_bugs, 0 if mix.is_flood else 1),
         ]
         if mix.is_flood:
             roles += [("plodder", self._submit_long_jobs, _LONG_JOBS), ("sorter", self._sort, 1)]
@@ -281,6 +287,26 @@ class Load:
     def _list_bugs(self, client: Client) -> None:
         while not self._is_over.wait(client.rng.uniform(0, 4)):
             client.list_bugs()
+
+    def _rename_bugs(self, client: Client) -> None:
+        for key in self._keys(client):
+            if bugs := client.list_bugs().bugs:
+                bug = client.rng.choice(sorted(bugs)[:8])
+                client.follow(bug)
+                self._insist(client, partial(client.rename, bug, key))
+                client.follow(bug)
+            self._is_over.wait(client.rng.uniform(0, 3))
+
+    def _store_builds(self, client: Client) -> None:
+        def store(name: str) -> Call:
+            answer = client.store_build(msgspec.json.encode(material.tripwire(name, [])), name)
+            self.builds += [answer.blob] if answer.blob else []
+            return answer.call
+
+        for key in self._keys(client):
+            self._insist(client, partial(store, key))
+            client.list_builds()
+            self._is_over.wait(client.rng.uniform(0, 4))
 
     def _sort(self, client: Client) -> None:
         """One client does both, so that no merge can make a split's request wrong."""

@@ -6,6 +6,7 @@ import signal
 import struct
 import subprocess
 import threading
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Literal
 
@@ -13,6 +14,9 @@ from chaos.client import WINNOW
 from chaos.disks import Disk
 
 Role = Literal["store", "coordinator", "worker"]
+# One process of a node. A store's main one is its launcher, and only a store has the other two.
+Part = Literal["main", "nats", "blobs"]
+PARTS: tuple[Part, ...] = ("main", "nats", "blobs")
 
 _SKEW = Path(__file__).with_name("skew")
 
@@ -70,6 +74,21 @@ class Machine:
                 self._process.wait()
             self._process = None
 
+    def pids_of(self, part: Part) -> list[int]:
+        with self._lock:
+            return pids_of(self._process.pid, part) if self._process else []
+
+    def watch_for(self, words: bytes) -> Callable[[], bool]:
+        """Whether it has logged them since now. What a coordinator says of it is seconds old."""
+        start = self.log.stat().st_size
+
+        def has_said() -> bool:
+            with self.log.open("rb") as log:
+                log.seek(start)
+                return words in log.read()
+
+        return has_said
+
     def skew_clock(self, offset_s: int) -> None:
         with self._clock.open("r+b") as clock:
             clock.write(struct.pack("q", offset_s))
@@ -87,9 +106,24 @@ class Machine:
             family = _descendants(self._process.pid)
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self._process.pid, number)
-            for pid in {*family, *_descendants(self._process.pid)}:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, number)
+            send_signal({*family, *_descendants(self._process.pid)}, number)
+
+
+def pids_of(main_pid: int, part: Part) -> list[int]:
+    if part == "main":
+        return [main_pid]
+    word = b"nats-server" if part == "nats" else b"winnow.farm.blobs"
+    found = []
+    for pid in _descendants(main_pid):
+        with contextlib.suppress(OSError):
+            found += [pid] if word in Path(f"/proc/{pid}/cmdline").read_bytes() else []
+    return found
+
+
+def send_signal(pids: Iterable[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 def _descendants(pid: int) -> list[int]:

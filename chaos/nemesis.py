@@ -30,7 +30,7 @@ def random_rounds(seed: int) -> Iterator[str]:
             [f"{name}:{role}" for name in rng.sample([*FAULTS], len(FAULTS))] for role in ROLES
         ]
         rounds = ["+".join(together) for together in zip(*lanes, strict=True)]
-        rounds += [name for name, plot in PLOTS.items() if plot.is_drawn]
+        rounds += PLOTS
         yield from rng.sample(rounds, len(rounds))
 
 
@@ -55,7 +55,7 @@ class Nemesis:
             elif self._can_do(name, PLOTS[name].needs_root):
                 PLOTS[name].play(self._stage(number, name))
             lull.wait(0, 6)
-        self._lab.await_health(self._recorder, self._load.mix.may_starve)
+        self._stage(-1, "end").await_health()
 
     def _strike(self, number: int, part: str) -> None:
         name, role = part.split(":")

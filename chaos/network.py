@@ -4,14 +4,18 @@ The router is the namespace in which the check itself runs, so clients reach eve
 one that is cut off from all the others.
 """
 
+import itertools
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 # In a namespace of our own, so it clashes with nothing.
 _PREFIX = "10.201"
 
 Flow = tuple[str, str]  # from one address to another
+
+_cut_numbers = itertools.count(1)
 
 
 def address_of(number: int) -> str:
@@ -57,13 +61,15 @@ def plug_in(number: int, namespace: Path) -> tuple[str, ...]:
     return inside
 
 
-def cut(flows: Iterable[Flow], cut_number: int) -> None:
-    """Cuts may overlap. Each is mended by its own number."""
-    _ip(f"rule add from {source} to {dest} blackhole pref {cut_number}" for source, dest in flows)
-
-
-def mend(flows: Iterable[Flow], cut_number: int) -> None:
-    _ip(f"rule del from {source} to {dest} blackhole pref {cut_number}" for source, dest in flows)
+@contextmanager
+def cut(flows: Iterable[Flow], port: int | None = None) -> Iterator[None]:
+    """Of everything, or of what is sent to one port. Cuts may overlap."""
+    only = f"ipproto tcp dport {port}" if port else ""
+    number = next(_cut_numbers)
+    rules = [f"from {source} to {dest} {only} blackhole pref {number}" for source, dest in flows]
+    _ip(f"rule add {rule}" for rule in rules)
+    yield
+    _ip(f"rule del {rule}" for rule in rules)
 
 
 def _ip(commands: Iterable[str], inside: tuple[str, ...] = ()) -> None:

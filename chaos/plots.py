@@ -1,17 +1,12 @@
 """Faults that take the whole farm, most of them aimed at a promise's weakest moment."""
 
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import ExitStack
 from typing import NamedTuple
 
-from chaos import catch_ups
+from chaos.aimed import backups, catch_ups, epochs, intruder
 from chaos.lab import RESERVE_BYTES
-from chaos.machine import Machine
-from chaos.stage import Machines, Stage, image_of
-
-_REFUSING_S = 14
-# Long enough to tell a standstill of 30 s from one that lasts.
-_TWO_LOST_S = 36
+from chaos.stage import REFUSING_S, TWO_LOST_S, Stage, image_of
 
 
 class Plot(NamedTuple):
@@ -19,20 +14,6 @@ class Plot(NamedTuple):
 
     play: Callable[[Stage], None]
     needs_root: bool = False
-    is_drawn: bool = True  # if not, it is played only by name, and old seeds keep their rounds
-
-
-def _stores_led_by_the_leader(stage: Stage) -> list[Machine]:
-    leader = stage.lab.leader()
-    followers = [store for store in stage.stores if store is not leader]
-    return [leader, *stage.rng.sample(followers, len(followers))]
-
-
-def _out_of_reach(stage: Stage, machines: Machines) -> AbstractContextManager[None]:
-    ways = [stage.killed(machines), stage.paused(machines)]
-    if stage.lab.is_isolated:
-        ways += [stage.powerless(machines), stage.partitioned(machines, stage.others(machines))]
-    return ways[int(stage.rng.random() * len(ways))]
 
 
 def _blackout(stage: Stage) -> None:
@@ -43,7 +24,7 @@ def _blackout(stage: Stage) -> None:
 
 def _cold_start_on_bad_disks(stage: Stage) -> None:
     """Two stores with bad disks are up before any other, and the one that knows most is last."""
-    stores = _stores_led_by_the_leader(stage)
+    stores = stage.stores_led_by_the_leader()
     victims, last = stores[:2], stores[2:3]
     stage.back_up(victims)
     stage.wait(2, 4)
@@ -59,10 +40,10 @@ def _destroy_the_holders(stage: Stage) -> None:
 
     The four that are then running know nothing of those traces, and must not act as a quorum.
     """
-    stores = _stores_led_by_the_leader(stage)
+    stores = stage.stores_led_by_the_leader()
     doomed, witness, laggards = stores[:2], stores[2:3], stores[3:]
     stage.back_up(doomed)
-    with _out_of_reach(stage, laggards):
+    with stage.out_of_reach(laggards):
         stage.wait(6, 9)
         stage.await_acknowledgement()
         witness[0].pause()
@@ -81,7 +62,7 @@ def _destroy_the_holders(stage: Stage) -> None:
 
 def _kill_the_sources(stage: Stage) -> None:
     """A wiped store is part way through catching up when those that it copies from die."""
-    stores = _stores_led_by_the_leader(stage)
+    stores = stage.stores_led_by_the_leader()
     with stage.killed(stores[-1:], "empty-disk"):
         stores[-1].disk.wipe()
     stage.wait(1, 5)
@@ -95,31 +76,57 @@ def _kill_the_sources(stage: Stage) -> None:
 
 def _lose_the_quorum(stage: Stage) -> None:
     """Half the time, the leader is among those that are left."""
-    stores = _stores_led_by_the_leader(stage)
+    stores = stage.stores_led_by_the_leader()
     count = stage.rng.choice((3, 3, 3, 4, 5))
     lost = stage.rng.choice((stores[:count], stores[-count:]))
-    with _out_of_reach(stage, lost):
-        stage.hold_a_spell("no-quorum", lost, _REFUSING_S)
+    with stage.out_of_reach(lost):
+        stage.hold_a_spell("no-quorum", lost, REFUSING_S)
+
+
+def _freeze_a_process_on_three(stage: Stage) -> None:
+    """Their other processes still answer, and must not be taken for a quorum."""
+    stores = stage.stores_led_by_the_leader()
+    lost, part = stage.rng.choice((stores[:3], stores[-3:])), stage.any_part(stores[0])
+    lost += stage.lab.stores[5:] if part == "blobs" else []
+    with stage.partly_paused(lost, part):
+        stage.hold_a_spell("no-quorum", lost, REFUSING_S)
+
+
+def _cripple_two(stage: Stage) -> None:
+    """A machine that half works must do no more harm than one that is lost."""
+    leader, follower, *_ = stage.stores_led_by_the_leader()
+    lost = [
+        leader,
+        stage.rng.choice((follower, follower, stage.rng.choice(stage.lab.coordinators))),
+    ]
+    stage.wait(10, 10)
+    with ExitStack() as faults:
+        for machine in lost:
+            if machine.role == "store" and stage.rng.random() < 0.5:
+                faults.enter_context(stage.partly_paused([machine], stage.any_part(machine)))
+            else:
+                faults.enter_context(stage.port_closed([machine]))
+        stage.hold_a_spell("two-lost", lost, TWO_LOST_S)
 
 
 def _run_out_of_room(stage: Stage) -> None:
     for store in stage.lab.stores:
         image_of(store).fill(leaving_bytes=RESERVE_BYTES // 2)
     stage.note("full-disk", stage.lab.stores, "nearly")
-    stage.hold_a_spell("no-room", stage.lab.stores, _REFUSING_S)
+    stage.hold_a_spell("no-room", stage.lab.stores, REFUSING_S)
     for store in stage.lab.stores:
         image_of(store).make_room()
 
 
 def _lose_two(stage: Stage) -> None:
-    leader, follower, *_ = _stores_led_by_the_leader(stage)
+    leader, follower, *_ = stage.stores_led_by_the_leader()
     one, other = stage.rng.sample(stage.lab.coordinators, 2)
     lost = stage.rng.choice(([leader, follower], [leader, one], [leader, one], [one, other]))
     # Jobs that an earlier round has left without an owner would be blamed on this one.
     stage.wait(10, 10)
     stage.await_acknowledgement()
-    with _out_of_reach(stage, lost):
-        stage.hold_a_spell("two-lost", lost, _TWO_LOST_S)
+    with stage.out_of_reach(lost):
+        stage.hold_a_spell("two-lost", lost, TWO_LOST_S)
 
 
 def _kill_whoever_acknowledged(stage: Stage) -> None:
@@ -132,7 +139,7 @@ def _kill_whoever_acknowledged(stage: Stage) -> None:
 def _split(stage: Stage) -> None:
     """The old leader is left in a minority, with coordinators and workers that still trust it."""
     lab, rng = stage.lab, stage.rng
-    minority = _stores_led_by_the_leader(stage)[:2]
+    minority = stage.stores_led_by_the_leader()[:2]
     minority += rng.sample(lab.coordinators, rng.choice((1, 2)))
     minority += rng.sample(lab.workers, len(lab.workers) // 2)
     sides = rng.sample([minority, stage.others(minority)], 2)
@@ -142,13 +149,13 @@ def _split(stage: Stage) -> None:
 
 def _split_then_lose_two(stage: Stage) -> None:
     """As a split heals, two of the three that went on are lost. The old leader is needed again."""
-    stores = _stores_led_by_the_leader(stage)
+    stores = stage.stores_led_by_the_leader()
     # Everyone else still reaches the old leader, and fills its log with writes that cannot commit.
     with stage.partitioned(stores[:2], stores[2:]):
         stage.wait(10, 20)
     stage.wait(0, 3)
-    with _out_of_reach(stage, stores[-2:]):
-        stage.hold_a_spell("two-lost", stores[-2:], _TWO_LOST_S)
+    with stage.out_of_reach(stores[-2:]):
+        stage.hold_a_spell("two-lost", stores[-2:], TWO_LOST_S)
 
 
 def _bridge(stage: Stage) -> None:
@@ -163,13 +170,22 @@ PLOTS = {
     "cold-start-on-bad-disks": Plot(_cold_start_on_bad_disks),
     "destroy-the-holders": Plot(_destroy_the_holders),
     "kill-the-sources": Plot(_kill_the_sources),
-    "power-cut-a-catch-up": Plot(catch_ups.cut_its_power, needs_root=True, is_drawn=False),
-    "kill-a-catch-up": Plot(catch_ups.kill_it_and_cut_later, needs_root=True, is_drawn=False),
+    "power-cut-a-catch-up": Plot(catch_ups.cut_its_power, needs_root=True),
+    "kill-a-catch-up": Plot(catch_ups.kill_it_and_cut_later, needs_root=True),
     "lose-the-quorum": Plot(_lose_the_quorum),
     "run-out-of-room": Plot(_run_out_of_room, needs_root=True),
     "lose-two": Plot(_lose_two),
     "kill-whoever-acknowledged": Plot(_kill_whoever_acknowledged),
     "split": Plot(_split, needs_root=True),
-    "split-then-lose-two": Plot(_split_then_lose_two, needs_root=True, is_drawn=False),
+    "split-then-lose-two": Plot(_split_then_lose_two, needs_root=True),
     "bridge": Plot(_bridge, needs_root=True),
+    "freeze-a-process-on-three": Plot(_freeze_a_process_on_three),
+    "cripple-two": Plot(_cripple_two, needs_root=True),
+    "pass-old-disks-for-new": Plot(epochs.pass_old_disks_for_new),
+    "boot-a-stale-majority": Plot(epochs.boot_a_stale_majority),
+    "strike-the-start-of-an-epoch": Plot(epochs.strike_the_start),
+    "go-on-with-three": Plot(epochs.go_on_with_three),
+    "power-cut-a-return": Plot(epochs.cut_the_power_of_a_return, needs_root=True),
+    "misuse-a-workers-password": Plot(intruder.try_to_hide_traces),
+    "back-up-among-faults": Plot(backups.back_up_among_faults),
 }

@@ -4,6 +4,7 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
+from chaos.aimed.backups import restore_under_load
 from chaos.audit import Audit, controller_starts, replay_starts
 from chaos.history import FILE_NAME, Event, Recorder, Stuck
 from chaos.lab import Lab
@@ -13,13 +14,15 @@ from chaos.nemesis import Nemesis
 _OUTBOX_PATIENCE_S = 60
 
 
-def run(lab: Lab, mix: Mix, seed: int, rounds: Iterable[str]) -> None:
+def run(lab: Lab, mix: Mix, seed: int, rounds: Iterable[str], restores: bool) -> None:
     recorder = Recorder(lab.folder / FILE_NAME)
     load = Load(lab.access, recorder, mix, seed, lab.starts)
     try:
         with load.receiver.listening(), lab.running(recorder):
             _strike_under_load(lab, load, recorder, seed, rounds)
             _audit(lab, load, recorder, lab.starts)
+            if restores:
+                restore_under_load(lab, recorder, seed)
     finally:
         recorder.close()
 

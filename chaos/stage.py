@@ -1,10 +1,10 @@
 """The acts that faults are made of. Each is written down, and undone when its block ends."""
 
-import itertools
 import random
+import signal
 import time
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from typing import Literal
 
 from chaos import network
@@ -12,11 +12,13 @@ from chaos.disks import ImageDisk
 from chaos.history import Recorder, Spell, Struck
 from chaos.lab import Lab
 from chaos.load import Load
-from chaos.machine import Machine
+from chaos.machine import PARTS, Machine, Part, send_signal
 
 Machines = Sequence[Machine]
 
-_cut_numbers = itertools.count(1)
+REFUSING_S = 14
+# Long enough to tell a standstill of 30 s from one that lasts.
+TWO_LOST_S = 36
 
 
 def names(machines: Machines) -> tuple[str, ...]:
@@ -27,6 +29,15 @@ def image_of(machine: Machine) -> ImageDisk:
     if not isinstance(machine.disk, ImageDisk):
         raise TypeError("this fault needs a lab that is run as root")
     return machine.disk
+
+
+def until(is_so: Callable[[], bool], patience_s: float) -> bool:
+    deadline_s = time.monotonic() + patience_s
+    while not is_so():
+        if time.monotonic() > deadline_s:
+            return False
+        time.sleep(0.002)
+    return True
 
 
 class Stage:
@@ -42,13 +53,18 @@ class Stage:
         self.rng = rng
         self.load = load
         self.await_acknowledgement = load.await_acknowledgement
-        self._recorder = recorder
+        self.recorder = recorder
 
     def await_health(self) -> bool:
-        return self.lab.await_health(self._recorder, self.load.mix.may_starve)
+        """A farm that calls itself whole is taken at its word, and its disks are looked at."""
+        saved = [*self.load.traces, *self.load.builds]
+        is_whole = self.lab.await_health(self.recorder, self.load.mix.may_starve)
+        if is_whole:
+            self.recorder.add(self.lab.count_copies(saved))
+        return is_whole
 
     def note(self, fault: str, machines: Machines, detail: str = "") -> None:
-        self._recorder.add(Struck(fault, names(machines), time.time(), detail))
+        self.recorder.add(Struck(fault, names(machines), time.time(), detail))
 
     def wait(self, shortest_s: float, longest_s: float) -> None:
         time.sleep(self.rng.uniform(shortest_s, longest_s))
@@ -58,10 +74,24 @@ class Stage:
     ) -> None:
         began_s = time.time()
         time.sleep(seconds)
-        self._recorder.add(Spell(kind, began_s, time.time(), names(machines)))
+        self.recorder.add(Spell(kind, began_s, time.time(), names(machines)))
 
     def others(self, machines: Machines) -> list[Machine]:
         return [machine for machine in self.lab.machines if machine not in machines]
+
+    def stores_led_by_the_leader(self) -> list[Machine]:
+        leader = self.lab.leader()
+        followers = [store for store in self.stores if store is not leader]
+        return [leader, *self.rng.sample(followers, len(followers))]
+
+    def any_part(self, machine: Machine) -> Part:
+        return self.rng.choice(PARTS) if machine.role == "store" else "main"
+
+    def out_of_reach(self, machines: Machines) -> AbstractContextManager[None]:
+        ways = [self.killed(machines), self.paused(machines)]
+        if self.lab.is_isolated:
+            ways += [self.powerless(machines), self.partitioned(machines, self.others(machines))]
+        return ways[int(self.rng.random() * len(ways))]
 
     def back_up(self, machines: Machines) -> None:
         for machine in machines:
@@ -101,6 +131,35 @@ class Stage:
             machine.resume()
 
     @contextmanager
+    def partly_paused(self, machines: Machines, part: Part) -> Iterator[None]:
+        pids = [pid for machine in machines for pid in machine.pids_of(part)]
+        send_signal(pids, signal.SIGSTOP)
+        if pids:
+            self.note("pause-one-process", machines, part)
+        yield
+        send_signal(pids, signal.SIGCONT)
+
+    def kill_part(self, machines: Machines, part: Part) -> None:
+        """Its launcher starts it again; and a node that has ended is started as systemd would."""
+        pids = [pid for machine in machines for pid in machine.pids_of(part)]
+        send_signal(pids, signal.SIGKILL)
+        if pids:
+            self.note("kill-one-process", machines, part)
+
+    @contextmanager
+    def port_closed(self, machines: Machines) -> Iterator[None]:
+        """One of the stores' four ports: for calls to these machines, from them, or both."""
+        is_store = machines[0].role == "store"
+        usable = {"coordinator": ("client", "ledger", "blob"), "worker": ("client", "blob")}
+        kind = self.rng.choice(usable.get(machines[0].role, ("client", "route", "ledger", "blob")))
+        ways = self.rng.choice((("in",), ("out",), ("in", "out"))) if is_store else ("out",)
+        pairs = {(one.address, other.address) for one in machines for other in self.lab.machines}
+        flows = {pair if way == "out" else (pair[1], pair[0]) for pair in pairs for way in ways}
+        with network.cut(flows, self.lab.store_port(kind)):
+            self.note("close-a-port", machines, f"{kind}, {' and '.join(ways)}")
+            yield
+
+    @contextmanager
     def powerless(self, machines: Machines) -> Iterator[None]:
         """Their peers hear nothing, not even that a connection has closed."""
         for machine in machines:
@@ -132,7 +191,5 @@ class Stage:
         flows = {(one.address, other.address) for one in senders for other in receivers}
         if not is_one_way:
             flows |= {(dest, source) for source, dest in flows}
-        cut_number = next(_cut_numbers)
-        network.cut(flows, cut_number)
-        yield
-        network.mend(flows, cut_number)
+        with network.cut(flows):
+            yield

@@ -5,7 +5,17 @@ An unknown outcome is never held against the farm: a check speaks only of what i
 
 from collections.abc import Callable, Iterator
 
-from chaos.checks import admission, attempts, bugs, deadlines, endings, results, status, traces
+from chaos.checks import (
+    admission,
+    attempts,
+    bugs,
+    deadlines,
+    endings,
+    results,
+    status,
+    storage,
+    traces,
+)
 from chaos.history import History
 
 Check = Callable[[History], Iterator[str]]
@@ -13,6 +23,8 @@ Check = Callable[[History], Iterator[str]]
 PROMISES: dict[str, Check] = {
     "traces-survive": traces.acknowledged_traces_come_back,
     "stores-have-no-holes": traces.a_store_that_serves_has_every_trace,
+    "whole-stores-agree": storage.whole_stores_have_the_same_ledger_and_three_copies,
+    "backups-are-complete": storage.a_backup_has_all_that_came_before_it,
     "results-are-certified": results.results_have_five_fresh_logs,
     "results-never-grow": results.results_never_grow,
     "no-replay-after-verdict": attempts.nothing_starts_after_its_verdict,
@@ -24,6 +36,8 @@ PROMISES: dict[str, Check] = {
     "requests-act-once": admission.a_request_acts_once_and_a_refused_one_never,
     "merges-are-kept": bugs.a_bug_leads_where_it_was_last_put,
     "splits-are-kept": bugs.a_failure_that_was_split_off_stays_apart,
+    "edits-are-kept": bugs.a_bug_has_the_title_that_it_was_last_given,
+    "builds-are-kept": bugs.a_build_that_was_stored_stays_listed,
     "bugs-keep-their-ids": bugs.a_bug_that_was_listed_stays_listed,
     "bugs-are-announced": bugs.every_bug_is_announced,
     "jobs-end-right": endings.every_job_ends_with_the_right_answer,

@@ -1,10 +1,21 @@
-"""Merges and splits are saved like traces, and every bug keeps its id and is announced."""
+"""Merges, splits, edits and builds are saved, and every bug keeps its id and is announced."""
 
 from collections import defaultdict
 from collections.abc import Iterator
 
 from chaos.checks.order import told
-from chaos.history import AUDITOR, Announced, BugsListed, Followed, History, Regrouped, SplitOff
+from chaos.history import (
+    AUDITOR,
+    Announced,
+    BugsListed,
+    BuildsListed,
+    BuildStored,
+    Followed,
+    History,
+    Regrouped,
+    Renamed,
+    SplitOff,
+)
 
 
 def a_bug_leads_where_it_was_last_put(history: History) -> Iterator[str]:
@@ -61,6 +72,40 @@ def _not_apart(split: SplitOff, looks: list[Followed]) -> Iterator[str]:
                 f"job {split.job} was split off as bug {split.bug} ({told(split.call)}), and then "
                 f"bug {look.bug} had {len(look.failures)} failures ({told(look.call)})"
             )
+
+
+def a_bug_has_the_title_that_it_was_last_given(history: History) -> Iterator[str]:
+    """One client gives the titles, one after another. One that is in doubt may come at any time."""
+    latest: dict[str, Renamed] = {}
+    in_doubt: dict[str, set[str]] = defaultdict(set)
+    events: list[Renamed | Followed] = [*history.of(Renamed), *history.of(Followed)]
+    for each in sorted(events, key=lambda each: each.call.sent_s):
+        change = latest.get(each.bug)
+        if isinstance(each, Renamed):
+            if each.call.is_ok:
+                latest[each.bug] = each
+                in_doubt[each.bug].discard(each.title)
+            elif each.call.outcome != "refused" and not (change and change.title == each.title):
+                in_doubt[each.bug].add(each.title)
+        elif each.call.outcome in ("ok", "not-found"):
+            title = change.title if change else ""
+            if each.title not in {title, *in_doubt[each.bug]}:
+                yield f"bug {each.bug} was named {title!r}, then {each.title!r} ({told(each.call)})"
+
+
+def a_build_that_was_stored_stays_listed(history: History) -> Iterator[str]:
+    tries = history.of(BuildStored)
+    stored = {each.target: each.call for each in reversed(tries) if each.call.is_ok}
+    possible = {each.target for each in tries if each.call.outcome != "refused"}
+    listings = [each for each in history.of(BuildsListed) if each.call.is_ok]
+    if stored and not any(each.call.client == AUDITOR for each in listings):
+        yield "the builds could not be listed at the end"
+    for listing in listings:
+        for target in stored.keys() - listing.targets:
+            if stored[target].answered_s < listing.call.sent_s:
+                yield f"build {target} was stored, and then not listed ({told(listing.call)})"
+        for target in set(listing.targets) - possible:
+            yield f"build {target} was refused, and yet is listed ({told(listing.call)})"
 
 
 def a_bug_that_was_listed_stays_listed(history: History) -> Iterator[str]:

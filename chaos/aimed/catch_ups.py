@@ -6,11 +6,12 @@ that shows when it is made to answer alone.
 
 import hashlib
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 
+from chaos.history import Stuck
 from chaos.machine import Machine
-from chaos.stage import Stage, image_of
+from chaos.stage import Stage, image_of, until
 
 # Enough that fetching it takes a while.
 _MISSED_BYTES = 120 * 2**20
@@ -22,7 +23,7 @@ def cut_its_power(stage: Stage) -> None:
     with _a_store_that_lags(stage) as laggard:
         for _ in range(stage.rng.choice((1, 1, 2))):
             _await_fetching(stage, laggard)
-            _cut_power(stage, laggard)
+            cut_power(stage, laggard)
 
 
 def kill_it_and_cut_later(stage: Stage) -> None:
@@ -31,9 +32,9 @@ def kill_it_and_cut_later(stage: Stage) -> None:
         _await_fetching(stage, laggard)
         with stage.killed([laggard]):
             # It says so once it has all that the running stores can give.
-            has_fetched = _watch_for(laggard, b"it may lack blobs that only")
-        _await(has_fetched, patience_s=120)
-        _cut_power(stage, laggard)
+            has_fetched = laggard.watch_for(b"it may lack blobs that only")
+        until(has_fetched, patience_s=120)
+        cut_power(stage, laggard)
 
 
 @contextmanager
@@ -51,10 +52,12 @@ def _a_store_that_lags(stage: Stage) -> Iterator[Machine]:
         stage.spoil(spoilt)
         missed = [each for each in stage.load.traces[first:] if _is_for(stage, laggard, each)]
     yield laggard
-    has_come_to_serve = _watch_for(laggard, b"it has all its blobs")
+    has_come_to_serve = laggard.watch_for(b"it has all its blobs")
     for store in spoilt:
         store.start()
-    if _await(has_come_to_serve, patience_s=120):
+    if not until(has_come_to_serve, patience_s=120):
+        stage.recorder.add(Stuck(f"{laggard.name} never had all its blobs", time.time()))
+    else:
         # At once, before its scrub can find a hole and mend it.
         with stage.killed([store for store in stage.lab.stores if store is not laggard]):
             stage.load.probe(missed, patience_s=20)
@@ -74,7 +77,7 @@ def _is_for(stage: Stage, store: Machine, trace: str) -> bool:
     return store in sorted(stage.lab.stores, key=place)[:3]
 
 
-def _cut_power(stage: Stage, store: Machine) -> None:
+def cut_power(stage: Stage, store: Machine) -> None:
     store.pause()
     image_of(store).write_back_some(stage.rng)
     with stage.powerless([store]):
@@ -92,25 +95,4 @@ def _await_fetching(stage: Stage, store: Machine) -> None:
         lowest_bytes = min(lowest_bytes, used_bytes)
         return used_bytes > lowest_bytes + growth_bytes
 
-    _await(has_grown, patience_s=30)
-
-
-def _watch_for(store: Machine, words: bytes) -> Callable[[], bool]:
-    """By its log, since what a coordinator says is seconds old."""
-    start = store.log.stat().st_size
-
-    def has_said() -> bool:
-        with store.log.open("rb") as log:
-            log.seek(start)
-            return words in log.read()
-
-    return has_said
-
-
-def _await(is_so: Callable[[], bool], patience_s: float) -> bool:
-    deadline_s = time.monotonic() + patience_s
-    while not is_so():
-        if time.monotonic() > deadline_s:
-            return False
-        time.sleep(0.01)
-    return True
+    until(has_grown, patience_s=30)
