@@ -4,16 +4,18 @@ import asyncio
 import contextlib
 import os
 import signal
-from collections.abc import AsyncIterator
+import time
+from collections.abc import AsyncGenerator, AsyncIterator
 
 import pytest
 
 from bench.storage.rig import STORES, Rig, patiently
 from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_things
-from winnow.farm.launcher.epochs import Fence, Fenced, decree, most_advanced, obstacle
+from winnow.farm.config import StoreAddress
+from winnow.farm.launcher.epochs import Fence, Fenced, decree, most_advanced, obstacle, start_epoch
 from winnow.farm.operate.backup import restore
 from winnow.farm.store.calls import Caller, Epoch, Head, framed
-from winnow.farm.store.interface import EMPTY, UnavailableError, UnknownOutcomeError
+from winnow.farm.store.interface import EMPTY, StoreError, UnavailableError, UnknownOutcomeError
 
 pytestmark = pytest.mark.anyio
 
@@ -196,12 +198,15 @@ async def test_a_coordinator_refuses_stores_that_have_all_gone_back_in_time(rig:
 
 
 async def test_a_disk_from_a_start_that_failed_never_outranks_the_epoch_that_ran(rig: Rig) -> None:
+    await _outlive_a_failed_start(rig, Epoch(0, 2, "zzzzzzzz"))
+
+
+async def _outlive_a_failed_start(rig: Rig, failed: Epoch) -> None:
     """The try reaches store2 alone, which is then wiped, and later restored."""
     access = rig.farm.config().store.access
     await rig.kill(*STORES)
     rig.start(*STORES[1:])
     await rig.wait_for(lambda report: report.head is not None, *STORES[1:])
-    failed = Epoch(0, 2, "zzzzzzzz")
     async with contextlib.aclosing(Caller(access)) as caller:
 
         async def frames() -> AsyncIterator[bytes]:
@@ -229,3 +234,38 @@ async def test_with_all_five_there_a_cluster_that_hangs_is_replaced(rig: Rig) ->
     for name in STORES[:3]:
         os.kill(rig.server_pids(name)[0], signal.SIGSTOP)
     await assert_saved(rig, blob_id)
+
+
+async def test_a_source_that_loses_its_disk_during_a_start_takes_nothing_with_it(rig: Rig) -> None:
+    """Whoever starts the epoch is slow, and the store that it chose is back with an empty disk."""
+    access = rig.farm.config().store.access
+    await save_things(rig)
+    await rig.kill(*STORES)
+    rig.start(*STORES[1:])
+    await rig.wait_for(lambda report: report.head is not None, *STORES[1:])
+    wipes: dict[str, asyncio.Task[None]] = {}
+
+    async def wipe(name: str) -> None:
+        await rig.kill(name)
+        rig.wipe(name)
+        rig.start(name)
+        await rig.wait_for(lambda report: report.head == Head(), name)
+
+    class SlowCaller(Caller):
+        async def snapshot(self, store: StoreAddress, after: int) -> AsyncGenerator[bytes, None]:
+            if not wipes:
+                wipes[store.name] = asyncio.create_task(wipe(store.name))
+            await asyncio.shield(wipes[store.name])
+            async for frame in super().snapshot(store, after):
+                yield frame
+
+    async with contextlib.aclosing(SlowCaller(access)) as caller:
+        with pytest.raises(StoreError):
+            await start_epoch(caller, access.stores[1:], is_decreed=True)
+        await asyncio.gather(*wipes.values())
+    rig.start("store1")
+    assert await entries_of(rig) == ENTRIES
+
+
+async def test_a_disk_from_a_word_that_failed_never_outranks_the_epoch_that_ran(rig: Rig) -> None:
+    await _outlive_a_failed_start(rig, Epoch(int(time.time()), 2, "zzzzzzzz"))

@@ -25,7 +25,7 @@ from msgspec import Struct, structs
 
 from winnow.farm.service import sync_folder
 from winnow.farm.store.calls import Answer, Epoch, Head, MismatchError, Read, Reply, Write, framed
-from winnow.farm.store.interface import EMPTY
+from winnow.farm.store.interface import EMPTY, UnavailableError
 
 PAGE_BYTES = 2**20
 # An append that has been superseded stays for this many more versions. Until then, a writer that
@@ -104,13 +104,16 @@ class Copy:
             with contextlib.suppress(FileNotFoundError):
                 Path(f"{self.path}{suffix}").replace(f"{self._damaged_path}{suffix}")
 
-    def reserved_number(self) -> int:
-        """The highest number that anyone has been about to give an epoch."""
-        (reserved,) = self._run("PRAGMA user_version").fetchone()
-        return max(int(reserved), (self.head or Head()).epoch.number)
+    def reserved(self) -> Epoch:
+        """The last that anyone was about to start here. Other stores remember it too."""
+        saved = self._run("SELECT record, checksum FROM head WHERE id = 2").fetchone()
+        if saved is None or not isinstance(saved[0], bytes) or zlib.crc32(saved[0]) != saved[1]:
+            return Epoch()
+        return msgspec.msgpack.decode(saved[0], type=Epoch)
 
-    def reserve(self, number: int) -> None:
-        self._run(f"PRAGMA user_version = {number:d}")
+    def reserve(self, epoch: Epoch) -> None:
+        record = msgspec.msgpack.encode(epoch)
+        self._run("REPLACE INTO head VALUES (2, ?, ?)", record, zlib.crc32(record))
 
     def is_in_place(self) -> bool:
         """False if it is closed, or if its disk was wiped or swapped under it."""
@@ -204,7 +207,7 @@ class Copy:
 
         The source must be in `epoch`, unless that is a new one, which this snapshot starts.
         """
-        cover = msgspec.msgpack.decode((await anext(frames))[4:], type=Cover)
+        cover = _cover_in(await anext(frames))
         own, head = self.head or Head(), structs.replace(cover.head, epoch=epoch)
         if cover.head.epoch != epoch and not is_new:
             raise MismatchError("it was offered a copy of the ledger from another epoch")
@@ -268,6 +271,26 @@ async def send(
             return
     async with contextlib.aclosing(source(EMPTY)) as frames:
         await take(frames)
+
+
+def only_at(head: Head, source: Snapshots) -> Snapshots:
+    """Fails if the source holds anything else by the time it is read: its disk may have changed."""
+
+    async def snapshot(after: int) -> AsyncGenerator[bytes, None]:
+        async with contextlib.aclosing(source(after)) as frames:
+            first = await anext(frames)
+            found = _cover_in(first).head
+            if (found.version, found.digest) != (head.version, head.digest):
+                raise UnavailableError("the store with the most advanced copy no longer has it")
+            yield first
+            async for frame in frames:
+                yield frame
+
+    return snapshot
+
+
+def _cover_in(frame: bytes) -> Cover:
+    return msgspec.msgpack.decode(frame[4:], type=Cover)
 
 
 def verify(path: Path) -> Head | None:

@@ -11,9 +11,10 @@ Four of them could elect a leader, and lose 250 writes. So nobody votes yet:
 
 1. Fence. Each store stops its NATS server if it has one, checks its copy, and says where it is.
    That is final: the old epoch can confirm nothing more.
-2. Reserve. Each notes that the number 5 is taken. If this try fails, the next one gets 6, so a disk
-   that is left over from this one can never be mistaken for one of the epoch that did run.
-3. Adopt. Each takes the most advanced copy, store1's, and saves it as that of epoch 5.
+2. Reserve. Each notes that epoch 5 is taken. If this try fails, the next one gets 6 and no lower
+   decree, so a disk that is left over from this one can never outrank the epoch that did run.
+3. Adopt. Each takes the most advanced copy, store1's, and saves it as that of epoch 5; but only if
+   store1 still has what it had when it was fenced.
 4. Start. Once all have, they start a new NATS cluster, which no server of epoch 4 can join.
 
 The first store does this by itself. An operator's word or a restore does the same with as few as
@@ -32,7 +33,8 @@ from typing import TypeVar
 from msgspec import Struct
 
 from winnow.farm.config import QUORUM, REPLICAS, Access, StoreAddress
-from winnow.farm.launcher.copy import Copy, Snapshots, send
+from winnow.farm.launcher.copy import Copy, Snapshots, only_at, send
+from winnow.farm.store.bus import stop
 from winnow.farm.store.calls import Caller, Epoch, Head, Report, framed
 from winnow.farm.store.interface import UnavailableError
 
@@ -50,7 +52,7 @@ class Fence(Struct, frozen=True):
 
 class Fenced(Struct, frozen=True):
     head: Head | None
-    reserved_number: int
+    reserved: Epoch
 
 
 class Start(Struct, frozen=True):
@@ -131,22 +133,24 @@ async def start_epoch(
     if not is_decreed and (reason := obstacle(voters, heads)):
         raise UnavailableError(reason)
 
-    latest = max((head.epoch.decree for head in heads.values() if head), default=0)
+    taken = [each.reserved for each in fenced] + [head.epoch for head in heads.values() if head]
+    latest = max(each.decree for each in taken)
     # The clock, since an absent disk may have had a decree that those present know nothing of.
     in_force = max(latest + 1, int(time.time())) if is_decreed else latest
-    epoch = Epoch(in_force, max(each.reserved_number for each in fenced) + 1, token)
+    epoch = Epoch(in_force, max(each.number for each in taken) + 1, token)
     best = None if backup else most_advanced(heads)
     source: Snapshots
     if backup is not None:
         source = backup.snapshot
-    elif best is not None:
-        source = partial(caller.snapshot, stores[names.index(best)])
+    elif best is not None and (best_head := heads[best]) is not None:
+        source = only_at(best_head, partial(caller.snapshot, stores[names.index(best)]))
     else:
         raise UnavailableError("no store has a sound copy of the ledger: restore a backup")
 
     async def adopt(store: StoreAddress) -> None:
         async def hand_over(frames: AsyncIterator[bytes]) -> None:
-            await caller.ask(store, "adopt", _after(framed(epoch), frames), bool, STEP_S)
+            async with _after(framed(epoch), frames) as body:
+                await caller.ask(store, "adopt", body, bool, STEP_S)
 
         await send(source, heads[store.name], hand_over)
 
@@ -176,7 +180,19 @@ async def _from_each(
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
-async def _after(first: bytes, rest: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
-    yield first
-    async for frame in rest:
-        yield frame
+@contextlib.asynccontextmanager
+async def _after(first: bytes, rest: AsyncIterator[bytes]) -> AsyncIterator[AsyncIterator[bytes]]:
+    """aiohttp reads a body in a task that outlives a failed call, and `rest` is closed next."""
+    readers = set()
+
+    async def frames() -> AsyncIterator[bytes]:
+        readers.add(asyncio.current_task())
+        yield first
+        async for frame in rest:
+            yield frame
+
+    try:
+        yield frames()
+    finally:
+        for reader in filter(None, readers - {asyncio.current_task()}):
+            await stop(reader)

@@ -97,11 +97,11 @@ class Voter:
         async with self._between_lives():
             self._fence = fence
             await self.copy.open()
-            return Fenced(self.copy.head, self.copy.reserved_number())
+            return Fenced(self.copy.head, self.copy.reserved())
 
     async def reserve(self, epoch: Epoch) -> None:
         async with self._between_lives(epoch):
-            self.copy.reserve(epoch.number)
+            self.copy.reserve(epoch)
 
     async def adopt(self, epoch: Epoch, frames: AsyncIterator[bytes]) -> None:
         async with self._between_lives(epoch):
