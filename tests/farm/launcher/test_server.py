@@ -115,7 +115,9 @@ async def test_case_4_a_worker_can_neither_touch_the_ledger_nor_hide_a_blob(rig:
 
 async def test_nothing_connects_without_the_password_and_the_farm_s_own_tls(rig: Rig) -> None:
     access = rig.farm.config().coordinator.access
+    workers = rig.farm.config().worker.access.password
     for wrong in [
+        structs.replace(access, password=workers, ledger_secret=workers),
         structs.replace(access, password="guess", ledger_secret="guess"),
         structs.replace(access, authority=None),
         structs.replace(access, authority=new_farm(tls=True).store.access.authority),

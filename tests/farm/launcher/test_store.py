@@ -1,19 +1,25 @@
 """Stores that die, freeze, fill up, and come back with the wrong disk."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import signal
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
 from msgspec import structs
 
 from bench.storage.rig import STORES, Rig, flip_bit, patiently, until
+from chaos.machine import pids_of
 from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_things
 from winnow.farm.blobs.remote import by_preference
 from winnow.farm.config import COPIES
-from winnow.farm.operate.configure import save_farm
+from winnow.farm.launcher import run, voter
+from winnow.farm.launcher.store import serve
+from winnow.farm.operate.configure import STORE_FILE, save_farm
+from winnow.farm.store.bus import stop
 from winnow.farm.store.calls import Call, Read, Reply
 from winnow.farm.store.interface import EMPTY, UnavailableError, UnknownOutcomeError
 
@@ -53,9 +59,11 @@ async def test_a_store_returns_to_a_running_epoch_only_through_three_others(rig:
 
 
 async def test_a_disk_wiped_under_a_running_store_is_refilled(rig: Rig) -> None:
-    await save_things(rig)
-    shutil.move(rig.farm.folder_of("store2"), rig.farm.folder / "nodes" / "wiped")
-    await until(lambda: rig.holds("store2", ENTRIES[-1]))
+    blob_id = await save_things(rig)
+    victim = by_preference(STORES, blob_id)[0]
+    shutil.move(rig.farm.folder_of(victim), rig.farm.folder / "nodes" / "wiped")
+    await until(lambda: rig.holds(victim, ENTRIES[-1]))
+    await until(lambda: any(rig.farm.folder_of(victim).glob(f"blobs/??/{blob_id}.0")))
 
 
 async def test_damage_under_two_running_stores_is_never_read_and_is_mended(rig: Rig) -> None:
@@ -196,6 +204,49 @@ async def test_filling_disks_refuse_new_work_once_too_few_have_room(rig: Rig) ->
             await storage.require_writable()
     # Open jobs go on.
     await assert_saved(rig, await save_things(rig))
+
+
+@contextlib.asynccontextmanager
+async def _restarted_in_this_process(rig: Rig, name: str) -> AsyncIterator[None]:
+    await rig.stop(name)
+    umask = os.umask(0o077)
+    config = rig.farm.config_folder / STORE_FILE
+    launcher = asyncio.create_task(serve(config, name, rig.farm.folder_of(name)))
+    try:
+        yield
+    finally:
+        await stop(launcher)
+        os.umask(umask)
+
+
+async def test_a_store_whose_disk_is_full_has_no_vote_until_there_is_room(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(voter, "LEAST_FREE_BYTES", 2**62)
+    async with _restarted_in_this_process(rig, "store3"):
+        await rig.wait_for(lambda report: report.detail == "its disk is full", "store3")
+        blob_id = await save_things(rig)
+        assert (await rig.reports())["store3"].state == "waiting"
+        monkeypatch.undo()
+        await rig.whole(*STORES)
+        await assert_saved(rig, blob_id)
+
+
+async def test_a_server_that_hangs_alone_is_started_afresh(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(run, "BEHIND_S", 3.0)
+    async with _restarted_in_this_process(rig, "store3"):
+        await rig.whole("store3")
+        (server,) = [pid for pid in pids_of(os.getpid(), "nats") if _parent_of(pid) == os.getpid()]
+        os.kill(server, signal.SIGSTOP)
+        await until(lambda: not Path(f"/proc/{server}").exists())
+        reports = await rig.whole(*STORES)
+        assert {report.head and report.head.epoch.number for report in reports.values()} == {1}
+
+
+def _parent_of(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
 
 
 async def test_the_operator_s_own_server_is_the_one_that_runs(rig: Rig, tmp_path: Path) -> None:

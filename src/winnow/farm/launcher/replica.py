@@ -96,6 +96,7 @@ class Replica:
         self._confirmed_at_s = -CONFIRMED_FOR_S
         # For each other store, when it last said hello, and how far it had got.
         self.heard: dict[str, tuple[float, int]] = {}
+        self.echoes = 0  # of its own hellos, which show that its server is alive
 
     @property
     def reach(self) -> int:
@@ -255,7 +256,9 @@ class Replica:
 
     async def _on_hello(self, message: Msg) -> None:
         hello = msgspec.msgpack.decode(message.data, type=_Hello)
-        if hello.store != self._name:
+        if hello.store == self._name:
+            self.echoes += 1
+        else:
             # The hello before this one, since what is new in this may still be on its way to us.
             self._learn_of(self.heard.get(hello.store, (0.0, 0))[1])
             self.heard[hello.store] = (time.monotonic(), hello.sequence)

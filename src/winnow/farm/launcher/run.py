@@ -22,7 +22,7 @@ WATCH_EVERY_S = 0.25
 FOUNDERS_STAGGER_S = 2.0
 # How long they wait for one another. The stream grows when a straggler comes.
 STRAGGLERS_S = 5.0
-# A server that stays behind for this long, though the others commit, is started afresh.
+# A server that stays behind or silent for this long, though the others commit, is started afresh.
 BEHIND_S = 30.0
 # The copy is read back from the disk over and over, in at most this share of the time.
 SCRUB_SHARE = 0.02
@@ -51,6 +51,7 @@ class Run:
         self._copy = copy
         self._caller = caller
         self._founders = founders
+        self._others = [store for store in config.access.voters if store != address]
         self._epoch = copy.head.epoch
         self.replica: Replica | None = None
         self._current_at_s: float | None = None  # when its server last had all that the copy had
@@ -90,6 +91,7 @@ class Run:
                 tasks.create_task(self._serve())
                 tasks.create_task(self._keep_scrubbing())
                 tasks.create_task(self._leave_an_old_epoch())
+                tasks.create_task(self._leave_a_hung_server())
                 raise LeaveError(f"its NATS server exited with status {await process.wait()}")
         except* (DivergedError, DamagedCopyError) as errors:
             # It may look sound again later, and must never be taken for the most advanced.
@@ -156,6 +158,18 @@ class Run:
             if held is not None and (found is None or found.version < held.version):
                 raise LeaveError("its disk has gone back in time")
             await asyncio.sleep(max(SCRUB_EVERY_S, (time.monotonic() - began_s) / SCRUB_SHARE))
+
+    async def _leave_a_hung_server(self) -> None:
+        """Only while three others can let it back in. Counted, so our own stall is not blamed."""
+        silent_s, echoes = 0, 0
+        while True:
+            await asyncio.sleep(1)
+            before, echoes = echoes, self.replica.echoes if self.replica else 0
+            reports = await self._caller.reports(self._others) if echoes == before else {}
+            others_commit = sum(report.is_confirmed for report in reports.values()) >= QUORUM
+            silent_s = silent_s + 1 if others_commit else 0
+            if silent_s > BEHIND_S:
+                raise LeaveError("its NATS server does not answer")
 
     async def _leave_an_old_epoch(self) -> None:
         """This is how a store that was paused or cut off learns of an operator's word."""
