@@ -1,6 +1,7 @@
 """Blobs on five real blob servers."""
 
 import asyncio
+import contextlib
 import random
 import shutil
 import signal
@@ -113,6 +114,28 @@ async def test_a_blob_with_no_good_copy_is_damaged_and_not_absent(rig: BlobRig) 
         assert await blobs.get(await blobs.put(LARGE)) == LARGE
 
 
+async def test_a_blob_with_a_different_chunk_damaged_in_every_copy_is_read_and_mended(
+    rig: BlobRig,
+) -> None:
+    async with rig.client() as blobs:
+        name = await blobs.put(LARGE)
+    copies = rig.copies(name)
+    sound = copies[ORDER[0]].read_bytes()
+    rig.kill(*STORES)
+    for chunk, path in enumerate(copies.values()):
+        flip_bit(path, len(sound) - len(LARGE) + chunk * CHUNK_BYTES)
+    await rig.start(*STORES)
+    async with rig.client() as blobs:
+        assert await blobs.get(name) == LARGE
+
+    def are_mended() -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            return all(copies[store].read_bytes() == sound for store in ORDER[:3])
+        return False
+
+    await until(are_mended)
+
+
 async def test_a_workers_password_can_neither_hide_nor_spoil_a_blob(rig: BlobRig) -> None:
     async with rig.client() as blobs, remote_stores(rig.farm.worker.access) as stores:
         key = Key(await blobs.put(LARGE))
@@ -189,3 +212,22 @@ async def test_full_disks_refuse_and_lose_nothing(rig: BlobRig) -> None:
         with pytest.raises(UnavailableError, match="nearly full"):
             await blobs.put(b"one more")
         assert await blobs.get(name) == LARGE
+
+
+async def test_a_list_is_refused_while_a_silent_store_may_have_the_only_copy(rig: BlobRig) -> None:
+    """Three stores answer, but two of them have just lost their disks. A backup rests on this."""
+    async with rig.client() as blobs:
+        name = await blobs.put(LARGE)
+        while not all(stock.is_checked for stock in (await blobs.stocks()).values()):
+            await asyncio.sleep(0.1)
+    holders = sorted(rig.copies(name))
+    rig.kill(*holders)
+    for wiped in holders[1:]:
+        shutil.rmtree(rig.folder / wiped)
+    await rig.start(*holders[1:])
+    async with rig.client() as blobs:
+        with pytest.raises(UnavailableError):
+            _ = [each async for each in blobs.list()]
+    await rig.start(holders[0])
+    async with rig.client() as blobs:
+        assert [each async for each in blobs.list()] == [name]

@@ -1,11 +1,14 @@
 import random
 from pathlib import Path
+from types import SimpleNamespace
+from typing import NoReturn
 
 import pytest
 
 from bench.storage.rig import flip_bit
+from winnow.farm.blobs import repair
 from winnow.farm.blobs.folder import BlobFolder
-from winnow.farm.blobs.remote import Listing, by_preference
+from winnow.farm.blobs.remote import CallFailedError, Listing, RemoteStore, Stock, by_preference
 from winnow.farm.blobs.repair import Repairer, plan_repair
 from winnow.farm.blobs.sealed import Key, seal
 from winnow.trace.hashing import blob_id, manifest_of
@@ -49,3 +52,59 @@ async def test_the_scrub_finds_damage_that_nobody_has_read(tmp_path: Path) -> No
     flip_bit(path, path.stat().st_size - 1)
     await scrubber.scrub_once(prefix)
     assert not (await folder.listing(prefix)).copies
+
+
+def _repairer(own: str, listings: dict[str, Listing], folder: Path) -> Repairer:
+    """Among stores that list what `listings` says at the time, and give out nothing."""
+
+    class Peer(RemoteStore):
+        is_distrusted = False
+
+        def __init__(self, name: str) -> None:
+            self.name = name
+
+        async def stock(self, revisions: bool = False) -> Stock:
+            return Stock(0, has_room=True, revisions={KEY.blob_id[0]: hash(listings[self.name])})
+
+        async def listing(self, prefix: str) -> Listing:
+            return listings[self.name]
+
+        def read(self, blob_id: str, first: int = 0) -> NoReturn:
+            raise CallFailedError(self.name, "it is busy")
+
+    return Repairer(own, BlobFolder(folder, 0), [Peer(name) for name in listings])
+
+
+@pytest.mark.anyio
+async def test_a_blob_on_its_way_leaves_a_whole_store_whole_but_not_for_long(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    now_s = 1000.0
+    clock = SimpleNamespace(monotonic=lambda: now_s, thread_time=lambda: 0.0)
+    monkeypatch.setattr(repair, "time", clock)
+    monkeypatch.setattr(Repairer, "is_checked", True)
+    listings = _listings(ORDER, set())
+    whole, new = (_repairer(ORDER[0], listings, tmp_path) for _ in range(2))
+    await whole.repair_once()
+    listings |= _listings(ORDER, set(ORDER[1:3]))
+    await whole.repair_once()
+    await new.repair_once()
+    assert (whole.lacking, new.lacking) == (0, 1)
+    now_s += repair.ON_THE_WAY_S
+    await whole.repair_once()
+    assert whole.lacking == 1
+
+
+@pytest.mark.anyio
+async def test_a_stand_in_that_lost_its_disk_is_not_whole_until_there_are_three_copies_again(
+    tmp_path: Path,
+) -> None:
+    """The blob belongs on a store that is slow to fetch it, and was saved on the fourth instead."""
+    slow, *holders, stand_in, other = ORDER[:5]
+    listings = _listings([slow, *holders, stand_in, other], set(holders))
+    repairer = _repairer(stand_in, listings, tmp_path)
+    await repairer.repair_once()
+    assert (repairer.lacking, repairer.unheard, repairer.scarce) == (0, (), {KEY})
+    listings[slow] = listings[holders[0]]
+    await repairer.repair_once()
+    assert repairer.scarce == set()

@@ -25,7 +25,7 @@ from winnow.farm.blobs.remote import (
     by_preference,
     remote_stores,
 )
-from winnow.farm.blobs.sealed import Key, SealedReader, WrongBytesError, seal
+from winnow.farm.blobs.sealed import Key, SealedReader, WrongBytesError, first_line, seal
 from winnow.farm.config import COPIES, Access
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import Manifest, digest, is_blob_id, manifest_of
@@ -113,12 +113,20 @@ class StoredBlobs:
                 async with self._open(blob_id, given) as (manifest, reader):
                     async for chunk in reader.chunks(manifest, given):
                         yield chunk
-                        given += 1
+                        given, failures = given + 1, 0
                     return
             except (CallFailedError, WrongBytesError) as error:
                 failures += 1
                 if failures > len(self._stores):
                     raise UnavailableError(f"blob {blob_id} cannot be read: {error}") from error
+
+    async def stream_sealed(self, blob_id: str) -> AsyncIterator[bytes]:
+        """In the form in which a store keeps it."""
+        async with self._open(blob_id, first=0) as (manifest, _):
+            pass
+        yield first_line(manifest)
+        async for chunk in self.stream(blob_id):
+            yield chunk
 
     async def size_bytes(self, blob_id: str) -> int:
         async with self._open(blob_id, first=2**31) as (manifest, _):
@@ -249,18 +257,23 @@ class StoredBlobs:
             raise DamagedError(f"every copy of blob {blob_id} is damaged")
 
     async def _ids_under(self, prefix: str) -> Sequence[str]:
-        # A silent store is not waited for a second time, at the next prefix.
-        stores = [store for store in self._stores if not store.is_distrusted]
-        if self._copies == 1:
-            stores = stores[:1]
-        answers = await asyncio.gather(
-            *(store.listing(prefix) for store in stores), return_exceptions=True
-        )
-        listings = [answer for answer in answers if isinstance(answer, Listing)]
-        # With no more than two stores silent, one of the others has each blob.
-        if len(listings) < (1 if self._copies == 1 else len(self._stores) - self._copies + 1):
-            raise UnavailableError("too few stores answer for a full list of the blobs")
-        copies = set[str]().union(*(listing.copies for listing in listings))
+        # A store that was silent at the last prefix is waited for only if the rest will not do.
+        trusted = [store for store in self._stores if not store.is_distrusted]
+        everyone = 1 if self._copies == 1 else len(self._stores)
+        for stores in (trusted[:everyone], self._stores):
+            answers = await asyncio.gather(
+                *(store.listing(prefix) for store in stores), return_exceptions=True
+            )
+            listings = [answer for answer in answers if isinstance(answer, Listing)]
+            # With no more than two stores silent or refilling, one of the others has each blob.
+            doubtful = len(self._stores) - sum(listing.is_checked for listing in listings)
+            if len(listings) >= everyone or doubtful < COPIES:
+                break
+        else:
+            raise UnavailableError(
+                f"no full list of the blobs can be had: {doubtful} stores are silent or not whole"
+            )
+        copies = set[str]().union(*(listing.copies | listing.damaged for listing in listings))
         copies.difference_update(*(listing.tombstones for listing in listings))
         return sorted({name.partition(".")[0] for name in copies})
 

@@ -54,6 +54,7 @@ class BlobFolder:
     def __init__(self, root: Path, reserve_bytes: int) -> None:
         self._root = root
         self._reserve_bytes = reserve_bytes
+        self.damage_found = 0  # by the scrub or by any other reader
         shutil.rmtree(root / "arriving", ignore_errors=True)
 
     async def save(self, key: Key, checked: AsyncIterable[bytes]) -> None:
@@ -71,8 +72,9 @@ class BlobFolder:
             arriving.unlink(missing_ok=True)
 
     async def read(self, blob_id: str, first: int = 0) -> AsyncGenerator[bytes, None]:
-        key = await asyncio.to_thread(self._locate, blob_id)
-        async with contextlib.aclosing(self._read(key, first)) as pieces:
+        """A damaged copy still gives its good chunks, which may be bad in every other copy."""
+        key, suffix = await asyncio.to_thread(self._locate, blob_id)
+        async with contextlib.aclosing(self._read(key, first, suffix)) as pieces:
             async for piece in pieces:
                 yield piece
 
@@ -99,9 +101,8 @@ class BlobFolder:
         names = await asyncio.to_thread(self._names, prefix)
         return Listing(
             copies=frozenset(name for name in names if Key.parse(name)),
-            tombstones=frozenset(
-                name.removesuffix(_DELETED) for name in names if name.endswith(_DELETED)
-            ),
+            tombstones=_marked(names, _DELETED),
+            damaged=_marked(names, _DAMAGED),
         )
 
     async def stock(self, revisions: bool) -> Stock:
@@ -138,22 +139,23 @@ class BlobFolder:
                 names += [entry.name for entry in os.scandir(self._root / folder)]
         return names
 
-    def _locate(self, blob_id: str) -> Key:
+    def _locate(self, blob_id: str) -> tuple[Key, str]:
         """Any generation will do, since they all have the same bytes."""
         if self._path(Key(blob_id)).exists():
-            return Key(blob_id)
+            return Key(blob_id), ""
         names = [name for name in self._names(blob_id[:2]) if name.startswith(blob_id)]
-        if keys := [key for name in names if (key := Key.parse(name))]:
-            return max(keys)
-        if any(name.endswith(_DAMAGED) for name in names):
-            raise DamagedError("its copy is damaged")
+        for suffix in ("", _DAMAGED):
+            if keys := [key for name in _marked(names, suffix) if (key := Key.parse(name))]:
+                return max(keys), suffix
         raise NoSuchBlobError("it has no copy")
 
-    async def _read(self, key: Key, first: int) -> AsyncGenerator[bytes, None]:
+    async def _read(self, key: Key, first: int, suffix: str = "") -> AsyncGenerator[bytes, None]:
         try:
-            with await asyncio.to_thread(self._path(key).open, "rb") as stream:
+            with await asyncio.to_thread(self._path(key, suffix).open, "rb") as stream:
                 reader = SealedReader(key.blob_id, _pieces_of(stream, first))
                 manifest = await reader.manifest()
+                if suffix and first >= len(manifest.chunks):
+                    raise WrongBytesError("whoever asks only for its size must not think it sound")
                 yield first_line(manifest)
                 async for chunk in reader.chunks(manifest, first):
                     yield chunk
@@ -162,9 +164,11 @@ class BlobFolder:
         except (WrongBytesError, OSError) as error:
             if isinstance(error, OSError) and error.errno != errno.EIO:
                 raise
-            logger.warning("the copy of %s is damaged, and will be fetched again: %s", key, error)
-            with contextlib.suppress(FileNotFoundError):
-                self._path(key).rename(self._path(key, _DAMAGED))
+            if not suffix:
+                logger.warning("its copy of %s is damaged, and is put aside: %s", key, error)
+                with contextlib.suppress(FileNotFoundError):
+                    self._path(key).rename(self._path(key, _DAMAGED))
+                self.damage_found += 1
             raise DamagedError("its copy is damaged") from error
 
     def _write(self, stream: BinaryIO, piece: bytes) -> None:
@@ -182,6 +186,10 @@ class BlobFolder:
         # Another put may have made these folders a moment ago, and not have synced them yet.
         for folder in (path.parent, self._root, self._root.parent):
             _sync_folder(folder)
+
+
+def _marked(names: list[str], suffix: str) -> frozenset[str]:
+    return frozenset(name.removesuffix(suffix) for name in names if name.endswith(suffix))
 
 
 def _create(path: Path) -> BinaryIO:

@@ -41,6 +41,8 @@ class Listing(Struct, frozen=True):
 
     copies: frozenset[str] = frozenset()
     tombstones: frozenset[str] = frozenset()
+    damaged: frozenset[str] = frozenset()
+    is_checked: bool = False  # as in Stock. If not, it may have lost copies that nobody else lists
 
 
 class Stock(Struct, frozen=True):
@@ -53,7 +55,8 @@ class Stock(Struct, frozen=True):
     # As of the last pass of repair: copies that it should have and has not. None before the first.
     lacking: int | None = None
     unheard: tuple[str, ...] = ()  # in that pass. They may have copies that it should have too
-    is_checked: bool = False  # it has read all its copies since it started
+    scarce: int = 0  # blobs that it may have lost, and of which there are not yet three copies
+    is_checked: bool = False  # it has read all its copies since it started, and none is scarce
 
 
 class RemoteStore:

@@ -23,6 +23,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 
+from winnow.farm.blobs.client import StoredBlobs
 from winnow.farm.blobs.folder import FOLDERS, BlobFolder, WasDeletedError
 from winnow.farm.blobs.remote import (
     PREFIXES,
@@ -34,11 +35,14 @@ from winnow.farm.blobs.remote import (
 )
 from winnow.farm.blobs.sealed import Key, WrongBytesError, checked
 from winnow.farm.config import COPIES
-from winnow.farm.store.interface import StoreError
+from winnow.farm.store.interface import DamagedError, StoreError
 
 # A store that is silent for less than this is waited for. A reboot should not move its whole disk.
 ABSENCE_S = 120.0
 PASS_EVERY_S = 2.0
+# A put reaches its three stores at different moments, and a pass may fall between them. So a store
+# that was whole has this long to fetch what it finds lacking, before it says that it is not.
+ON_THE_WAY_S = 2.0
 # Comparing listings may take this share of the time. Fetching is not held back.
 COMPARING_SHARE = 0.05
 FETCHES_AT_ONCE = 4
@@ -56,6 +60,8 @@ class RepairPlan(Struct):
     deleted: list[Key] = []
     lacking: dict[Key, list[str]] = {}
     surplus: dict[Key, list[str]] = {}
+    scarce: set[Key] = set()  # it has no copy, and fewer than three others have
+    broken: set[Key] = set()  # its copy is damaged, and no other store has a good one
 
 
 def plan_repair(own: str, listings: Mapping[str, Listing], takers: Sequence[str]) -> RepairPlan:
@@ -70,21 +76,31 @@ def plan_repair(own: str, listings: Mapping[str, Listing], takers: Sequence[str]
             if own in holders:
                 plan.deleted.append(key)
         elif own not in holders:
+            if len(holders) < COPIES:
+                plan.scarce.add(key)
             if own in by_preference({*takers, *holders}, key.blob_id)[:COPIES]:
                 plan.lacking[key] = holders
         elif len(holders) > COPIES:
             first = by_preference(holders, key.blob_id)[:COPIES]
             if own not in first:
                 plan.surplus[key] = first
+    for name in listings[own].damaged - tombstones:
+        if (key := Key.parse(name)) and not any(name in each.copies for each in listings.values()):
+            plan.broken.add(key)
     return plan
 
 
 class Repairer:
     def __init__(self, own: str, folder: BlobFolder, stores: Sequence[RemoteStore]) -> None:
-        self.lacking: int | None = None
+        self._lacking: int | None = None
+        self._on_the_way_until_s = 0.0
         self.unheard: tuple[str, ...] = ()
+        # A store may have stood in for a slow one, so what it lost need not be its own share. These
+        # have been short of copies ever since it started or found damage. None until all are heard.
+        self.scarce: set[Key] | None = None
+        self._beyond_repair: set[Key] = set()
         self._has_scrubbed = False
-        self._damage_found = self._damage_seen_to = 0
+        self._damage_seen_to = 0
         self._own = own
         self._folder = folder
         self._stores = {store.name: store for store in stores}
@@ -95,9 +111,18 @@ class Repairer:
         self._fetching = asyncio.Semaphore(FETCHES_AT_ONCE)
 
     @property
+    def lacking(self) -> int | None:
+        """Copies that it should have and has not, as of the last pass. None before the first."""
+        return 0 if time.monotonic() < self._on_the_way_until_s else self._lacking
+
+    @property
     def is_checked(self) -> bool:
-        """It has read every copy since it started, and `lacking` allows for all that were bad."""
-        return self._has_scrubbed and self._damage_seen_to == self._damage_found
+        """It has read every copy since it started, and whatever it had lost is made up for."""
+        return self._has_scrubbed and not self._has_new_damage and self.scarce == set()
+
+    @property
+    def _has_new_damage(self) -> bool:
+        return self._damage_seen_to != self._folder.damage_found
 
     async def run(self) -> None:
         while True:
@@ -112,26 +137,31 @@ class Repairer:
         """Cut short by damage, or by a store that returns, perhaps with some blobs' only copies."""
         until_s = time.monotonic() + rest_s
         await asyncio.sleep(PASS_EVERY_S)
-        while time.monotonic() < until_s and self._damage_seen_to == self._damage_found:
+        while time.monotonic() < until_s and not self._has_new_damage:
             if self.unheard and (await self._ask_all()).keys() & self.unheard:
                 return
             await asyncio.sleep(PASS_EVERY_S)
 
     async def repair_once(self) -> None:
-        damage_found = self._damage_found
+        if self._has_new_damage:
+            self.scarce, self._damage_seen_to = None, self._folder.damage_found
         stocks = await self._ask_all()
         if self._own not in stocks:
             return
         plans = [plan for prefix in PREFIXES if (plan := await self._compare(prefix, stocks))]
+        if self._lacking == 0 and self.is_checked and not self.unheard:
+            self._on_the_way_until_s = time.monotonic() + ON_THE_WAY_S
         # All at once, and only now: until here, it could not have said that it lacks nothing.
         self.unheard = tuple(name for name in self._stores if name not in stocks)
-        self.lacking = lacked = sum(len(plan.lacking) for plan in plans)
-        self._damage_seen_to = damage_found
+        self._lacking = lacked = sum(len(plan.lacking) for plan in plans)
+        if not self.unheard:
+            scarce = set[Key]().union(*(plan.scarce for plan in plans))
+            self.scarce = scarce if self.scarce is None else scarce & self.scarce
         for plan in plans:
             fetched = await self._carry_out(plan)
-            self.lacking -= fetched
+            self._lacking -= fetched
         if lacked:
-            logger.info("fetched %d of the %d blobs that it lacked", lacked - self.lacking, lacked)
+            logger.info("fetched %d of the %d blobs that it lacked", lacked - self._lacking, lacked)
 
     async def _compare(self, prefix: str, stocks: Mapping[str, Stock]) -> RepairPlan | None:
         """None if there is nothing to do."""
@@ -151,7 +181,11 @@ class Repairer:
             self._comparing_s += time.thread_time() - began_s
             return plan
 
-        if (plan := await asyncio.to_thread(compare)) != RepairPlan():
+        plan = await asyncio.to_thread(compare)
+        if self.scarce == set():
+            plan.scarce.clear()  # others' absence is no reason to compare again and again
+        plan.broken -= self._beyond_repair
+        if plan != RepairPlan():
             return plan
         self._settled[prefix] = (revisions, takers)
         return None
@@ -173,10 +207,8 @@ class Repairer:
     async def scrub_once(self, prefix: str) -> None:
         for name in (await self._folder.listing(prefix)).copies:
             if key := Key.parse(name):
-                try:
+                with contextlib.suppress(StoreError):
                     await self._folder.confirm(key)
-                except StoreError:
-                    self._damage_found += 1
         await asyncio.to_thread(self._folder.forget_old_tombstones, prefix)
 
     async def _ask_all(self) -> dict[str, Stock]:
@@ -196,6 +228,8 @@ class Repairer:
             await self._folder.delete(key)
         fetches = (self._fetch(key, holders) for key, holders in plan.lacking.items())
         successes = sum(await asyncio.gather(*fetches))
+        for key in plan.broken if not self.unheard else ():
+            await self._piece_together(key)
         for key, first in plan.surplus.items():
             # A listing shows that a file is there, but not that it is sound.
             with contextlib.suppress(CallFailedError):
@@ -203,6 +237,17 @@ class Repairer:
                     await self._stores[name].confirm(key)
                 await asyncio.to_thread(self._folder.drop, key)
         return successes
+
+    async def _piece_together(self, key: Key) -> None:
+        """Each copy may be bad in another chunk. A reader takes each chunk where it is good."""
+        blobs = StoredBlobs([*self._stores.values()], COPIES)
+        try:
+            await self._folder.save(key, blobs.stream_sealed(key.blob_id))
+        except DamagedError:
+            logger.error("%s is lost: a part of it is damaged in every copy", key)
+            self._beyond_repair.add(key)
+        except (StoreError, WasDeletedError) as error:
+            logger.warning("%s cannot be pieced together yet: %s", key, error)
 
     async def _fetch(self, key: Key, holders: Sequence[str]) -> bool:
         async with self._fetching:
@@ -213,5 +258,7 @@ class Repairer:
                 ):
                     async with store.read(key.blob_id) as pieces:
                         await self._folder.save(key, checked(key.blob_id, pieces))
+                    if self.scarce:
+                        self.scarce.discard(key)
                     return True
         return False

@@ -141,7 +141,9 @@ class BlobServer:
         return web.Response()
 
     async def _list(self, request: web.Request) -> web.Response:
+        is_checked = self.repairer is None or self.repairer.is_checked
         listing = await self._copies.listing(request.match_info["prefix"])
+        listing = msgspec.structs.replace(listing, is_checked=is_checked)
         return web.Response(body=msgspec.json.encode(listing))
 
     async def _stock(self, request: web.Request) -> web.Response:
@@ -151,6 +153,7 @@ class BlobServer:
                 stock,
                 lacking=self.repairer.lacking,
                 unheard=self.repairer.unheard,
+                scarce=len(self.repairer.scarce or ()),
                 is_checked=self.repairer.is_checked,
             )
         return web.Response(body=msgspec.json.encode(stock))

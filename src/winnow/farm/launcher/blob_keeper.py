@@ -36,6 +36,8 @@ class BlobKeeper:
             return f"it lacks {self.stock.lacking:,} of its blobs"
         if self.stock.unheard:
             return f"it may lack blobs that only {' or '.join(self.stock.unheard)} has"
+        if self.stock.scarce:
+            return "some blobs that it may have held do not have three copies yet"
         return "" if self.stock.is_checked else "it is reading its blobs back, to check them"
 
     async def keep_running(self) -> None:

@@ -59,7 +59,7 @@ async def back_up(access: Access, folder: Path) -> Transfer:
         draft.close()
         async with connect_blobs(access) as blobs:
             fetch = partial(_fetch_blob, blobs, folder, Path(scratch), transfer)
-            await _for_each([blob_id async for blob_id in blobs.list()], fetch)
+            await _for_each(await _patiently(partial(_list_blobs, blobs)), fetch)
         for each in (*(folder / "blobs").iterdir(), folder / "blobs"):
             sync_folder(each)
         draft.path.replace(folder / LEDGER_FILE)
@@ -77,6 +77,10 @@ async def _fetch_ledger(caller: Caller, draft: Copy) -> None:
             take = partial(draft.take, epoch=fresh.head.epoch)
             return await send(partial(caller.snapshot, store), None, take)
     raise UnavailableError("no storage quorum is running (`winnow stores` says why)")
+
+
+async def _list_blobs(blobs: StoredBlobs) -> list[str]:
+    return [blob_id async for blob_id in blobs.list()]
 
 
 async def _fetch_blob(
@@ -173,7 +177,7 @@ async def _for_each(items: Iterable[Item], act: Callable[[Item], Awaitable[None]
         raise errors.exceptions[0] from None
 
 
-async def _patiently(act: Callable[[], Awaitable[None]]) -> None:
+async def _patiently(act: Callable[[], Awaitable[Item]]) -> Item:
     deadline_s = time.monotonic() + PATIENCE_S
     while True:
         try:

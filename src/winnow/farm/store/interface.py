@@ -88,7 +88,8 @@ class Ledger(Protocol):
         either call landed, and the entries are added once.
 
         With `keep_up_to`, this append supersedes the log's earlier ones above that version. They
-        are dropped some time later, so a reader must be content with or without them.
+        are dropped some time later, so a reader must be content with or without them. Their
+        writers too: the repeat of an append that has been dropped meets a conflict.
         """
 
 
