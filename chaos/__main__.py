@@ -36,6 +36,7 @@ def _arguments() -> argparse.Namespace:
         "--restore", action="store_true", help="at the end, wipe the stores and restore a backup"
     )
     parser.add_argument("--stores", type=int, default=5, help="those past five hold only blobs")
+    parser.add_argument("--bucket", action="store_true", help="keep the blobs in an S3 server")
     parser.add_argument("--folder", type=Path, help="by default, out/chaos/SEED-TIME")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only check an earlier run")
     return parser.parse_args()
@@ -50,10 +51,10 @@ def main() -> int:
     folder = (arguments.folder or default).resolve()
     print(f"seed {arguments.seed}, in {folder}", flush=True)
     ends_s = time.monotonic() + 60 * arguments.minutes
-    endless = random_rounds(arguments.seed)
+    endless = random_rounds(arguments.seed, arguments.bucket)
     drawn = itertools.takewhile(lambda _: time.monotonic() < ends_s, endless)
     mix = LIGHT if arguments.light else FLOOD if arguments.flood else FULL
-    lab = Lab(folder, mix.workers, is_isolated, arguments.stores)
+    lab = Lab(folder, mix.workers, is_isolated, arguments.stores, arguments.bucket)
     if arguments.short_turns:
         edited_copy(SHORT_TURNS, folder / "src")
         os.environ["PYTHONPATH"] = str(folder / "src")

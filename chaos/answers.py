@@ -9,6 +9,23 @@ class Ranking(Struct, frozen=True):
     line: str
 
 
+class Night(Struct, frozen=True):
+    most_campaigns: int | None
+    runs: int
+    faults: int
+    situations: int
+    failures: int
+
+
+class Replaying(Struct, frozen=True):
+    times: int
+
+
+class Replayed(Struct, frozen=True):
+    outcome: str
+    run_id: str
+
+
 class Status(Struct, frozen=True, omit_defaults=True):
     job: str
     kind: str
@@ -27,6 +44,9 @@ class Status(Struct, frozen=True, omit_defaults=True):
     owner: str | None = None
     lane: str = "ordinary"
     ranking: Ranking | None = None
+    night: Night | None = None
+    part_of: str | None = None
+    replaying: Replaying | None = None
     digest: str = ""  # of the whole answer, with the fields that are not kept here
 
     @property

@@ -14,7 +14,15 @@ import msgspec
 
 from chaos.answers import Status
 from chaos.client import Access, Client
-from chaos.history import AUDITOR, ControllerStarts, Fetched, Recorder, ReplayStarted, Request
+from chaos.history import (
+    AUDITOR,
+    ENDLESS,
+    ControllerStarts,
+    Fetched,
+    Recorder,
+    ReplayStarted,
+    Request,
+)
 
 # The farm is given up on only when no job has moved for this long, so a slow machine is no failure.
 _STALL_S = 90
@@ -44,6 +52,9 @@ class Audit:
                 statuses = listed.statuses
                 if not any(status.is_open for status in statuses):
                     break
+                for status in statuses:
+                    if status.is_open and status.night and status.target.startswith(ENDLESS):
+                        self._client().cancel(status.job)
                 latest = {(status.job, status.state, status.replays) for status in statuses}
                 if latest != progress:
                     progress, moved_s = latest, time.monotonic()
@@ -64,26 +75,32 @@ class Audit:
 
     def unreadable(self, traces: Iterable[str]) -> tuple[str, ...]:
         failed: list[str] = []
-        self._for_each(traces, lambda trace: self._fetch(trace) or failed.append(trace))
+        self._for_each(traces, lambda trace: None if self._fetch(trace) else failed.append(trace))
         return tuple(failed)
 
-    def read_bugs(self, merged: list[str], split: list[str], announced: set[str]) -> None:
-        """`announced` grows meanwhile. A post that failed is tried again within a minute."""
+    def read_bugs(self, merged: list[str], split: list[str], taken: set[tuple[str, str]]) -> None:
+        """The webhook adds to `taken` meanwhile. A post that failed is repeated within a minute."""
         listed = self._insist(self._client().list_bugs).bugs
-        due = set(listed).difference(split)
-        heard, heard_s = 0, time.monotonic()
-        while not due <= announced and time.monotonic() - heard_s < _STALL_S:
-            if len(announced) > heard:
-                heard, heard_s = len(announced), time.monotonic()
-            time.sleep(1)
+        due = {(bug, "new-bug") for bug in listed if bug not in split}
+
+        def follow(bug: str) -> None:
+            if "check" in self._insist(lambda: self._client().follow(bug)).notes:
+                due.add((bug, "fixed"))
+
+        self._for_each({*listed, *merged, *split}, follow)
         self._insist(self._client().list_builds)
-        bugs = {*listed, *merged, *split}
-        self._for_each(bugs, lambda bug: self._insist(lambda: self._client().follow(bug)))
+        heard, heard_s = 0, time.monotonic()
+        while not due <= taken and time.monotonic() - heard_s < _STALL_S:
+            if len(taken) > heard:
+                heard, heard_s = len(taken), time.monotonic()
+            time.sleep(1)
 
     def read_logs(self, statuses: tuple[Status, ...]) -> None:
         """Comes after the workers' notes are gathered: a job that has ended may still replay."""
-        jobs = [status.job for status in statuses if status.kind == "minimize"]
+        jobs = [status.job for status in statuses if status.kind in ("minimize", "replay")]
         self._for_each(jobs, lambda job: self._insist(lambda: self._client().inspect(job)))
+        jobs = [status.job for status in statuses if status.kind == "replay"]
+        self._for_each(jobs, lambda job: self._insist(lambda: self._client().list_attempts(job)))
 
     def _read_job(self, status: Status) -> None:
         log = self._insist(lambda: self._client().inspect(status.job)).log

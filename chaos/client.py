@@ -15,13 +15,16 @@ import httpx
 import msgspec
 from msgspec.structs import replace
 
-from chaos.answers import JobLog, ReplayLog, Result, Status
+from chaos.answers import JobLog, Replayed, ReplayLog, Result, Status
 from chaos.history import (
     BUILDER,
+    NOTES,
+    AttemptsListed,
     BugsListed,
     BuildsListed,
     BuildStored,
     Call,
+    Edited,
     Event,
     Examined,
     Fetched,
@@ -33,7 +36,6 @@ from chaos.history import (
     Polled,
     Recorder,
     Regrouped,
-    Renamed,
     SplitOff,
     Submitted,
 )
@@ -107,6 +109,27 @@ class Client:
         jobs = tuple(json.loads(body)["jobs"]) if call.is_ok else ()
         return self._noted(Launched(call, key, label, count, jobs))
 
+    def start_night(self, request: bytes, key: str, label: str) -> Launched:
+        return self._start("nights", request, key, label)
+
+    def start_replays(self, request: bytes, key: str) -> Launched:
+        return self._start("replays", request, key, key)
+
+    def _start(self, what: str, request: bytes, key: str, label: str) -> Launched:
+        call, body = self._send("POST", f"/v1/{what}?key={key}", request)
+        jobs = (json.loads(body)["job"],) if call.is_ok else ()
+        return self._noted(Launched(call, key, label, 1, jobs))
+
+    def show_night(self, job: str) -> Polled:
+        call, body = self._send("GET", f"/v1/nights/{job}")
+        status = _status(json.loads(body)["job"]) if call.is_ok else None
+        return self._noted(Polled(call, job, status))
+
+    def list_attempts(self, job: str) -> AttemptsListed:
+        call, body = self._send("GET", f"/v1/jobs/{job}/attempts")
+        rows = json.loads(body)["attempts"] if call.is_ok else []
+        return self._noted(AttemptsListed(call, job, msgspec.convert(rows, tuple[Replayed, ...])))
+
     def poll(self, job: str) -> Polled:
         call, body = self._send("GET", f"/v1/jobs/{job}")
         return self._noted(Polled(call, job, _status(json.loads(body)) if call.is_ok else None))
@@ -174,17 +197,31 @@ class Client:
             return self._noted(Followed(call, bug))
         detail = json.loads(body)
         found, failures = detail["bug"], tuple(each["job"] for each in detail["failures"])
-        return self._noted(Followed(call, bug, found["bug"], failures, found["title"]))
+        said = found | {"check": found["check"]["reason"] if found["check"] else ""}
+        notes = {note: said[note] for note in NOTES if said[note]}
+        return self._noted(Followed(call, bug, found["bug"], failures, notes, found["state"]))
 
-    def rename(self, bug: str, title: str) -> Call:
-        request = msgspec.json.encode({"title": title})
-        call, _ = self._send("POST", f"/v1/bugs/{bug}/edit?key={title}", request)
-        return self._noted(Renamed(call, bug, title)).call
+    def edit(self, bug: str, note: str, text: str) -> Call:
+        path, request = "edit", {note: text}
+        if note == "check":
+            path = "checks"
+            request = {"verdict": "fixed", "reason": text, "build": text}
+            request["digest"] = sha256(text.encode())
+        call, _ = self._send(
+            "POST", f"/v1/bugs/{bug}/{path}?key={text}", json.dumps(request).encode()
+        )
+        return self._noted(Edited(call, bug, note, text)).call
 
     def store_build(self, request: bytes, target: str) -> BuildStored:
         call, body = self._send("POST", f"/v1/builds?use=campaign&key={target}", request)
         blob = json.loads(body)["blob"] if call.is_ok else None
         return self._noted(BuildStored(call, target, blob))
+
+    def lend_build(self, request: bytes) -> object:
+        """For replays only, so it is never listed. Gives what a request for them must name."""
+        call, body = self._send("POST", "/v1/builds?use=replays", request)
+        self._noted(BuildStored(call, ""))
+        return json.loads(body) if call.is_ok else None
 
     def list_builds(self) -> BuildsListed:
         call, body = self._send("GET", "/v1/builds")

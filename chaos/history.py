@@ -14,7 +14,7 @@ import msgspec
 import zstandard
 from msgspec import Struct
 
-from chaos.answers import JobLog, Result, Status
+from chaos.answers import JobLog, Replayed, Result, Status
 
 FILE_NAME = "history.jsonl.zst"
 
@@ -28,6 +28,12 @@ BUILDER = "builder"
 # Jobs look alike only if their targets have one name, and all such names begin with this. Every
 # other target is named by its label.
 FLOOD_TARGET = "flood"
+
+# How the targets' names begin of the nights that go on until they are cancelled.
+ENDLESS = "endless"
+
+# What a user can say of a bug. A check is one that found it fixed, and is known by its reason.
+NOTES = ("title", "ticket", "muted", "check")
 
 # Clocks are only ever skewed by whole hours, so that the true time can be worked out afterwards.
 SKEW_STEP_S = 3600
@@ -65,7 +71,7 @@ class Submitted(_Event, frozen=True):
 
 
 class Launched(_Event, frozen=True):
-    """A campaign was asked for."""
+    """A campaign, a night or a job of replays was asked for."""
 
     call: Call
     key: str
@@ -121,15 +127,23 @@ class Followed(_Event, frozen=True):
     bug: str
     leads_to: str | None = None
     failures: tuple[str, ...] = ()  # their jobs
-    title: str = ""
+    notes: dict[str, str] = {}
+    state: str = ""
 
 
-class Renamed(_Event, frozen=True):
-    """No title is asked for twice, but by a repeat of the same request."""
+class Edited(_Event, frozen=True):
+    """No text is asked for twice, but by a repeat of the same request."""
 
     call: Call
     bug: str
-    title: str
+    note: str
+    text: str
+
+
+class AttemptsListed(_Event, frozen=True):
+    call: Call
+    job: str
+    attempts: tuple[Replayed, ...] = ()
 
 
 class BuildStored(_Event, frozen=True):
@@ -163,6 +177,7 @@ class Announced(_Event, frozen=True):
     at_s: float
     is_taken: bool
     flaw: str = ""
+    news: str = "new-bug"
 
 
 class Planted(_Event, frozen=True):
@@ -248,8 +263,10 @@ class Restored(_Event, frozen=True):
     unreadable: tuple[str, ...] = ()  # of the traces that had been acknowledged before the backup
 
 
-_AboutJobs = Submitted | Launched | Polled | Listed | Fetched | Inspected | Examined
-_AboutBugs = Regrouped | Followed | SplitOff | BugsListed | Renamed | BuildStored | BuildsListed
+_AboutJobs = (
+    Submitted | Launched | Polled | Listed | Fetched | Inspected | Examined | AttemptsListed
+)
+_AboutBugs = Regrouped | Followed | SplitOff | BugsListed | Edited | BuildStored | BuildsListed
 Request = _AboutJobs | _AboutBugs
 _Note = Planted | ReplayStarted | ControllerStarts | Struck | Spell | Exited | Stuck | Announced
 Event = Request | _Note | Counted | BackedUp | Restored

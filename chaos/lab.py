@@ -4,6 +4,7 @@ As root, each gets a network namespace and a file system of its own. Without tha
 the loopback and use plain folders, which rules out partitions, power loss, and full or slow disks.
 """
 
+import asyncio
 import json
 import os
 import random
@@ -21,7 +22,9 @@ from pathlib import Path
 from typing import Any
 
 import httpx
+import msgspec
 
+from bench.storage.blob_rig import S3Server
 from chaos import network
 from chaos.client import WINNOW, read_access
 from chaos.disks import Disk, ImageDisk, only_seeing
@@ -65,7 +68,14 @@ def _may_isolate() -> bool:
 
 
 class Lab:
-    def __init__(self, folder: Path, workers: int, is_isolated: bool, stores: int = 5) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        workers: int,
+        is_isolated: bool,
+        stores: int = 5,
+        has_bucket: bool = False,
+    ) -> None:
         self.folder = folder
         self.is_isolated = is_isolated
         for part in ("logs", "clocks", "networks"):
@@ -78,6 +88,8 @@ class Lab:
         self.coordinators = self._add("coordinator", 3)
         self.workers = self._add("worker", workers)
         self.starts = folder.resolve() / "tripwire-starts"  # where controllers note each start
+        self._host = network.gateway_of(1) if is_isolated else "127.0.0.1"  # the clients' own
+        self.bucket = S3Server(folder / "disks" / "bucket", self._host) if has_bucket else None
         self._configure()
         self.access = read_access(folder / "config")
 
@@ -94,6 +106,8 @@ class Lab:
         supervisor = threading.Thread(target=supervise)
         supervisor.start()
         try:
+            if self.bucket:
+                asyncio.run(self.bucket.start())
             for machine in self.machines:
                 machine.disk.prepare()
                 machine.start()
@@ -103,6 +117,8 @@ class Lab:
             supervisor.join()
             for machine in self.machines:
                 machine.kill()
+            if self.bucket:
+                self.bucket.close()
 
     def await_health(self, recorder: Recorder, may_workers_rest: bool) -> bool:
         """Says whether the farm is whole. If it never is, writes down why not, and gives it up."""
@@ -140,8 +156,7 @@ class Lab:
                 return f"{url} sees {view['resting_workers']} workers that take no task"
         if damaged := [each.name for each in self.stores if each.disk.has_unnoticed_damage()]:
             return f"{damaged} has not found its damaged blob"
-        # Under steady ingest, a store now and then lacks a blob that is still on its way.
-        stores = self.operate("stores", "--wait", "2")
+        stores = self.operate("stores", "--wait", "0")
         return f"not every store is whole: {stores.stdout}" if stores.returncode else None
 
     def operate(self, *arguments: str) -> subprocess.CompletedProcess[str]:
@@ -202,10 +217,16 @@ class Lab:
         command = [*WINNOW, "configure", "-o", str(config), "--port", str(port)]
         command += ["--stores", ",".join(each.address for each in self.stores)]
         command += ["--coordinators", ",".join(each.address for each in self.coordinators)]
+        if self.bucket:
+            command += ["--bucket", self.bucket.bucket.url]
         subprocess.run(command, check=True, capture_output=True)
         _add_setting(config / "store.json", "reserve_bytes", RESERVE_BYTES)
-        host = network.gateway_of(1) if self.is_isolated else "127.0.0.1"
-        webhook = {"url": f"http://{host}:{port + _PORTS - 1}/", "secret": secrets.token_hex()}
+        if self.bucket:
+            _add_setting(config / "store.json", "bucket", msgspec.to_builtins(self.bucket.bucket))
+        webhook = {
+            "url": f"http://{self._host}:{port + _PORTS - 1}/",
+            "secret": secrets.token_hex(),
+        }
         _add_setting(config / "coordinator.json", "webhook", webhook)
         self.starts.touch()
         self.starts.chmod(0o666)

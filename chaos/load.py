@@ -2,10 +2,9 @@
 
 import itertools
 import random
-import threading
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -15,11 +14,12 @@ import msgspec
 
 from chaos import material
 from chaos.client import Access, Client
-from chaos.history import BUILDER, FLOOD_TARGET, PROBER, Call, Planted, Recorder, Submitted
+from chaos.history import BUILDER, FLOOD_TARGET, NOTES, PROBER, Call, Planted, Recorder, Submitted
 from chaos.material import Specimen
+from chaos.nightly import Nightly
+from chaos.rhythm import RETRY_S, Rhythm
 from chaos.webhook import Receiver
 
-_RETRY_S = 0.3
 _RECENT = 60
 # Such a search takes some 550 replays, and one is set aside after 400.
 _LONG_WIRES = 46
@@ -73,9 +73,9 @@ class Load:
         self._seed = seed
         self._starts = starts
         self._specimens = _specimens(seed, mix)
-        self._is_over = threading.Event()
-        self._acknowledged = threading.Condition()
-        self._last_acknowledgement: Call | None = None
+        self._rhythm = Rhythm(seed)
+        self._is_over = self._rhythm.is_over
+        self.await_acknowledgement = self._rhythm.await_acknowledgement
         self._clients: list[Future[None]] = []
         self.traces: list[str] = []
         self.jobs: list[str] = []
@@ -88,6 +88,7 @@ class Load:
 
     def start(self) -> None:
         mix = self.mix
+        nightly = Nightly(self._rhythm, self._recorder, self.jobs, self._starts)
         roles: list[tuple[str, Callable[[Client], None], int]] = [
             ("author", self._submit_jobs, mix.jobs - 1),
             ("script", self._submit_jobs_by_command, 1),
@@ -97,8 +98,10 @@ class Load:
             ("namesake", self._submit_variants, 1),
             ("lister", self._list_bugs, 1),
             (BUILDER, self._store_builds, 1),
-            # A merge would leave it open whose title a bug should have.
-            ("editor", self._rename_bugs, 0 if mix.is_flood else 1),
+            ("owl", nightly.run_nights, 1),
+            ("rechecker", partial(nightly.replay_on_builds, self._specimens[1]), 1),
+            # A merge would leave it open whose notes a bug should have.
+            ("editor", self._edit_bugs, 0 if mix.is_flood else 1),
         ]
         if mix.is_flood:
             roles += [("plodder", self._submit_long_jobs, _LONG_JOBS), ("sorter", self._sort, 1)]
@@ -118,23 +121,18 @@ class Load:
         for client in self._clients:
             client.result()
 
-    def await_acknowledgement(self) -> Call | None:
-        """Returns the moment that a client is told that its trace or campaign is saved."""
-        with self._acknowledged:
-            return self._last_acknowledgement if self._acknowledged.wait(10) else None
-
     def pour(self, size_bytes: int, patience_s: float) -> None:
         """Submits that much in large traces, beside the rest of the load."""
         deadline_s = time.monotonic() + patience_s
 
         def upload(client: Client) -> None:
-            for key in itertools.islice(self._keys(client), each_count):
+            for key in itertools.islice(self._rhythm.keys(client), each_count):
                 data = material.padded(self._specimens[0], client.rng, _POURED_TRACE_BYTES)
                 while time.monotonic() < deadline_s:
                     if trace := client.submit(data, key, None).trace:
                         self.traces.append(trace)
                         break
-                    time.sleep(_RETRY_S)
+                    time.sleep(RETRY_S)
 
         each_count = size_bytes // _POURED_TRACE_BYTES // _POURERS
         names = [f"pourer{next(self._guests)}" for _ in range(_POURERS)]
@@ -162,30 +160,6 @@ class Load:
         finally:
             client.close()
 
-    def _keys(self, client: Client) -> Iterator[str]:
-        for number in itertools.count():
-            if self._is_over.is_set():
-                return
-            yield f"{client.name}-{self._seed}-{number}"
-
-    def _insist(self, client: Client, send: Callable[[], Call]) -> bool:
-        """Repeats a request until it is done, and says if it was. Half the refused are given up."""
-        is_in_doubt = is_done = False
-        while not self._is_over.is_set():
-            call = send()
-            if call.is_ok:
-                is_done = True
-                with self._acknowledged:
-                    self._last_acknowledgement = call
-                    self._acknowledged.notify_all()
-                if client.rng.random() < 0.8:
-                    break
-            is_in_doubt |= call.outcome != "refused"
-            self._is_over.wait(_RETRY_S)
-            if not is_in_doubt and client.rng.random() < 0.5:
-                break
-        return is_done
-
     def _submit(self, client: Client, send: Callable[[], Submitted]) -> Submitted | None:
         receipts: list[Submitted] = []
 
@@ -197,7 +171,7 @@ class Load:
                 self.jobs += [answer.job] if answer.job else []
             return answer.call
 
-        self._insist(client, send_and_keep)
+        self._rhythm.insist(client, send_and_keep)
         return receipts[0] if receipts else None
 
     def _plant(self, specimen: Specimen, label: str, target: str | None = None) -> bytes:
@@ -206,7 +180,7 @@ class Load:
         return specimen.labelled(label, self._starts, target)
 
     def _submit_jobs(self, client: Client) -> None:
-        for key in self._keys(client):
+        for key in self._rhythm.keys(client):
             self._see_through(client, client.rng.choice(self._specimens), key)
 
     def _submit_long_jobs(self, client: Client) -> None:
@@ -214,12 +188,12 @@ class Load:
         specimen = material.tripwire_specimen(client.rng, wires=_LONG_WIRES, flaps=10)
         while len(self.jobs) < self.mix.jobs and not self._is_over.wait(1):
             pass
-        for key in self._keys(client):
+        for key in self._rhythm.keys(client):
             self._see_through(client, specimen, key)
 
     def _submit_variants(self, client: Client) -> None:
         """A new target's crash is listed as a bug, and only then comes about in another way."""
-        for key in self._keys(client):
+        for key in self._rhythm.keys(client):
             for number, specimen in enumerate(client.rng.sample(self._specimens[:2], 2)):
                 self._see_through(client, specimen, f"{key}-{number}", f"{FLOOD_TARGET}-{key}")
                 client.list_bugs()
@@ -250,7 +224,7 @@ class Load:
                 return
 
     def _submit_jobs_by_command(self, client: Client) -> None:
-        for key in self._keys(client):
+        for key in self._rhythm.keys(client):
             data = self._plant(client.rng.choice(self._specimens), key)
             receipt = self._submit(client, partial(client.submit_by_command, data, key, key))
             while receipt and receipt.job and not self._is_over.wait(5):
@@ -261,16 +235,16 @@ class Load:
     def _upload(self, client: Client) -> None:
         """In bursts, with long lulls between them."""
         mean_gap_s = self.mix.uploaders / self.mix.uploads_per_s
-        for key in self._keys(client):
+        for key in self._rhythm.keys(client):
             data = material.bulk_trace(self._specimens[0], client.rng)
             self._submit(client, partial(client.submit, data, key, None))
             if client.rng.random() < 0.1:
                 self._is_over.wait(client.rng.expovariate(0.1 / mean_gap_s))
 
     def _launch_campaigns(self, client: Client) -> None:
-        for key in self._keys(client):
+        for key in self._rhythm.keys(client):
             request, count = material.campaign_request(key, client.rng)
-            self._insist(client, partial(self._launch, client, request, key, count))
+            self._rhythm.insist(client, partial(self._launch, client, request, key, count))
             self._is_over.wait(client.rng.expovariate(1 / self.mix.campaign_gap_s))
 
     def _launch(self, client: Client, request: bytes, key: str, count: int) -> Call:
@@ -288,12 +262,14 @@ class Load:
         while not self._is_over.wait(client.rng.uniform(0, 4)):
             client.list_bugs()
 
-    def _rename_bugs(self, client: Client) -> None:
-        for key in self._keys(client):
+    def _edit_bugs(self, client: Client) -> None:
+        for key in self._rhythm.keys(client):
             if bugs := client.list_bugs().bugs:
                 bug = client.rng.choice(sorted(bugs)[:8])
                 client.follow(bug)
-                self._insist(client, partial(client.rename, bug, key))
+                self._rhythm.insist(
+                    client, partial(client.edit, bug, client.rng.choice(NOTES), key)
+                )
                 client.follow(bug)
             self._is_over.wait(client.rng.uniform(0, 3))
 
@@ -303,15 +279,15 @@ class Load:
             self.builds += [answer.blob] if answer.blob else []
             return answer.call
 
-        for key in self._keys(client):
-            self._insist(client, partial(store, key))
+        for key in self._rhythm.keys(client):
+            self._rhythm.insist(client, partial(store, key))
             client.list_builds()
             self._is_over.wait(client.rng.uniform(0, 4))
 
     def _sort(self, client: Client) -> None:
         """One client does both, so that no merge can make a split's request wrong."""
         used: set[str] = set()
-        for key in self._keys(client):
+        for key in self._rhythm.keys(client):
             self._merge(client, key, used)
             self._split(client, key)
             for bugs in filter(None, (self.merged_bugs, self.split_bugs)):
@@ -326,11 +302,11 @@ class Load:
         bug, into = client.rng.sample(unused, 2)
         used |= {bug, into}
         self.merged_bugs.append(bug)
-        is_merged = self._insist(client, partial(client.merge, bug, into, key))
+        is_merged = self._rhythm.insist(client, partial(client.merge, bug, into, key))
         client.follow(bug)
         if is_merged and client.rng.random() < 0.5:
             self._is_over.wait(client.rng.uniform(0, 10))
-            self._insist(client, partial(client.undo_merge, bug, into, key))
+            self._rhythm.insist(client, partial(client.undo_merge, bug, into, key))
             client.follow(bug)
 
     def _split(self, client: Client, key: str) -> None:
@@ -339,7 +315,7 @@ class Load:
         ours = {job: shapes[job] for job in self._look_alikes if job in shapes}
         counts = Counter(ours.values())
         if twins := [job for job, shape in ours.items() if counts[shape] > 1]:
-            self._insist(
+            self._rhythm.insist(
                 client, partial(self._split_off, client, bug, client.rng.choice(twins), key)
             )
             client.follow(bug)

@@ -19,6 +19,7 @@ from winnow.trace.topology_file import load_topology
 
 _TRIPWIRE = Path(__file__).with_name("tripwire.py")
 _CAMPAIGN_TOPOLOGY = "mesh:4"
+_LONGEST_NIGHT_S = 30 * 86_400  # more than any two clocks differ by
 
 # Neither is a race, so a busy machine does not change what causes them.
 KESTREL_BUGS = ("tenth-move", "assumed-master")
@@ -31,10 +32,13 @@ class Specimen(NamedTuple):
 
     def labelled(self, label: str, starts: Path, name: str | None = None) -> bytes:
         """A copy by which its job can be told from all others. Its target's name may be shared."""
-        header = self.trace.header
-        env = header.target.env | {"LABEL": label, "STARTS": str(starts)}
-        target = replace(header.target, name=name or label, env=env)
-        return encode_trace(replace(self.trace, header=replace(header, target=target)))
+        header = replace(self.trace.header, target=self.target(label, starts, name))
+        return encode_trace(replace(self.trace, header=header))
+
+    def target(self, label: str, starts: Path, name: str | None = None) -> Target:
+        target = self.trace.header.target
+        env = target.env | {"LABEL": label, "STARTS": str(starts)}
+        return replace(target, name=name or label, env=env)
 
 
 def tripwire(name: str, wires: list[Link], chance: float = 1.0) -> Target:
@@ -103,3 +107,17 @@ def campaign_request(label: str, rng: random.Random) -> tuple[bytes, int]:
         "count": count,
     }
     return msgspec.json.encode(request), count
+
+
+def night_request(label: str, runs: int | None, rng: random.Random) -> bytes:
+    """Every other night finds one bug over and over, so that most failures are duplicates."""
+    topology = load_topology(_CAMPAIGN_TOPOLOGY)
+    request = {
+        "target": tripwire(label, [rng.choice(topology.links)], chance=rng.choice((0, 1))),
+        "topologies": {_CAMPAIGN_TOPOLOGY: topology},
+        "seconds": _LONGEST_NIGHT_S,
+        "seed": rng.randrange(2**32),
+        "events": 100,
+        "count": runs,
+    }
+    return msgspec.json.encode(request)

@@ -22,7 +22,7 @@ from chaos.stage import Stage
 ROLES = ("store", "coordinator", "worker")
 
 
-def random_rounds(seed: int) -> Iterator[str]:
+def random_rounds(seed: int, has_bucket: bool) -> Iterator[str]:
     """Every fault comes up for every role, and every plot, before any comes up again."""
     rng = random.Random(seed)
     while True:
@@ -30,7 +30,7 @@ def random_rounds(seed: int) -> Iterator[str]:
             [f"{name}:{role}" for name in rng.sample([*FAULTS], len(FAULTS))] for role in ROLES
         ]
         rounds = ["+".join(together) for together in zip(*lanes, strict=True)]
-        rounds += PLOTS
+        rounds += [name for name, plot in PLOTS.items() if plot.has_bucket in (None, has_bucket)]
         yield from rng.sample(rounds, len(rounds))
 
 

@@ -1,5 +1,6 @@
 """Faults that take the whole farm, most of them aimed at a promise's weakest moment."""
 
+import signal
 from collections.abc import Callable
 from contextlib import ExitStack
 from typing import NamedTuple
@@ -14,6 +15,7 @@ class Plot(NamedTuple):
 
     play: Callable[[Stage], None]
     needs_root: bool = False
+    has_bucket: bool | None = None  # if it is only for farms with one, or only for those without
 
 
 def _blackout(stage: Stage) -> None:
@@ -90,6 +92,15 @@ def _freeze_a_process_on_three(stage: Stage) -> None:
     lost += stage.lab.stores[5:] if part == "blobs" else []
     with stage.partly_paused(lost, part):
         stage.hold_a_spell("no-quorum", lost, REFUSING_S)
+
+
+def _freeze_the_bucket(stage: Stage) -> None:
+    assert stage.lab.bucket is not None
+    stage.await_acknowledgement()
+    stage.lab.bucket.signal(signal.SIGSTOP)
+    stage.note("pause", [], "the bucket")
+    stage.hold_a_spell("no-quorum", [], REFUSING_S)
+    stage.lab.bucket.signal(signal.SIGCONT)
 
 
 def _cripple_two(stage: Stage) -> None:
@@ -170,16 +181,17 @@ PLOTS = {
     "cold-start-on-bad-disks": Plot(_cold_start_on_bad_disks),
     "destroy-the-holders": Plot(_destroy_the_holders),
     "kill-the-sources": Plot(_kill_the_sources),
-    "power-cut-a-catch-up": Plot(catch_ups.cut_its_power, needs_root=True),
-    "kill-a-catch-up": Plot(catch_ups.kill_it_and_cut_later, needs_root=True),
+    "power-cut-a-catch-up": Plot(catch_ups.cut_its_power, needs_root=True, has_bucket=False),
+    "kill-a-catch-up": Plot(catch_ups.kill_it_and_cut_later, needs_root=True, has_bucket=False),
     "lose-the-quorum": Plot(_lose_the_quorum),
-    "run-out-of-room": Plot(_run_out_of_room, needs_root=True),
+    "run-out-of-room": Plot(_run_out_of_room, needs_root=True, has_bucket=False),
+    "freeze-the-bucket": Plot(_freeze_the_bucket, has_bucket=True),
     "lose-two": Plot(_lose_two),
     "kill-whoever-acknowledged": Plot(_kill_whoever_acknowledged),
     "split": Plot(_split, needs_root=True),
     "split-then-lose-two": Plot(_split_then_lose_two, needs_root=True),
     "bridge": Plot(_bridge, needs_root=True),
-    "freeze-a-process-on-three": Plot(_freeze_a_process_on_three),
+    "freeze-a-process-on-three": Plot(_freeze_a_process_on_three, has_bucket=False),
     "cripple-two": Plot(_cripple_two, needs_root=True),
     "pass-old-disks-for-new": Plot(epochs.pass_old_disks_for_new),
     "boot-a-stale-majority": Plot(epochs.boot_a_stale_majority),

@@ -47,7 +47,7 @@ def _audit(lab: Lab, load: Load, recorder: Recorder, starts: Path) -> None:
     _await_empty_outboxes(lab, recorder)
     statuses = audit.await_the_jobs()
     audit.read_back(statuses, load.traces)
-    audit.read_bugs(load.merged_bugs, load.split_bugs, load.receiver.bugs)
+    audit.read_bugs(load.merged_bugs, load.split_bugs, load.receiver.taken)
     notes: list[Event] = [*controller_starts([starts])]
     for worker in lab.workers:
         worker.keep_replay_lines()

@@ -65,6 +65,56 @@ SABOTAGES = {
         ("power-cut-a-catch-up",) * 3,
         (Edit("farm/launcher/blob_keeper.py", "if self._access.has_bucket:", "if True:"),),
     ),
+    "a-blob-has-two-copies": Sabotage(
+        "whole-stores-agree",
+        _CALM,
+        (
+            Edit(
+                "farm/blobs/client.py", "access.has_bucket else COPIES", "access.has_bucket else 2"
+            ),
+            Edit("farm/blobs/repair.py", "plan.lacking[key] = holders", "pass"),
+            Edit("farm/blobs/repair.py", "plan.scarce.add(key)", "pass"),
+        ),
+    ),
+    "a-backup-trusts-any-three": Sabotage(
+        "backups-are-complete",
+        _CALM * 2 + ("back-up-among-faults",) * 2,
+        (Edit("farm/blobs/client.py", "doubtful < COPIES", "len(listings) >= COPIES"),),
+    ),
+    "an-edit-is-dropped": Sabotage(
+        "edits-are-kept",
+        _CALM * 4,
+        (Edit("farm/triage/states.py", "case Edited(bug, edit):", "case Edited(bug, edit) if 0:"),),
+    ),
+    "any-failure-reopens-a-bug": Sabotage(
+        "fixed-bugs-stay-fixed",
+        _CALM * 4,
+        (
+            Edit("farm/triage/states.py", "key=lambda each: each.unix_s", "key=len"),
+            Edit("farm/triage/states.py", " and self._reopens(event, fix)", ""),
+        ),
+    ),
+    "only-the-last-build-is-listed": Sabotage(
+        "builds-are-kept",
+        _CALM * 2,
+        (Edit("farm/triage/states.py", "self.stored.append(stored)", "self.stored = [stored]"),),
+    ),
+    "a-night-books-a-run-twice": Sabotage(
+        "nights-add-up",
+        _CALM * 12,
+        (
+            Edit(
+                "farm/nights.py",
+                "self._book(draft, job, lesson)",
+                "[self._book(draft, job, lesson) for _ in range(2)]",
+            ),
+        ),
+    ),
+    "replays-ignore-their-build": Sabotage(
+        "replays-add-up",
+        _CALM * 8,
+        (Edit("farm/frontend.py", "stored.blob if stored else None", "None"),),
+    ),
     "a-batch-of-three": Sabotage(
         "results-are-certified",
         _CALM,

@@ -57,7 +57,7 @@ class Stage:
 
     def await_health(self) -> bool:
         """A farm that calls itself whole is taken at its word, and its disks are looked at."""
-        saved = [*self.load.traces, *self.load.builds]
+        saved = [] if self.lab.bucket else [*self.load.traces, *self.load.builds]
         is_whole = self.lab.await_health(self.recorder, self.load.mix.may_starve)
         if is_whole:
             self.recorder.add(self.lab.count_copies(saved))

@@ -7,19 +7,21 @@ from chaos import checks
 from chaos.checks.deadlines import calls_to_refuse, standstills
 from chaos.checks.status import sightings_by_job
 from chaos.history import (
+    AUDITOR,
     PROBER,
     Announced,
+    AttemptsListed,
     BackedUp,
     BuildStored,
     ControllerStarts,
     Counted,
+    Edited,
     Examined,
     Exited,
     Fetched,
     History,
     Launched,
     Regrouped,
-    Renamed,
     ReplayStarted,
     Restored,
     SplitOff,
@@ -37,6 +39,8 @@ def figures(history: History) -> dict[str, object]:
     results = {each.result.sha256 for each in history.of(Examined) if each.result}
     refusals_s = [call.answered_s - call.sent_s for call in calls_to_refuse(history)]
     regroupings = [each for each in history.of(Regrouped) if each.call.is_ok]
+    notes = {(each.note, each.text) for each in history.of(Edited) if each.call.is_ok}
+    audited = [each for each in history.of(AttemptsListed) if each.call.client == AUDITOR]
     posts = history.of(Announced)
     fetches = [each.call for each in history.of(Fetched) if each.call.is_ok]
     return {
@@ -45,8 +49,14 @@ def figures(history: History) -> dict[str, object]:
         "  by kind": dict(sorted(faults.items())),
         "requests": dict(Counter(call.outcome for call in calls)),
         "traces acknowledged": len({each.trace for each in history.of(Submitted) if each.trace}),
-        "campaigns accepted": len({each.key for each in history.of(Launched) if each.jobs}),
+        "other requests accepted": len({each.key for each in history.of(Launched) if each.jobs}),
         "jobs": dict(Counter(status.state for status in history.final_statuses().values())),
+        "  of the kinds": dict(
+            Counter(status.kind for status in history.final_statuses().values())
+        ),
+        "replays on stored builds": dict(
+            Counter(row.outcome for each in audited for row in each.attempts)
+        ),
         "results examined": len(results),
         "attempts recorded": sum(len(log.attempts) for log in logs),
         "  by probes": sum(row.is_probe for log in logs for row in log.attempts),
@@ -57,7 +67,7 @@ def figures(history: History) -> dict[str, object]:
         "failures split off": len({each.job for each in history.of(SplitOff) if each.bug}),
         "bugs announced": f"{len({each.bug for each in posts})}, in {len(posts)} posts",
         "traces read from one store": sum(call.client.startswith(PROBER) for call in fetches),
-        "titles given": len({each.title for each in history.of(Renamed) if each.call.is_ok}),
+        "notes on bugs": dict(Counter(note for note, _ in notes)),
         "builds stored": len({each.blob for each in history.of(BuildStored) if each.blob}),
         "counts of the copies": len(history.of(Counted)),
         "backups, and restores": (len(history.of(BackedUp)), len(history.of(Restored))),

@@ -30,7 +30,7 @@ class Webhook(NamedTuple):
 class Receiver:
     def __init__(self, webhook: Webhook, recorder: Recorder, rng: random.Random) -> None:
         self.is_flaky = True
-        self.bugs: set[str] = set()  # whose news it has taken
+        self.taken: set[tuple[str, str]] = set()  # a bug, and the news of it
         self._webhook = webhook
         self._recorder = recorder
         self._rng = rng
@@ -59,11 +59,12 @@ class Receiver:
                 server.shutdown()
 
     def _take(self, headers: Message, body: bytes) -> HTTPStatus:
-        bug = headers.get("Idempotency-Key", "")
+        told = json.loads(body)
+        bug, news = told["bug"]["bug"], told["event"]
         is_taken = not (self.is_flaky and next(self._posts) % _FAILS_ONE_IN == 0)
-        self._recorder.add(Announced(bug, time.time(), is_taken, self._flaw(headers, body)))
+        self._recorder.add(Announced(bug, time.time(), is_taken, self._flaw(headers, body), news))
         if is_taken:
-            self.bugs.add(bug)
+            self.taken.add((bug, news))
         time.sleep(self._rng.uniform(0, _LONGEST_DELAY_S))
         return HTTPStatus.NO_CONTENT if is_taken else HTTPStatus.SERVICE_UNAVAILABLE
 
@@ -72,6 +73,6 @@ class Receiver:
         if headers["X-Winnow-Signature"] != f"sha256={signature}":
             return "its signature is wrong"
         news = json.loads(body)
-        if (news["event"], news["bug"]["bug"]) != ("new-bug", headers["Idempotency-Key"]):
-            return "its key is not the id of a new bug in its body"
+        if (news["event"] == "new-bug") != (news["bug"]["bug"] == headers["Idempotency-Key"]):
+            return "the id of the bug in its body must be the key of its first news, and no other"
         return "" if news["bug"]["shape"] else "the bug has no result"

@@ -84,12 +84,13 @@ async def blob_servers(
 class S3Server:
     """SeaweedFS, on one machine, with its S3 gateway."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, host: str = "127.0.0.1") -> None:
         folder.mkdir(parents=True, exist_ok=True)
+        self._host = host
         self._folder = folder
         self._first_port = claim_block(folder)
         self._process: subprocess.Popen[bytes] | None = None
-        endpoint = f"http://127.0.0.1:{self._first_port}"
+        endpoint = f"http://{host}:{self._first_port}"
         self.bucket = BucketConfig("s3://winnow/farm", endpoint, "us-east-1", "winnow", "no-secret")
 
     async def start(self) -> None:
@@ -97,12 +98,12 @@ class S3Server:
         identity = {"name": "winnow", "credentials": [keys], "actions": ["Admin", "Read", "Write"]}
         (self._folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
         command = [str(Path(sys.executable).with_name("weed")), "server", "-s3", "-dir=."]
-        command += ["-ip=127.0.0.1", "-s3.config=s3.json", "-volume.max=100"]
+        command += [f"-ip={self._host}", "-s3.config=s3.json", "-volume.max=100"]
         command += ["-master.volumeSizeLimitMB=1024", "-master.telemetry=false"]
         command += ["-s3.port.iceberg=0", "-s3.port.lance=0", *self._port_options()]
         with (self._folder / "log").open("ab") as log:
             self._process = subprocess.Popen(command, cwd=self._folder, stdout=log, stderr=log)
-        filer = f"http://127.0.0.1:{self._first_port + 2}/buckets/winnow/ready"
+        filer = f"http://{self._host}:{self._first_port + 2}/buckets/winnow/ready"
         async with aiohttp.ClientSession() as http, asyncio.timeout(120):
             while True:
                 with contextlib.suppress(aiohttp.ClientError):

@@ -38,7 +38,7 @@ def pass_old_disks_for_new(stage: Stage) -> None:
             machine.kill()
             machine.keep_replay_lines()
         stage.note("kill", stage.others(down))
-        only = stage.rng.choice(("", "", "ledger", "blobs"))
+        only = stage.rng.choice(("", "", "ledger", "" if stage.lab.bucket else "blobs"))
         for store in copied:
             store.disk.restore(only)
         stage.note("old-disk", copied, only)

@@ -47,7 +47,8 @@ def _misuse_the_bus(store: dict[str, Any], password: str, traces: list[str]) -> 
         server.sendall(b"CONNECT %b\r\n" % json.dumps(login).encode())
         for subject in {each.format(trace).encode() for each in _SUBJECTS for trace in traces}:
             for header in _HEADERS:
-                server.sendall(b"HPUB %b %d %d\r\n%b\r\n" % (subject, *[len(header)] * 2, header))
+                size = len(header)
+                server.sendall(b"HPUB %b %d %d\r\n%b\r\n" % (subject, size, size, header))
         server.sendall(b"PING\r\n")
         while (line := answers.readline()) != b"PONG\r\n":
             if not line:

@@ -54,7 +54,7 @@ def a_request_acts_once_and_a_refused_one_never(history: History) -> Iterator[st
     asked_for = Counter(
         labels[job]
         for job, status in history.final_statuses().items()
-        if not status.submitted_by.startswith("campaign ")
+        if not status.submitted_by.startswith(("campaign ", "night "))
     )
     for key, tries in by_key.items():
         if len({_jobs_of(write) for write in tries if write.call.is_ok}) > 1:

@@ -1,20 +1,23 @@
 """Merges, splits, edits and builds are saved, and every bug keeps its id and is announced."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
 from chaos.checks.order import told
 from chaos.history import (
     AUDITOR,
+    NOTES,
     Announced,
     BugsListed,
     BuildsListed,
     BuildStored,
+    Edited,
     Followed,
     History,
     Regrouped,
-    Renamed,
     SplitOff,
+    Struck,
 )
 
 
@@ -74,28 +77,39 @@ def _not_apart(split: SplitOff, looks: list[Followed]) -> Iterator[str]:
             )
 
 
-def a_bug_has_the_title_that_it_was_last_given(history: History) -> Iterator[str]:
-    """One client gives the titles, one after another. One that is in doubt may come at any time."""
-    latest: dict[str, Renamed] = {}
-    in_doubt: dict[str, set[str]] = defaultdict(set)
-    events: list[Renamed | Followed] = [*history.of(Renamed), *history.of(Followed)]
+def a_bug_has_the_notes_that_it_was_last_given(history: History) -> Iterator[str]:
+    """One client gives them, one after another. One that is in doubt may come at any time."""
+    latest: dict[tuple[str, str], str] = defaultdict(str)
+    in_doubt: dict[tuple[str, str], set[str]] = defaultdict(set)
+    events: list[Edited | Followed] = [*history.of(Edited), *history.of(Followed)]
     for each in sorted(events, key=lambda each: each.call.sent_s):
-        change = latest.get(each.bug)
-        if isinstance(each, Renamed):
+        if isinstance(each, Edited):
+            place = each.bug, each.note
             if each.call.is_ok:
-                latest[each.bug] = each
-                in_doubt[each.bug].discard(each.title)
-            elif each.call.outcome != "refused" and not (change and change.title == each.title):
-                in_doubt[each.bug].add(each.title)
+                latest[place] = each.text
+                in_doubt[place].discard(each.text)
+            elif each.call.outcome != "refused" and latest[place] != each.text:
+                in_doubt[place].add(each.text)
         elif each.call.outcome in ("ok", "not-found"):
-            title = change.title if change else ""
-            if each.title not in {title, *in_doubt[each.bug]}:
-                yield f"bug {each.bug} was named {title!r}, then {each.title!r} ({told(each.call)})"
+            for note in NOTES:
+                given, shown = latest[each.bug, note], each.notes.get(note, "")
+                if shown not in {given, *in_doubt[each.bug, note]}:
+                    yield f"bug {each.bug} had {note} {given!r}, then {shown!r} ({told(each.call)})"
+
+
+def a_fixed_bug_stays_fixed(history: History) -> Iterator[str]:
+    """No later build of ours fails. Which is later goes by the clock, so skew ends the promise."""
+    skews = [each for each in history.of(Struck) if each.fault == "clock-skew"]
+    that_matter = (each.at_s for each in skews if not each.machines[0].startswith("store"))
+    until_s = min(that_matter, default=math.inf)
+    for look in history.of(Followed):
+        if "check" in look.notes and look.state != "fixed" and look.call.answered_s < until_s:
+            yield f"bug {look.bug} was found fixed, and then was {look.state} ({told(look.call)})"
 
 
 def a_build_that_was_stored_stays_listed(history: History) -> Iterator[str]:
     tries = history.of(BuildStored)
-    stored = {each.target: each.call for each in reversed(tries) if each.call.is_ok}
+    stored = {each.target: each.call for each in reversed(tries) if each.blob}
     possible = {each.target for each in tries if each.call.outcome != "refused"}
     listings = [each for each in history.of(BuildsListed) if each.call.is_ok]
     if stored and not any(each.call.client == AUDITOR for each in listings):
@@ -128,7 +142,7 @@ def every_bug_is_announced(history: History) -> Iterator[str]:
             yield f"bug {post.bug} was announced, but {post.flaw}"
     looks = [each for each in history.of(Followed) if each.call.client == AUDITOR]
     final = {each.bug: each for each in looks if each.call.is_ok}
-    taken = {post.bug for post in history.of(Announced) if post.is_taken}
+    taken = {post.bug for post in history.of(Announced) if post.is_taken and post.news == "new-bug"}
     excused = taken | {final[bug].leads_to for bug in taken & final.keys()}
     split_off = {(each.job,) for each in history.of(SplitOff)}
     excused |= {bug for bug, look in final.items() if look.failures in split_off}
@@ -136,3 +150,6 @@ def every_bug_is_announced(history: History) -> Iterator[str]:
         if listing.call.client == AUDITOR:
             for bug in sorted(set(listing.bugs) - excused):
                 yield f"the webhook never took the news of bug {bug}"
+    fixes = {post.bug for post in history.of(Announced) if post.is_taken and post.news == "fixed"}
+    for bug in sorted({bug for bug, look in final.items() if "check" in look.notes} - fixes):
+        yield f"the webhook never took the news that bug {bug} was fixed"

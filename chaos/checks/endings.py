@@ -15,7 +15,9 @@ def every_job_ends_with_the_right_answer(history: History) -> Iterator[str]:
     results = {each.result_id: each.result for each in history.of(Examined) if each.result}
     may_be_cancelled = {each.job for each in history.of(Polled) if each.is_cancel}
     for job, status in final.items():
-        if status.state == "cancelled" and job in may_be_cancelled:
+        # A night that is cancelled takes its campaigns with it, but not their failures.
+        with_it = status.part_of if status.kind == "campaign" else None
+        if status.state == "cancelled" and {job, with_it} & may_be_cancelled:
             continue
         if status.state == "duplicate":
             if flaw := _flaw_of_duplicate(status, final.get(status.duplicate_of or "")):
@@ -42,7 +44,7 @@ def _flaw(status: Status, planted: Planted | None, result: Result | None) -> str
         return ""
     if status.state != "done":
         return f"is {status.state}: {status.reason}"
-    if status.kind == "campaign":
+    if status.kind != "minimize":
         return ""
     if result is None:
         return "is done, and has no result"

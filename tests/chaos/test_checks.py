@@ -9,7 +9,10 @@ from chaos import checks
 from chaos.answers import (
     AttemptRow,
     JobLog,
+    Night,
     Ranking,
+    Replayed,
+    Replaying,
     ReplayLog,
     ReportRow,
     Result,
@@ -22,9 +25,15 @@ from chaos.history import (
     PROBER,
     SKEW_STEP_S,
     Announced,
+    AttemptsListed,
+    BackedUp,
     BugsListed,
+    BuildsListed,
+    BuildStored,
     Call,
     ControllerStarts,
+    Counted,
+    Edited,
     Event,
     Examined,
     Fetched,
@@ -32,12 +41,14 @@ from chaos.history import (
     History,
     Inspected,
     Launched,
+    LedgerHead,
     Listed,
     Outcome,
     Planted,
     Polled,
     Regrouped,
     ReplayStarted,
+    Restored,
     Spell,
     SplitOff,
     Struck,
@@ -125,6 +136,36 @@ def seen(status: Status, sent_s: float = 50) -> Events:
     return {"seen": Polled(call(sent_s), "job", status)}
 
 
+NIGHT = Night(most_campaigns=1, runs=1, faults=9, situations=3, failures=0)
+SHIFT = Status("shift", "campaign", "done", 3, "owl", "night dusk", part_of="dusk")
+
+
+def night_at(night: Night, *parts: Status) -> Events:
+    return ending(DONE, Status("dusk", "night", "done", 5, "owl", "someone", night=night), *parts)
+
+
+HIT, MISS = Replayed("reproduced", "first"), Replayed("missed", "second")
+
+
+def replayed(*attempts: Replayed, hits: int, cause: tuple[int, ...] = (3,)) -> Events:
+    status = Status("replays", "replay", "done", 4, "build", "someone", replaying=Replaying(2))
+    return ending(DONE, replace(status, reason=f"reproduced in {hits} of 2 replays")) | {
+        "build": Planted("build", cause, is_certain=True),
+        "attempts": AttemptsListed(AUDIT, "replays", attempts),
+    }
+
+
+def found_fixed(state: str = "fixed", is_told: bool = True) -> Events:
+    return {
+        "checked": Edited(call(50), "third", "check", "why"),
+        "looked at": Followed(AUDIT, "third", "third", (), {"check": "why"}, state),
+        "told of the fix": Announced("third", 51, is_taken=is_told, news="fixed"),
+    }
+
+
+STORED = BuildStored(call(5), "builder", "blob")
+HEADS = {"store1": LedgerHead(1, 7, "a"), "store2": LedgerHead(1, 8, "b")}
+
 DOCTORED: dict[str, list[Events]] = {
     "traces-survive": [
         {"fetched": Fetched(AUDIT, "trace", "other bytes")},
@@ -134,6 +175,54 @@ DOCTORED: dict[str, list[Events]] = {
     "stores-have-no-holes": [
         {"probed": probe("refused")},
         {"probed": probe("unknown"), "in a later round": probe("ok", prober=2)},
+    ],
+    "whole-stores-agree": [
+        {"count": Counted(50, 1, {"trace": 2}, HEADS)},
+        {"count": Counted(50, 1, {}, HEADS | {"store3": LedgerHead(1, 7, "b")})},
+    ],
+    "backups-are-complete": [
+        {"backup": BackedUp(50, lacking=("trace",))},
+        {"backup": BackedUp(50), "restored": Restored(())},
+        {"backup": BackedUp(50), "restored": Restored((replace(DONE, version=8),))},
+        {"backup": BackedUp(8), "restored": Restored((RUNNING,))},
+        {"backup": BackedUp(50), "restored": Restored((DONE,), unreadable=("trace",))},
+    ],
+    "edits-are-kept": [
+        {"edited": Edited(call(50), "new", "title", "a title")},
+        found_fixed() | {"checked": Edited(call(50, "refused"), "third", "check", "why")},
+        found_fixed() | {"again": Edited(call(60), "third", "check", "a later one")},
+    ],
+    "fixed-bugs-stay-fixed": [
+        found_fixed("came-back"),
+        found_fixed("came-back") | {"skew": Struck("clock-skew", ("store1",), 3)},
+    ],
+    "builds-are-kept": [
+        {"stored": STORED},
+        {"stored": STORED, "builds": BuildsListed(AUDIT)},
+        {
+            "stored": BuildStored(call(5, "refused"), "builder"),
+            "builds": BuildsListed(AUDIT, ("builder",)),
+        },
+    ],
+    "nights-add-up": [
+        night_at(NIGHT),
+        night_at(replace(NIGHT, runs=2), SHIFT),
+        night_at(replace(NIGHT, failures=1), SHIFT),
+        night_at(NIGHT, SHIFT, replace(DONE, job="found", part_of="dusk")),
+        night_at(NIGHT, SHIFT, replace(SHIFT, job="one too many")),
+        night_at(NIGHT, SHIFT)
+        | {"earlier": Polled(call(5), "dusk", replace(RUNNING, night=replace(NIGHT, faults=10)))},
+    ],
+    "replays-add-up": [
+        replayed(HIT, hits=1),
+        replayed(HIT, HIT, hits=2),
+        replayed(HIT, MISS, hits=1),
+        replayed(HIT, MISS, hits=1, cause=()),
+        replayed(HIT, replace(HIT, run_id="second"), hits=1),
+        {
+            "earlier": AttemptsListed(call(5), "replays", (HIT,)),
+            "later": AttemptsListed(call(9), "replays", (MISS,)),
+        },
     ],
     "results-are-certified": [
         result_with(*LOGS[:4]),
@@ -208,6 +297,7 @@ DOCTORED: dict[str, list[Events]] = {
         {"for a while": BugsListed(call(47), ("bug", "other"))},
     ],
     "bugs-are-announced": [
+        found_fixed(is_told=False),
         {"announced": Announced("other", 45, is_taken=False)},
         {"third announced": Announced("fourth", 45, is_taken=True)},
         {"again": Announced("bug", 46, is_taken=True, flaw="its signature is wrong")},
@@ -232,6 +322,15 @@ DOCTORED: dict[str, list[Events]] = {
 }
 
 HARMLESS: list[Events] = [
+    {"count": Counted(50, 1, {}, HEADS)},
+    {"backup": BackedUp(50), "restored": Restored((DONE,))},
+    {"stored": STORED, "builds": BuildsListed(AUDIT, ("builder",))},
+    {"maybe edited": Edited(call(50, "unknown"), "new", "title", "a title")},
+    found_fixed(),
+    found_fixed("came-back") | {"skew": Struck("clock-skew", ("coordinator1",), 3)},
+    night_at(NIGHT, SHIFT),
+    replayed(HIT, replace(HIT, run_id="second"), hits=2),
+    replayed(MISS, Replayed("inconclusive", ""), hits=0, cause=()),
     {"fault": Struck("kill", ("store1",), 3)},
     {"overlapping": Polled(call(14.5), "job", RUNNING)},
     {"before the receipt": Fetched(call(1.5, "not-found"), "trace")},

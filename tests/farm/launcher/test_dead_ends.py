@@ -84,9 +84,13 @@ async def test_a_store_with_a_dead_end_is_not_whole_until_it_has_caught_up(
         split.leader
     ].head
     signal_servers(rig, signal.SIGCONT, split.minority)
-    for name in split.minority:
-        own = (await rig.whole(name))[name].head
-        assert head is not None and own is not None and own.version >= head.version
+    whole: set[str] = set()
+    async with asyncio.timeout(120):
+        while len(whole) < 2:
+            for name, report in (await rig.reports()).items():
+                if name in split.minority and report.is_whole:
+                    assert head and report.head and report.head.version >= head.version
+                    whole.add(name)
     await rig.kill(split.leader, split.followers[0])
     await assert_nothing_is_lost(rig)
 

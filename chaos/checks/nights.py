@@ -1,0 +1,58 @@
+"""A night books each of its runs and failures once, and a job of replays gives a true count."""
+
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from msgspec.structs import astuple
+
+from chaos.checks.order import Sighting, after_the_furthest, told
+from chaos.checks.status import sightings_by_job, steps
+from chaos.history import AUDITOR, AttemptsListed, History, Planted
+
+
+def a_night_books_everything_once(history: History) -> Iterator[str]:
+    final = history.final_statuses()
+    parts = Counter((status.part_of, status.kind) for status in final.values())
+    for job, status in final.items():
+        if (night := status.night) is None:
+            continue
+        campaigns, found = parts[job, "campaign"], parts[job, "minimize"]
+        if night.failures > found or (status.state == "done" and night.failures != found):
+            yield f"night {job} has booked {night.failures} failures, and has jobs for {found}"
+        if night.most_campaigns is None or status.state != "done":
+            continue
+        if campaigns != night.most_campaigns or not 0 < night.runs <= campaigns:
+            yield f"night {job} ended at {night}, after {campaigns} campaigns"
+    for job, sightings in sightings_by_job(history).items():
+        for before, after in steps(sightings):
+            if before.night and after.night:
+                pairs = zip(astuple(before.night), astuple(after.night), strict=True)
+                if any((now or 0) < (then or 0) for then, now in pairs):
+                    yield f"night {job} went back from {before.night} to {after.night}"
+
+
+def replays_are_counted_truly(history: History) -> Iterator[str]:
+    answers = [each for each in history.of(AttemptsListed) if each.call.is_ok]
+    planted = {each.label: each for each in history.of(Planted)}
+    last = {each.job: each.attempts for each in answers if each.call.client == AUDITOR}
+    for job, status in history.final_statuses().items():
+        if status.replaying is None or status.state != "done":
+            continue
+        attempts, times = last.get(job, ()), status.replaying.times
+        judged = [each for each in attempts if each.outcome != "inconclusive"]
+        hits = sum(each.outcome == "reproduced" for each in judged)
+        if len(attempts) != times or len({each.run_id for each in judged}) != len(judged):
+            yield f"job {job} was to make {times} fresh replays, and made {attempts}"
+        if hits != (len(judged) if planted[status.target].cause else 0):
+            yield f"job {job} had {hits} hits in {len(judged)}, on {planted[status.target]}"
+        if status.reason != f"reproduced in {hits} of {times} replays":
+            yield f"job {job} had {hits} hits in {times}, and says '{status.reason}'"
+    by_job = defaultdict(list)
+    for each in answers:
+        by_job[each.job].append(Sighting(each.call, each.attempts))
+    for job, seen in by_job.items():
+        by_size = itertools.pairwise(sorted(seen, key=lambda sighting: len(sighting.value)))
+        for earlier, later in [*after_the_furthest(seen, len), *by_size]:
+            if later.value[: len(earlier.value)] != earlier.value:
+                yield f"job {job} lost or changed a replay that it had shown ({told(later.call)})"
