@@ -16,6 +16,7 @@ def main() -> None:
     parser.add_argument("--bugs", nargs="+", choices=list(CAUSES), default=list(CAUSES))
     parser.add_argument("--topologies", nargs="+", default=["leaf-spine:16"])
     parser.add_argument("--noise", type=int, default=300, help="inputs around the cause")
+    parser.add_argument("--close", action="store_true", help="noise at the cause's own switches")
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--steps", nargs="+", choices=steps, default=steps)
     parser.add_argument("--cases-at-once", type=int, default=2)
@@ -23,7 +24,9 @@ def main() -> None:
     parser.add_argument("--folder", type=Path, default=Path("out/second-controller"))
     arguments = parser.parse_args()
     trials = [
-        Trial(Case(bug, topology, arguments.noise, seed), arguments.folder.resolve())
+        Trial(
+            Case(bug, topology, arguments.noise, seed, arguments.close), arguments.folder.resolve()
+        )
         for seed in arguments.seeds
         for topology in arguments.topologies
         for bug in arguments.bugs

@@ -23,10 +23,13 @@ class Case:
     topology: str
     noise_inputs: int
     seed: int
+    # Half of the failing links are then at the cause's own switches, and each settle has a `wait`.
+    has_close_noise: bool = False
 
     @property
     def name(self) -> str:
-        return f"{self.bug}-{Path(self.topology).stem.replace(':', '')}-{self.seed}"
+        name = f"{self.bug}-{Path(self.topology).stem.replace(':', '')}-{self.seed}"
+        return f"{name}-close" if self.has_close_noise else name
 
     def options(self) -> dict[str, str]:
         """The seed chooses whatever the bug leaves open."""
@@ -59,12 +62,13 @@ class Case:
         bursts = CAUSES[self.bug](stage)
         noise = _noise(self, stage, bursts)
         numbers = itertools.count(1)
+        settle = {**SETTLE, "wait": 0.15} if self.has_close_noise else SETTLE
         lines: list[Line] = []
         for burst in bursts:
             inputs = 0
             while inputs < self.noise_inputs // len(bursts):
                 for line in next(noise):
-                    lines += [line, SETTLE]
+                    lines += [line, settle]
                     inputs += 1
             for line in burst:
                 is_input = line["do"] != "settle"
@@ -79,6 +83,8 @@ def _noise(case: Case, stage: Stage, bursts: list[list[Line]]) -> Iterator[list[
     topology = stage.topology
     named = {line.get(key) for burst in bursts for line in burst for key in ("a", "b", "switch")}
     links = [link for link in topology.links if not {link.a, link.b} <= named]
+    close = [link for link in links if case.has_close_noise and named & {link.a, link.b}]
+    links += close * (len(links) // len(close)) if close else []
     switches = [switch for switch in topology.switches if switch not in named]
     spares = [spare for spare in stage.spares if spare.switch not in named]
     if case.bug == "spent-guards":
