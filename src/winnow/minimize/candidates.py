@@ -5,7 +5,7 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
-from winnow.minimize.clues.moves import to_free_ports
+from winnow.minimize.clues.moves import origins_of, to_free_ports
 from winnow.minimize.clues.network import Network
 from winnow.minimize.evidence.trials import Size
 from winnow.minimize.outline import Outline
@@ -39,6 +39,7 @@ class Candidates:
             for each in outline.inputs
             if each.line.do == "host-move" and each.had_effect
         }
+        self._origins = origins_of(self._moves.items(), outline.topology)
         # A lead lasts for many plans, and each asks for the same few networks.
         self.on_switches = lru_cache(maxsize=128)(self._on_switches)
 
@@ -76,7 +77,7 @@ class Candidates:
         kept = set(candidate.inputs)
         has_switch = set(candidate.switches or self._topology.switches).__contains__
         moves = [(number, line) for number, line in self._moves.items() if number in kept]
-        rewrites = to_free_ports(moves, self._topology, has_switch) if moves else {}
+        rewrites = to_free_ports(moves, self._origins, self._topology, has_switch) if moves else {}
         rewrites |= {
             n: line for n, line in candidate.rewrites if n in kept and n not in self._moves
         }

@@ -45,7 +45,8 @@ _REPLAYS_KEPT_FOR_THE_END = REPLAYS_TO_CERTIFY + 2
 _MOST_REPLAYS_IF_STRICT = 600
 _REPLAYS_TO_LOSE_HOPE = 300
 _SPARE_TIME = 1.3
-_RATE_TO_MAKE_DO = 2 / 3
+# When a budget ends, a shaky lead is certified if it has done this well in so many replays.
+_RATE_TO_MAKE_DO, _TRIES_TO_MAKE_DO = 2 / 3, 8
 _SELDOM = "it comes back too seldom for more to be cut"
 _MEASURING, _CERTIFYING = "measuring its rate", "certifying"
 _INCONCLUSIVE_TO_GIVE_UP = 40
@@ -185,6 +186,7 @@ class Search:
         return self._finish(f"{why}: {whole.last_reason}" if whole.last_reason else why)
 
     def _improve(self, lead: Lead, agenda: Agenda) -> list[Entry]:
+        """The passes, in the order in which they get their slots."""
         bench, trial = self._bench, lead.trial
         steadying = Steadying(bench, lead)
         inputs = InputPass(bench, trial, lead.floor if lead.is_strict else None)
@@ -212,8 +214,12 @@ class Search:
         if not is_first and steadying.ask_for_remedies(agenda):
             return self._busy("making it dependable", trial)
 
-        # The checks seldom find anything, so the rest need not wait for them, up to the batch.
-        orderings = OrderingPass(bench, trial)
+        return self._settle_orderings(lead, agenda, is_checking)
+
+    def _settle_orderings(self, lead: Lead, agenda: Agenda, is_checking: bool) -> list[Entry]:
+        """The checks of the inputs seldom find anything, so only the batch waits for them."""
+        trial = lead.trial
+        orderings = OrderingPass(self._bench, trial)
         best = orderings.best
         if not best.has_batch:
             if orderings.ask(agenda):
@@ -229,6 +235,7 @@ class Search:
         return self._conclude(best, near, agenda, why)
 
     def _conclude(self, best: Trial, near: list[Trial], agenda: Agenda, why: str) -> list[Entry]:
+        """Its batch, its report, and the end. `near` is it less one part, for the passing runs."""
         certifying = self._certifying
         self._busy(_CERTIFYING, best)
         if certifying.improves(best):
@@ -258,7 +265,10 @@ class Search:
             return self._conclude(trial, [], agenda, reason)
         # Nothing can come after this report, so one that is shaky stands in no later one's way.
         fits = self._time_to_certify_s(lead.trial, self._slots) <= self._left_s
-        is_likely = lead.trial.tries >= 8 and measured_rate([lead.trial]) >= _RATE_TO_MAKE_DO
+        is_likely = (
+            lead.trial.tries >= _TRIES_TO_MAKE_DO
+            and measured_rate([lead.trial]) >= _RATE_TO_MAKE_DO
+        )
         if self.ledger.best is None and (lead.trial.has_batch or (fits and is_likely)):
             return self._conclude(lead.trial, [], agenda, reason)
         if self.ledger.best is None and self._left_s < math.inf:
