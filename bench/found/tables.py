@@ -89,7 +89,8 @@ def _forms(rows: list[Row]) -> str:
     bugs_by_form = defaultdict(set)
     for row in rows:
         if row.searched and row.searched.form and row.audited and row.audited.bug != UNKNOWN:
-            bugs_by_form[row.searched.form].add(row.audited.bug)
+            controller = SUBJECTS[row.failure.subject].target_file
+            bugs_by_form[controller, row.searched.form].add(row.audited.bug)
     bugs = Counter(bug for each in bugs_by_form.values() for bug in each)
     mixed = sum(len(each) > 1 for each in bugs_by_form.values())
     return f"{bugs.total() / len(bugs):.2f}; {mixed}" if bugs else "-"

@@ -42,3 +42,15 @@ def test_no_fault_among_the_inputs_cuts_the_small_network_in_two() -> None:
     graph.remove_edge(above, edge)
     graph.remove_node(rebooted)
     assert nx.has_path(graph, sender.switch, addressee.switch)
+
+
+def test_the_route_over_a_dead_link_starts_where_the_inputs_have_put_a_host() -> None:
+    spare = FAT_TREE.spare_ports[-1]
+    above = min(graph_of(FAT_TREE)[spare.switch])
+    move = Line("host-move", host=FAT_TREE.hosts[0].name, switch=spare.switch, port=spare.port)
+    network = Network(FAT_TREE, Witness("dead-link", f"link {above}-{spare.switch}", ""))
+    kept = network.fewest([move, Line("link-down", a=above, b=spare.switch)])
+    graph = graph_of(FAT_TREE.restricted_to(frozenset(kept)))
+    homes = [each.switch for each in FAT_TREE.hosts[1:] if each.switch in kept]
+    paths = [path for home in homes for path in nx.all_shortest_paths(graph, spare.switch, home)]
+    assert paths and all(path[1] == above for path in paths)

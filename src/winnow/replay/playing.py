@@ -92,6 +92,8 @@ class ReplayPlayer(Player):
         """An election that no input provoked makes a miss prove nothing."""
         testbed = self._testbed
         master, is_calm = testbed.network.leading_replica(), self._disturbed_s is None
+        # On a network of one switch, a reboot leaves no master for a while, with no election.
+        master = self._last_master if master is None else master
         if is_calm and master != self._last_master and self._plan.has_steady_master:
             self._drift = self._drift or f"the master changed at {testbed.now_s:.1f} s, unprovoked"
         self._last_master = master

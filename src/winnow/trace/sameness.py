@@ -23,8 +23,8 @@ from msgspec.structs import replace
 from winnow.trace.violation import Violation, Witness
 
 # A route that leads to where a host used to be ends in one of these ways, as the path has it.
-_MISROUTED = frozenset(("empty-port", "wrong-host", "ingress-port"))
-_SEEKS_A_HOST = frozenset(("empty-port", "wrong-host"))
+_MISROUTED = frozenset(("empty-port", "dead-port", "wrong-host", "ingress-port"))
+_SEEKS_A_HOST = _MISROUTED - {"ingress-port"}
 # The place of these is a failure that an input made, so it cannot differ by chance.
 _DEAD = frozenset(("dead-link", "dead-switch"))
 

@@ -39,7 +39,6 @@ class Network:
         for neighbours in self._graph.values():
             neighbours.sort()
         self._place = [each for each in switches_of_place(witness.place) if each in self._graph]
-        self._dead_route = self._route_through_place() if witness.kind.startswith("dead-") else []
 
     def neighbours(self, switch: int) -> list[int]:
         return self._graph.get(switch, [])
@@ -49,8 +48,8 @@ class Network:
         moves = [line for line in lines if line.do == "host-move"]
         named = {switch for line in lines for switch in self._named_by(line)}
         named |= self._known(line.switch for line in moves[-_MOVES_KEPT_IN_PLACE:])
-        if self._dead_route:
-            named |= {*self._dead_route}
+        if route := self._dead_route(lines):
+            named |= {*route}
         else:
             named |= self._known(self._home_of.get(host) for host in self._witness.hosts)
             is_a_port = self._witness.place.startswith("port")  # one that a move may have chosen
@@ -77,14 +76,15 @@ class Network:
     def _known(self, switches: Iterable[int | None]) -> set[int]:
         return {each for each in switches if each is not None and each in self._graph}
 
-    def _route_through_place(self) -> list[int]:
+    def _dead_route(self, lines: Sequence[Line]) -> list[int]:
         """The shortest between two hosts of a tenant that crosses the dead link or switch."""
-        if not self._place:
+        if not self._place or self._witness.kind not in ("dead-link", "dead-switch"):
             return []
+        moved_to = {line.host: line.switch for line in lines if line.do == "host-move"}
         first, last = self._place[0], self._place[-1]
         tenants: dict[str, set[int]] = {}
         for host in self._topology.hosts:
-            tenants.setdefault(host.tenant, set()).add(host.switch)
+            tenants.setdefault(host.tenant, set()).add(moved_to.get(host.name) or host.switch)
         routes = []
         for homes in tenants.values():
             homes -= {first} if first == last else set()
@@ -97,7 +97,7 @@ class Network:
     def _joined(self, named: set[int], lines: Sequence[Line]) -> set[int]:
         """With enough other switches that no fault among the inputs cuts the network in two."""
         sound = self._without_faults(lines)
-        kept = named | self._way_round(sound) or {min(self._graph)}
+        kept = named | self._way_round(sound, self._dead_route(lines)) or {min(self._graph)}
         # First by what never fails. Whatever that leaves apart is joined by what does.
         for graph in (sound, self._graph):
             apart = {each for each in kept if graph[each]}
@@ -122,8 +122,7 @@ class Network:
                 ]
         return graph
 
-    def _way_round(self, sound: Graph) -> set[int]:
-        route = self._dead_route
+    def _way_round(self, sound: Graph, route: list[int]) -> set[int]:
         if not route:
             return set()
         closed: set[int] = set()
