@@ -51,6 +51,7 @@ def test_the_route_over_a_dead_link_starts_where_the_inputs_have_put_a_host() ->
     network = Network(FAT_TREE, Witness("dead-link", f"link {above}-{spare.switch}", ""))
     kept = network.fewest([move, Line("link-down", a=above, b=spare.switch)])
     graph = graph_of(FAT_TREE.restricted_to(frozenset(kept)))
-    homes = [each.switch for each in FAT_TREE.hosts[1:] if each.switch in kept]
+    peers = [each for each in FAT_TREE.hosts[1:] if each.tenant == FAT_TREE.hosts[0].tenant]
+    homes = [each.switch for each in peers if each.switch in kept]
     paths = [path for home in homes for path in nx.all_shortest_paths(graph, spare.switch, home)]
     assert paths and all(path[1] == above for path in paths)
