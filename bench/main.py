@@ -1,5 +1,9 @@
 """The main benchmark: failing traces arrive at once, and each must come back certified and right.
 
+    python -m bench.main --traces 40 --seed 7100               scripted traces, with planted causes
+    python -m bench.main --traces 40 --found out/found         what `bench.found collect` gathered
+    python -m bench.found audit out/found --label farm         checks those results afterwards
+
 With --workers it starts a farm on this machine. Without, it uses the one at WINNOW_URL.
 `python -m bench.waits` shows where the time went, from what --json wrote.
 """
@@ -21,6 +25,7 @@ from msgspec import Struct
 from bench.corpus import BUGS, SIZES, Case, make_case
 from bench.disguise import disguised
 from bench.farm.rig import farm_or_local, machine
+from bench.found.records import Fuzzed, Searched, failures_in, save
 from bench.meanwhile import busy, worker_seconds
 from winnow.farm.client import Client, FarmError
 from winnow.farm.jobs import Job
@@ -28,6 +33,22 @@ from winnow.farm.records.history import JobHistory
 from winnow.minimize.certificate import CertificateError, verify
 
 POLL_S = 0.5
+FULL_SIZE_EVENTS = SIZES["full"].allowed_events.start
+
+
+class Found(Struct, frozen=True):
+    """A failure that the fuzzer found. Nobody knows its cause, but the controller noted its bug."""
+
+    failure: Fuzzed
+    path: Path  # of the trace
+
+    @property
+    def bug(self) -> str:
+        return self.failure.bug
+
+    @property
+    def seed(self) -> int:
+        return self.failure.seed
 
 
 class Row(Struct):
@@ -36,7 +57,7 @@ class Row(Struct):
     job: str
     state: str
     wait_s: float | None  # None unless it was certified
-    answer: str  # "exact", "N extra", "wrong", "none", or what is amiss with the certificate
+    answer: str  # "exact", "N extra", "wrong", "none", "to audit", or the certificate's flaw
     inputs: int | None
     orderings: int | None
     replays: int
@@ -63,9 +84,19 @@ def choose_mix(count: int, seed: int) -> list[str]:
     return names[:count] + chance.choices(names, weights, k=max(count - len(names), 0))
 
 
-def measure(client: Client, cases: list[Case], copies: int, limit_s: float) -> Measurement:
-    files = [case.path.read_bytes() for case in cases]
-    files += [disguised(file) for file in files * (copies - 1)]
+def choose_found(folder: Path, count: int) -> list[Found]:
+    """Of those of full size, however hard: the first of each bug, and the rest as they came."""
+    long = [each for each in failures_in(folder) if each.events >= FULL_SIZE_EVENTS]
+    firsts = {each.bug: each for each in reversed(long)}.values()
+    long = sorted(long, key=lambda each: each not in firsts)[:count]
+    if len(long) < count:
+        sys.exit(f"{folder} has only {len(long)} failures of {FULL_SIZE_EVENTS} events or more")
+    return [Found(each, folder / f"{each.name}.trace") for each in long]
+
+
+def measure(client: Client, cases: list[Case | Found], name: str, limit_s: float) -> Measurement:
+    """Each trace gets bytes of its own, so that no store or worker has seen it before."""
+    files = [disguised(case.path.read_bytes(), name) for case in cases]
     workers, seconds_before = client.farm().workers, worker_seconds()
     began_s, began_unix_s = time.monotonic(), time.time()
     print(f"submitting at {began_unix_s:.1f}", file=sys.stderr)
@@ -82,7 +113,7 @@ def measure(client: Client, cases: list[Case], copies: int, limit_s: float) -> M
                         print(progress, file=sys.stderr)
         spent = _spent_since(seconds_before)
         list(pool.map(client.cancel, jobs))
-        rows = pool.map(partial(_judge, client), cases * copies, jobs, map(waits_s.get, jobs))
+        rows = pool.map(partial(_judge, client), cases, jobs, map(waits_s.get, jobs))
         return Measurement(workers, began_unix_s, list(rows), spent)
 
 
@@ -95,7 +126,7 @@ def _spent_since(before: dict[str, Counter[str]]) -> dict[str, float]:
     return dict(spent)
 
 
-def _judge(client: Client, case: Case, job_id: str, wait_s: float | None) -> Row:
+def _judge(client: Client, case: Case | Found, job_id: str, wait_s: float | None) -> Row:
     job, history = client.status(job_id), client.history(job_id)
     attempts = history.attempts
     return Row(
@@ -117,41 +148,64 @@ def _judge(client: Client, case: Case, job_id: str, wait_s: float | None) -> Row
     )
 
 
-def compare(result: bytes, case: Case) -> str:
+def compare(result: bytes, case: Case | Found) -> str:
     try:
         kept = set(verify(result).subsequence.inputs)
     except CertificateError as error:
         return str(error)
+    if isinstance(case, Found):
+        return "to audit"
     if not kept.issuperset(case.cause):
         return "wrong"
     return "exact" if len(kept) == len(case.cause) else f"{len(kept) - len(case.cause)} extra"
 
 
+def keep_for_audit(client: Client, found: Found, row: Row, label: str) -> None:
+    """As `bench.found minimize` would have left it. Its core-seconds are those that it held."""
+    folder, job = found.path.parent / label, row.status
+    searched = Searched(
+        is_certified=row.wait_s is not None,
+        reason=job.reason,
+        inputs=job.inputs,
+        orderings=job.orderings,
+        replays=row.replays,
+        seconds=row.wait_s or 0.0,
+        core_s=row.worker_s,
+        form=job.form,
+    )
+    save(folder / f"{found.failure.name}.search.json", searched)
+    if job.result:
+        (folder / f"{found.failure.name}.result").write_bytes(client.fetch(job.job))
+
+
 def report(measurement: Measurement) -> bool:
-    """True if every trace was certified, with its true cause."""
+    """True if every trace was certified, by itself, and none lacks a part of its planted cause."""
     rows, workers = measurement.rows, measurement.workers
     for row in sorted(rows, key=lambda each: each.wait_s or float("inf")):
         wait = "never" if row.wait_s is None else f"{row.wait_s:.0f} s"
         print(
             f"{row.bug:<22} seed {row.seed:<8} {row.state:<13} {wait:>7}  {row.answer:<9}"
+            f"{row.inputs} inputs, {row.orderings} orderings, {row.worker_s:4.0f} core-s,"
             f"{row.replays:>5} replays ({row.inconclusive} inconclusive, {row.lost} lost)"
         )
     waits_s = [float("inf") if row.wait_s is None else row.wait_s for row in rows]
     finished = sum(row.wait_s is not None for row in rows)
     exact = sum(row.answer == "exact" for row in rows)
     padded = sum(row.answer.endswith(" extra") for row in rows)
+    unaudited = sum(row.answer == "to audit" for row in rows)
     probes = sum(each.is_probe for row in rows for each in row.history.attempts)
     print(
-        f"{len(rows)} traces on {workers} workers (this machine: {machine()})\n"
-        f"finished {finished} of {len(rows)}: {exact} exact, {padded} with extra inputs; "
-        f"{probes} probes used another job's result\n"
+        f"{len(rows)} traces of {len({row.bug for row in rows})} bugs on {workers} workers "
+        f"(this machine: {machine()})\n"
+        f"finished {finished} of {len(rows)}: {exact} exact, {padded} with extra inputs, "
+        f"{unaudited} to audit; {probes} probes used another job's result\n"
         f"{_outside_replays(measurement.worker_s)}\n"
         f"core-seconds {sum(row.worker_s for row in rows):.0f} held by workers, "
         f"{sum(row.cpu_s for row in rows):.0f} of CPU in replays\n"
         f"median wait {statistics.median(waits_s):.1f} s\n"
         f"slowest wait {max(waits_s):.1f} s"
     )
-    return finished == exact + padded == len(rows)
+    return finished == exact + padded + unaudited == len(rows) and not probes
 
 
 def _outside_replays(worker_s: dict[str, float]) -> str:
@@ -166,9 +220,14 @@ def _outside_replays(worker_s: dict[str, float]) -> str:
     )
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def _parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("--traces", type=int, default=8)
+    parser.add_argument("--found", type=Path, help="a folder of bench.found, to take them from")
+    parser.add_argument("--label", default="farm", help="its subfolder for the results")
+    parser.add_argument("--name", default="kestrel", help="of the target, as the farm sees it")
     parser.add_argument("--copies", type=int, default=1, help="jobs to submit for each trace")
     parser.add_argument("--workers", type=int, help="start a farm here, with this many")
     parser.add_argument("--size", choices=SIZES, default="full")
@@ -180,8 +239,10 @@ def main() -> None:
     parser.add_argument("--ingest", type=float, default=0, help="GB a minute to save meanwhile")
     parser.add_argument("--limit-s", type=float, default=1800)
     parser.add_argument("--json", type=Path, help="write every job's history here")
-    arguments = parser.parse_args()
+    return parser.parse_args()
 
+
+def _scripted(arguments: argparse.Namespace) -> list[Case]:
     bugs = choose_mix(arguments.traces, arguments.seed)
     seeds = range(arguments.seed, arguments.seed + len(bugs))
     print(f"recording {len(bugs)} traces from seed {arguments.seed}", file=sys.stderr)
@@ -189,10 +250,21 @@ def main() -> None:
         make_case, size=arguments.size, folder=arguments.corpus, all_bugs=arguments.all_bugs
     )
     with ProcessPoolExecutor(arguments.recorders) as pool:
-        cases = list(pool.map(record, bugs, seeds))
+        return list(pool.map(record, bugs, seeds))
 
-    with farm_or_local(arguments.workers), busy(cases, arguments.campaigns, arguments.ingest):
-        measurement = measure(Client.from_environment(), cases, arguments.copies, arguments.limit_s)
+
+def main() -> None:
+    arguments = _parse()
+    folder = arguments.found
+    chosen = choose_found(folder, arguments.traces) if folder else _scripted(arguments)
+    cases: list[Case | Found] = [*chosen] * arguments.copies
+    paths = [case.path for case in chosen]
+    with farm_or_local(arguments.workers), busy(paths, arguments.campaigns, arguments.ingest):
+        client = Client.from_environment()
+        measurement = measure(client, cases, arguments.name, arguments.limit_s)
+        for case, row in zip(cases, measurement.rows, strict=True):
+            if isinstance(case, Found):
+                keep_for_audit(client, case, row, arguments.label)
     if arguments.json:
         arguments.json.write_bytes(msgspec.json.encode(measurement))
     sys.exit(not report(measurement))

@@ -10,17 +10,18 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 import httpx
 from prometheus_client.parser import text_string_to_metric_families
 from prometheus_client.samples import Sample
 
-from bench.corpus import Case, kestrel
+from bench.corpus import kestrel
 from bench.disguise import disguised
 from bench.farm.rig import percentile
 from winnow.farm.api.shapes import CampaignRequest
 from winnow.farm.client import Client
-from winnow.trace.topology_file import load_topology
+from winnow.trace.file import read_trace
 
 # The traces arrive at a farm that is already busy.
 HEAD_START_S = 10.0
@@ -50,14 +51,16 @@ def worker_seconds() -> dict[str, Counter[str]]:
 
 
 @contextmanager
-def busy(cases: list[Case], campaigns: int, ingest_gb_a_minute: float) -> Iterator[None]:
+def busy(traces: list[Path], campaigns: int, ingest_gb_a_minute: float) -> Iterator[None]:
     """The campaigns are on a build with no bug, so that they keep their workers and add no jobs."""
-    client, like, is_over = Client.from_environment(), cases[0], threading.Event()
-    topology = load_topology(like.topology)
-    request = CampaignRequest(kestrel([]), topology, like.seed, like.events, campaigns)
+    client, like, is_over = Client.from_environment(), read_trace(traces[0]), threading.Event()
+    seed = random.randrange(10**6)
+    request = CampaignRequest(
+        kestrel([]), like.header.topology, seed, like.summary.events, campaigns
+    )
     jobs = client.start_campaign(request) if campaigns else []
     with ThreadPoolExecutor(SENDERS) as pool:
-        ingest = pool.submit(_ingest, cases, ingest_gb_a_minute, is_over)
+        ingest = pool.submit(_ingest, traces, ingest_gb_a_minute, is_over)
         try:
             time.sleep(HEAD_START_S if campaigns or ingest_gb_a_minute else 0)
             yield
@@ -67,10 +70,10 @@ def busy(cases: list[Case], campaigns: int, ingest_gb_a_minute: float) -> Iterat
             ingest.result()
 
 
-def _ingest(cases: list[Case], gb_a_minute: float, is_over: threading.Event) -> None:
+def _ingest(traces: list[Path], gb_a_minute: float, is_over: threading.Event) -> None:
     if not gb_a_minute:
         return
-    files = [case.path.read_bytes() for case in cases]
+    files = [path.read_bytes() for path in traces]
     clients = [Client.from_environment() for _ in range(SENDERS)]
 
     def send(file: bytes, due_s: float) -> float:

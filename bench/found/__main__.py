@@ -50,6 +50,9 @@ def main() -> None:
         case "minimize":
             search = partial(_minimize, bench, shlex.split(arguments.options), arguments.audit)
             work = [(each.name, partial(search, each)) for each in failures]
+        case "audit":
+            have = (each for each in failures if bench.path(each, "result").exists())
+            work = [(each.name, partial(bench.audit, each)) for each in have]
         case _:
             print_tables([row for row in rows_of(bench) if row.failure in failures])
             return
@@ -62,7 +65,7 @@ def _parse() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("step", choices=("collect", "replay", "minimize", "tables"))
+    add("step", choices=("collect", "replay", "minimize", "audit", "tables"))
     add("folder", type=Path)
     add("--subjects", nargs="+", choices=SUBJECTS, default=list(SUBJECTS))
     add("--seeds", default="0-1000000", help="FIRST-LAST")

@@ -9,8 +9,8 @@ from pathlib import Path
 from types import FrameType
 
 import msgspec
-from msgspec.structs import replace
 
+from bench.alternatives.no_guesses import without_guesses
 from bench.alternatives.textbook_ddmin import Units
 from bench.corpus import Case
 from winnow.minimize.local.driver import Driver
@@ -83,9 +83,7 @@ def measure_unguided(case: Case, jobs: int, cap_s: float, folder: Path) -> Rival
     """Our own search, with every input as suspect as any other. It does all of its usual work."""
     began_s = time.monotonic()
     trace = read_trace(case.path)
-    outline = outline_of(trace)
-    inputs = tuple(replace(each, suspicion=2 / case.inputs) for each in outline.inputs)
-    search = Search(replace(outline, inputs=inputs))
+    search = Search(without_guesses(outline_of(trace)))
     out = folder / f"{case.path.stem}.trace"
     with closing(WorkFolder(out.with_suffix(".work"), trace.header.run_id)) as work:
         driver = Driver(search, work, Replayer(trace).attempt, out)

@@ -28,9 +28,9 @@ def test_a_replay_that_shows_only_the_second_cause_has_missed(tmp_path: Path) ->
 
     replayer = Replayer(read_trace(tmp_path / "trace"))
     moves = [line.host for line in lines if line.host]
-    for host, outcome in ((first, "reproduced"), (second, "missed")):
-        its_own = Subsequence(tuple(number for number, each in enumerate(moves) if each == host))
+    for name, outcome in ((first, "reproduced"), (second, "missed")):
+        its_own = Subsequence(tuple(number for number, each in enumerate(moves) if each == name))
         attempts = (replayer.attempt(its_own) for _ in range(5))
         attempt = next(each for each in attempts if each.outcome != "inconclusive")
         assert attempt.violation is not None
-        assert (attempt.outcome, attempt.violation.witnesses[0].hosts[1]) == (outcome, host)
+        assert (attempt.outcome, attempt.violation.witnesses[0].hosts[1]) == (outcome, name)
