@@ -63,7 +63,7 @@ SABOTAGES = {
     "a-store-is-whole-too-soon": Sabotage(
         "stores-have-no-holes",
         ("power-cut-a-catch-up",) * 3,
-        (Edit("farm/launcher/blob_keeper.py", "if self._access.has_bucket:", "if True:"),),
+        (Edit("farm/launcher/blob_supervisor.py", "if self._access.has_bucket:", "if True:"),),
     ),
     "a-blob-has-two-copies": Sabotage(
         "whole-stores-agree",

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.replay.graph import END, Edge
-from winnow.replay.plan import Plan
+from winnow.replay.plan import ReplayPlan
 
 
 class TimedReplayer(Replayer):
-    def _plan_for(self, subsequence: Subsequence | None) -> Plan:
+    def _plan_for(self, subsequence: Subsequence | None) -> ReplayPlan:
         subsequence = subsequence or Subsequence(self.planner.numbers)
         marks = [mark for burst in self.study.bursts for mark in burst]
         times_s = {mark.number: mark.time_us / 1e6 for mark in marks}

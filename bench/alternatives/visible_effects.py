@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
-from winnow.replay.plan import Plan
+from winnow.replay.plan import ReplayPlan
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.roles import Roles
 from winnow.testbed.gate.gate import Gate
@@ -42,6 +42,6 @@ class BothWays(Replayer):
         outcome = self.attempt(subsequence).outcome
         return Judgements(outcome, self._replay.has_come, self._replay.is_hit_unless_visible)
 
-    def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: Plan) -> ReplayPlayer:
+    def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> ReplayPlayer:
         self._replay = _Replay(run, gate, roles, plan)
         return self._replay

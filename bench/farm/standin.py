@@ -21,7 +21,7 @@ from winnow.farm.worker.node import Permit
 from winnow.fuzz.knowledge import Knowledge, Reached
 from winnow.minimize.evidence.agenda import Ask
 from winnow.minimize.outline import Outline
-from winnow.minimize.search import Plan, Search
+from winnow.minimize.search import Search, SearchPlan
 from winnow.night.book import pack
 from winnow.night.shift import Lesson
 from winnow.replay.attempt import Gap, Subsequence
@@ -150,8 +150,8 @@ def hungry_trace(replay_s: float, look: str, chance: random.Random) -> bytes:
     return standin_trace(Planted(bug, replay_s), look, f"{chance.getrandbits(64):x}")
 
 
-def plan_for_ever(search: Search, slots: int) -> Plan:
+def plan_for_ever(search: Search, slots: int) -> SearchPlan:
     """In place of Search.plan: always wants more, and costs nothing."""
     first, free = search.ledger.next_number, slots - len(search.ledger.running)
     wanted = (Subsequence((0,), gaps=(Gap(0, number),)) for number in range(first, first + free))
-    return Plan(start=[Ask(subsequence, False, False, 1.0) for subsequence in wanted])
+    return SearchPlan(start=[Ask(subsequence, False, False, 1.0) for subsequence in wanted])

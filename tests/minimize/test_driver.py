@@ -18,7 +18,7 @@ from tests.minimize.logs import replay_with_log
 from tests.minimize.planted import ANOTHER, RECORDED, Bug
 from winnow.minimize.certificate import read_certificate, verify
 from winnow.minimize.entries import Entry, Finished, Sealed, Started
-from winnow.minimize.ledger import Ledger
+from winnow.minimize.ledger import SearchLedger
 from winnow.minimize.local.driver import Driver, finding_path, uncertified_path
 from winnow.minimize.local.pool import Pool, Replay
 from winnow.minimize.local.work_folder import WorkFolder
@@ -36,8 +36,8 @@ def minimize(
     folder: Path,
     replay: Replay = partial(replay_with_log, BUG),  # noqa: B008
     limits: Limits = NO_TOPOLOGY,
-    watch: Callable[[Ledger], None] = lambda _: None,
-) -> Ledger:
+    watch: Callable[[SearchLedger], None] = lambda _: None,
+) -> SearchLedger:
     search = Search(BUG.outline(), limits)
     with closing(WorkFolder(folder / "work", "planted")) as work:
         driver = Driver(search, work, replay, folder / "out.trace")
@@ -88,7 +88,7 @@ def test_a_budget_of_time_ends_even_a_search_whose_replays_never_do(tmp_path: Pa
 
 
 def test_sigkill_again_and_again_loses_no_verdict_and_repeats_no_attempt(tmp_path: Path) -> None:
-    def die_at(replays: int, ledger: Ledger) -> None:
+    def die_at(replays: int, ledger: SearchLedger) -> None:
         if ledger.replays >= replays:
             os.kill(os.getpid(), signal.SIGKILL)
 

@@ -11,7 +11,7 @@ from winnow.minimize.entries import (
     Sealed,
     Started,
 )
-from winnow.minimize.ledger import Ledger, LedgerError
+from winnow.minimize.ledger import LedgerError, SearchLedger
 from winnow.replay.attempt import Attempt, Subsequence
 
 SMALL = Subsequence((1, 2), orderings=())
@@ -19,7 +19,9 @@ LARGE = Subsequence((1, 2, 3), orderings=())
 ORIGINAL = Original("original", 10, 1000, 4, RECORDED)
 
 
-def run(ledger: Ledger, subsequence: Subsequence, outcomes: str, in_batch: bool = False) -> None:
+def run(
+    ledger: SearchLedger, subsequence: Subsequence, outcomes: str, in_batch: bool = False
+) -> None:
     """Each letter is an attempt: h for a hit, m for a miss, i for an inconclusive one."""
     identity = subsequence.identity()
     attempts = {
@@ -33,7 +35,7 @@ def run(ledger: Ledger, subsequence: Subsequence, outcomes: str, in_batch: bool 
         ledger.record(Ended(number, attempts[outcome]))
 
 
-def certify(ledger: Ledger, subsequence: Subsequence, orderings: int = 0) -> Reported:
+def certify(ledger: SearchLedger, subsequence: Subsequence, orderings: int = 0) -> Reported:
     run(ledger, subsequence, "h")
     run(ledger, subsequence, "hhhhh", in_batch=True)
     ledger.record(Sealed(subsequence.identity(), "certified", 0))
@@ -42,7 +44,7 @@ def certify(ledger: Ledger, subsequence: Subsequence, orderings: int = 0) -> Rep
 
 
 def test_a_number_is_never_used_again_even_if_its_attempt_was_lost() -> None:
-    ledger = Ledger()
+    ledger = SearchLedger()
     ledger.record(Started(7, SMALL))
     ledger.record(Lost(7, "its worker died"))
     with pytest.raises(LedgerError):
@@ -50,7 +52,7 @@ def test_a_number_is_never_used_again_even_if_its_attempt_was_lost() -> None:
 
 
 def test_the_late_answer_of_a_lost_attempt_counts_for_nothing() -> None:
-    ledger = Ledger()
+    ledger = SearchLedger()
     ledger.record(Started(0, SMALL))
     ledger.record(Lost(0, "its worker froze"))
     with pytest.raises(LedgerError):
@@ -59,7 +61,7 @@ def test_the_late_answer_of_a_lost_attempt_counts_for_nothing() -> None:
 
 
 def test_an_answer_for_another_subsequence_is_refused_and_changes_nothing() -> None:
-    ledger = Ledger()
+    ledger = SearchLedger()
     ledger.record(Started(0, SMALL))
     with pytest.raises(LedgerError):
         ledger.record(Ended(0, Attempt("reproduced", LARGE.identity())))
@@ -67,7 +69,7 @@ def test_an_answer_for_another_subsequence_is_refused_and_changes_nothing() -> N
 
 
 def test_a_verdict_waits_for_running_attempts_and_is_then_final() -> None:
-    ledger = Ledger()
+    ledger = SearchLedger()
     run(ledger, SMALL, "mm")
     ledger.record(Started(9, SMALL))
     verdict = Sealed(SMALL.identity(), "does-not-reproduce", 2)
@@ -81,13 +83,13 @@ def test_a_verdict_waits_for_running_attempts_and_is_then_final() -> None:
 
 
 def test_inconclusive_attempts_allow_no_verdict() -> None:
-    ledger = Ledger()
+    ledger = SearchLedger()
     run(ledger, SMALL, "iiiiiiii")
     assert ledger.standings[SMALL].seal() is None
 
 
 def test_only_a_lead_gets_a_batch() -> None:
-    ledger = Ledger()
+    ledger = SearchLedger()
     run(ledger, SMALL, "m")
     assert not ledger.may_start(SMALL, in_batch=True)
 
@@ -98,7 +100,7 @@ def test_only_a_lead_gets_a_batch() -> None:
 def test_a_batch_is_five_conclusive_attempts_and_earlier_hits_are_not_among_them(
     batch: str, verdict: str
 ) -> None:
-    ledger = Ledger()
+    ledger = SearchLedger()
     run(ledger, SMALL, "hhh")
     run(ledger, SMALL, batch[:-1], in_batch=True)
     assert ledger.standings[SMALL].seal() is None
@@ -110,7 +112,7 @@ def test_a_batch_is_five_conclusive_attempts_and_earlier_hits_are_not_among_them
 
 
 def test_a_flaky_subsequence_is_neither_certified_nor_reported() -> None:
-    ledger = Ledger()
+    ledger = SearchLedger()
     run(ledger, SMALL, "h")
     run(ledger, SMALL, "hhmmm", in_batch=True)
     with pytest.raises(LedgerError):
@@ -124,7 +126,7 @@ def test_a_flaky_subsequence_is_neither_certified_nor_reported() -> None:
 
 
 def test_neither_inputs_nor_orderings_rise_between_reports() -> None:
-    ledger = Ledger()
+    ledger = SearchLedger()
     ledger.record(certify(ledger, SMALL, orderings=2))
     for larger in (certify(ledger, LARGE), certify(ledger, Subsequence((1,)), 3)):
         with pytest.raises(LedgerError, match="never grows"):

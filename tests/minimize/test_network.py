@@ -1,7 +1,7 @@
 import networkx as nx
 import pytest
 
-from winnow.minimize.clues.network import Network
+from winnow.minimize.clues.network import SwitchPicker
 from winnow.trace.lines import Line
 from winnow.trace.topology import Topology
 from winnow.trace.topology_file import load_topology
@@ -21,7 +21,7 @@ def uplinks() -> list[tuple[int, int]]:
 
 @pytest.mark.parametrize(("a", "b"), uplinks())
 def test_a_dead_link_lies_on_every_shortest_path_and_there_is_a_way_round(a: int, b: int) -> None:
-    network = Network(FAT_TREE, Witness("dead-link", f"link {min(a, b)}-{max(a, b)}", ""))
+    network = SwitchPicker(FAT_TREE, Witness("dead-link", f"link {min(a, b)}-{max(a, b)}", ""))
     small = FAT_TREE.restricted_to(frozenset(network.fewest([Line("link-down", a=a, b=b)])))
     assert len(small.switches) <= 8
     first = FAT_TREE.hosts[0]
@@ -37,7 +37,9 @@ def test_no_fault_among_the_inputs_cuts_the_small_network_in_two() -> None:
     (above, edge), (rebooted, _), *_ = uplinks()
     lines = [Line("link-down", a=above, b=edge), Line("switch-down", switch=rebooted)]
     witness = Witness("no-entry", f"switch {edge}", "", (sender.name, addressee.name))
-    graph = graph_of(FAT_TREE.restricted_to(frozenset(Network(FAT_TREE, witness).fewest(lines))))
+    graph = graph_of(
+        FAT_TREE.restricted_to(frozenset(SwitchPicker(FAT_TREE, witness).fewest(lines)))
+    )
     assert nx.is_connected(graph)
     graph.remove_edge(above, edge)
     graph.remove_node(rebooted)
@@ -48,7 +50,7 @@ def test_the_route_over_a_dead_link_starts_where_the_inputs_have_put_a_host() ->
     spare = FAT_TREE.spare_ports[-1]
     above = min(graph_of(FAT_TREE)[spare.switch])
     move = Line("host-move", host=FAT_TREE.hosts[0].name, switch=spare.switch, port=spare.port)
-    network = Network(FAT_TREE, Witness("dead-link", f"link {above}-{spare.switch}", ""))
+    network = SwitchPicker(FAT_TREE, Witness("dead-link", f"link {above}-{spare.switch}", ""))
     kept = network.fewest([move, Line("link-down", a=above, b=spare.switch)])
     graph = graph_of(FAT_TREE.restricted_to(frozenset(kept)))
     peers = [each for each in FAT_TREE.hosts[1:] if each.tenant == FAT_TREE.hosts[0].tenant]

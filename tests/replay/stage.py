@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from winnow.replay.attempt import Subsequence
 from winnow.replay.derive.planner import Planner
-from winnow.replay.plan import Plan
+from winnow.replay.plan import ReplayPlan
 from winnow.replay.study import study_of
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.player import Cue
@@ -205,14 +205,14 @@ def planner_of(trace: Trace) -> Planner:
     return Planner(trace, study_of(trace, Fingerprints()))
 
 
-def plan_of(trace: Trace, kept: Sequence[int] | None = None, **others: object) -> Plan:
+def plan_of(trace: Trace, kept: Sequence[int] | None = None, **others: object) -> ReplayPlan:
     planner = planner_of(trace)
     return planner.plan(
         replace(Subsequence(planner.numbers if kept is None else tuple(kept)), **others)
     )
 
 
-def replayed(plan: Plan, controller: Controller, seed: int = 0) -> Stage:
+def replayed(plan: ReplayPlan, controller: Controller, seed: int = 0) -> Stage:
     stage = Stage(Gate(lambda name: name, GRACE_S), controller, random.Random(seed))
     stage.play(plan.cues)
     return stage

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.replay.stage import Send, plan_of, recording
 from winnow.replay.graph import END
-from winnow.replay.plan import Plan
+from winnow.replay.plan import ReplayPlan
 from winnow.replay.slowing import at_speed, slowed
 from winnow.trace.events import Trace
 from winnow.trace.lines import Line, Selector
@@ -14,7 +14,7 @@ from winnow.trace.violation import Violation, Witness
 IDLE_TIMEOUT, DELETE = 0, 2
 
 
-def waits_s(plan: Plan, line: int) -> float:
+def waits_s(plan: ReplayPlan, line: int) -> float:
     edges = (each.edge for each in plan.edges)
     return max(
         (each.seconds for each in edges if each.line == line and not (each.first or each.then)),

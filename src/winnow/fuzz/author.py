@@ -18,7 +18,7 @@ from winnow.fuzz.drawing import TRAP_KINDS
 from winnow.fuzz.knowledge import ALL_INPUTS, Knowledge, Reached
 from winnow.fuzz.signs import Sign, is_message
 from winnow.fuzz.situations import JOINT, trapped
-from winnow.fuzz.sketch import MOST_STEPS, MOST_TRAPS, Role, Sketch, Step, Trap
+from winnow.fuzz.sketch import MOST_STEPS, MOST_TRAPS, Role, Sketch, SketchStep, SketchTrap
 from winnow.fuzz.terrain import SPOTS
 from winnow.trace.kinds import FAILURE_OF, KINDS, RECOVERY_OF
 from winnow.trace.lines import Action
@@ -46,10 +46,10 @@ _LEAST_AWAITED_SHARE = 0.3  # of an input's kind, so many are followed by a sign
 _SLOW_S = 0.1  # a sign that takes this long is awaited half as often as one that comes at once
 _MOST_FAVOUR = 1.4  # what pays is chosen at most so much more often than its weight says
 
-Steps = list[Step]
+Steps = list[SketchStep]
 
 
-class Author:
+class SketchWriter:
     def __init__(
         self,
         chance: random.Random,
@@ -211,7 +211,7 @@ class Author:
         most = 2 if KINDS[step.do].upsets else 12
         return [*steps[:at], *once * self._chance.randint(1, most), *steps[at:]]
 
-    def _change_one(self, steps: Steps, change: Callable[[Step], Step]) -> Steps:
+    def _change_one(self, steps: Steps, change: Callable[[SketchStep], SketchStep]) -> Steps:
         """More often a late one: the early ones only set the scene."""
         at = max(self._chance.randrange(len(steps)) for _ in range(2))
         return [*steps[:at], change(steps[at]), *steps[at + 1 :]]
@@ -236,7 +236,7 @@ class Author:
             step = self._reordered(step)
         return [*steps, self._timed(_with_traps(step, traps))]
 
-    def _novelty(self, step: Step, before: Steps) -> float:
+    def _novelty(self, step: SketchStep, before: Steps) -> float:
         if not before or before[-1].settles:
             return 0.0
         last = before[-1]
@@ -253,23 +253,25 @@ class Author:
             1 / (1 + self._knowledge.times(step.kind + JOINT + each)) for each in circumstances
         )
 
-    def _draw_step(self, before: Steps) -> Step:
+    def _draw_step(self, before: Steps) -> SketchStep:
         chance, unmended = self._chance, _unmended(before)
         if unmended and chance.random() < _RECOVERY_SHARE:
             failure = chance.choice(unmended)
-            return Step(RECOVERY_OF[failure.do], failure.spot)
+            return SketchStep(RECOVERY_OF[failure.do], failure.spot)
         kind, spot = chance.choice(self._kinds), chance.choices(range(SPOTS), _SPOT_WEIGHTS)[0]
         if any((each.do, each.spot) == (kind, spot) for each in unmended):
             spot = (spot + 1) % SPOTS
         elif kind in RECOVERY_OF and KINDS[kind].lasts == "long" and chance.random() < _OLD_SHARE:
             kind = RECOVERY_OF[kind]
-        return Step(kind, spot, self._draw_role(), chance.getrandbits(16))
+        return SketchStep(kind, spot, self._draw_role(), chance.getrandbits(16))
 
     def _draw_role(self) -> Role:
         roles: tuple[Role, ...] = ("master", "backup", "any")
         return self._chance.choices(roles, (6, 2, 2))[0]
 
-    def _traps_for(self, step: Step, count: int, sign: Sign | None = None) -> list[Trap]:
+    def _traps_for(
+        self, step: SketchStep, count: int, sign: Sign | None = None
+    ) -> list[SketchTrap]:
         chance = self._chance
         hold_weight, drop_weight = (self._weights.get(kind, 0) for kind in TRAP_KINDS)
         # A trap that stays empty costs nothing, so rare messages are tried too.
@@ -284,7 +286,7 @@ class Author:
             reaction = self._knowledge.reactions.get(step.kind, {}).get(target)
             is_local = reaction and chance.random() * reaction.times < reaction.times_local
             is_hold = chance.random() * (hold_weight + drop_weight) < hold_weight
-            trap = Trap(
+            trap = SketchTrap(
                 "hold" if is_hold else "drop",
                 target,
                 chance.choice(
@@ -298,7 +300,7 @@ class Author:
             traps.append(trap)
         return traps
 
-    def _reordered(self, step: Step) -> Step:
+    def _reordered(self, step: SketchStep) -> SketchStep:
         """Swaps two messages that reach the replicas soon after this kind of input.
 
         A race that is won in this way is in the recording as an order, which a replay can keep.
@@ -315,7 +317,7 @@ class Author:
         sooner, later = sorted(pair, key=lambda sign: (reactions[sign].delay_s, sign))
         return replace(step, overtakes=(later, sooner))
 
-    def _timed(self, step: Step) -> Step:
+    def _timed(self, step: SketchStep) -> SketchStep:
         """Draws anew when the next input goes in."""
         chance, is_slow = self._chance, KINDS[step.do].upsets
         step = replace(step, awaits="", pause_s=0.0, settles=chance.random() < _SETTLE_SHARE)
@@ -337,7 +339,7 @@ class Author:
             return replace(step, pause_s=self._seconds(self._grace_s / 100, self._grace_s / 4))
         return replace(step, pause_s=self._seconds(0.0005, 0.03) * (chance.random() < 0.25))
 
-    def _signs_after(self, step: Step) -> list[tuple[Sign, float, float]]:
+    def _signs_after(self, step: SketchStep) -> list[tuple[Sign, float, float]]:
         """How often each follows this kind of input, and how far it is from following them all."""
         inputs, reactions = self._knowledge.inputs, self._knowledge.reactions
         found = []
@@ -358,7 +360,7 @@ def _price(reached: Reached) -> float:
 
 
 def _unmended(steps: Steps) -> Steps:
-    failures: dict[tuple[Action, int], Step] = {}
+    failures: dict[tuple[Action, int], SketchStep] = {}
     for step in steps:
         if step.do in RECOVERY_OF:
             failures[step.do, step.spot] = step
@@ -367,5 +369,5 @@ def _unmended(steps: Steps) -> Steps:
     return list(failures.values())
 
 
-def _with_traps(step: Step, traps: list[Trap]) -> Step:
+def _with_traps(step: SketchStep, traps: list[SketchTrap]) -> SketchStep:
     return replace(step, traps=(*step.traps, *traps)[-MOST_TRAPS:])

@@ -8,12 +8,12 @@ author.py ── a sketch ──> staging.py ── lines ──> the testbed
 import random
 from collections.abc import Sequence
 
-from winnow.fuzz.author import Author
+from winnow.fuzz.author import SketchWriter
 from winnow.fuzz.drawing import usable_weights
 from winnow.fuzz.knowledge import Knowledge, Pay, Reached
 from winnow.fuzz.situations import SituationReader
 from winnow.fuzz.sketch import Sketch
-from winnow.fuzz.staging import Burst, Stage
+from winnow.fuzz.staging import Burst, SketchPlayer
 from winnow.fuzz.steering import Steering, Trigger
 from winnow.fuzz.terrain import RouteFinder, Terrain
 from winnow.trace.events import Record, Settle
@@ -52,8 +52,10 @@ class Fuzzer:
         terrain = Terrain(chance, topology, lambda *hosts: self.find_route(*hosts))
         self._grace_s = target.check.grace_s
         self.steering = Steering(chance, triggers)
-        self._stage = Stage(target, topology, weights, terrain, self.steering, self._knowledge)
-        self._author = Author(chance, weights, self._knowledge, self._grace_s, uses_feedback)
+        self._stage = SketchPlayer(
+            target, topology, weights, terrain, self.steering, self._knowledge
+        )
+        self._author = SketchWriter(chance, weights, self._knowledge, self._grace_s, uses_feedback)
         self._reader = SituationReader(self._grace_s)
         self._sketch: Sketch = ()
         self._put_off: list[Sketch] = []

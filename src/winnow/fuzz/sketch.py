@@ -1,9 +1,9 @@
 """A few faults and their timing, with the places left open, so that they fit any network.
 
-    Step("link-down", spot=0, traps=(Trap("hold", "to-switch FLOW_MOD"),),
+    SketchStep("link-down", spot=0, traps=(SketchTrap("hold", "to-switch FLOW_MOD"),),
          awaits="to-switch FLOW_MOD")
-    Step("controller-crash", role="master", settles=True)
-    Step("link-up", spot=0)
+    SketchStep("controller-crash", role="master", settles=True)
+    SketchStep("link-up", spot=0)
 
 reads: fail a link that carries traffic, and hold the first flow-mod that comes of it. Once that has
 been sent, kill the master. Let the network settle, and mend the link.
@@ -25,7 +25,7 @@ Role = Literal["master", "backup", "any"]
 Name = Annotated[str, Meta(max_length=200)]
 
 
-class Trap(Struct, frozen=True, array_like=True, gc=False):
+class SketchTrap(Struct, frozen=True, array_like=True, gc=False):
     """A hold or a drop, laid just before an input, for a message that the input will cause."""
 
     do: Literal["hold", "drop"]
@@ -38,14 +38,14 @@ class Trap(Struct, frozen=True, array_like=True, gc=False):
     lasts: Annotated[int, Meta(ge=0, le=MOST_STEPS)] = 0
 
 
-class Step(Struct, frozen=True, array_like=True, gc=False):
+class SketchStep(Struct, frozen=True, array_like=True, gc=False):
     """One input, and when the next goes in: at once, after a pause, or on a sign."""
 
     do: Action
     spot: int = 0  # see terrain.Scene. A recovery mends what failed at the same spot
     role: Role = "any"
     variant: int = 0  # seeds the input's other choices, such as which command is run
-    traps: Annotated[tuple[Trap, ...], Meta(max_length=MOST_TRAPS)] = ()
+    traps: Annotated[tuple[SketchTrap, ...], Meta(max_length=MOST_TRAPS)] = ()
     awaits: Name = ""
     pause_s: Annotated[float, Meta(ge=0, le=3600)] = 0.0
     settles: bool = False  # the last step always does
@@ -60,4 +60,4 @@ class Step(Struct, frozen=True, array_like=True, gc=False):
         return self.do
 
 
-Sketch = Annotated[tuple[Step, ...], Meta(max_length=MOST_STEPS)]
+Sketch = Annotated[tuple[SketchStep, ...], Meta(max_length=MOST_STEPS)]

@@ -19,7 +19,7 @@ from winnow.fuzz.drawing import DRAWERS, Setting
 from winnow.fuzz.knowledge import Knowledge
 from winnow.fuzz.signs import selector_for
 from winnow.fuzz.situations import switches_of
-from winnow.fuzz.sketch import Role, Sketch, Step, Trap
+from winnow.fuzz.sketch import Role, Sketch, SketchStep, SketchTrap
 from winnow.fuzz.steering import Steering
 from winnow.fuzz.terrain import Scene, Terrain
 from winnow.trace.kinds import FAILURE_OF, KINDS, subject_of, undo_of
@@ -59,7 +59,7 @@ class _Outage:
     spot: int | None  # None once its sketch is over
 
 
-class Stage:
+class SketchPlayer:
     def __init__(
         self,
         target: Target,
@@ -170,7 +170,7 @@ class Stage:
 
     # Inputs
 
-    def _line_for(self, step: Step) -> Line | None:
+    def _line_for(self, step: SketchStep) -> Line | None:
         if step.do in FAILURE_OF:
             outages = [each for each in self._outages if each.recovery.do == step.do]
             here = [each for each in outages if each.spot == step.spot]
@@ -212,7 +212,7 @@ class Stage:
     def _cut_off(self) -> list[_Outage]:
         return [each for each in self._outages if KINDS[each.failure.do].cuts_off]
 
-    def _add_step(self, lines: list[Line], timing: Line, step: Step | None = None) -> bool:
+    def _add_step(self, lines: list[Line], timing: Line, step: SketchStep | None = None) -> bool:
         """`lines` are an input's traps, and then the input. False if they had to be left out."""
         *traps, line = lines
         if not self._steering.admit(lines):
@@ -247,7 +247,7 @@ class Stage:
 
     # Traps and timing
 
-    def _with_aim(self, step: Step, line: Line) -> list[Line]:
+    def _with_aim(self, step: SketchStep, line: Line) -> list[Line]:
         """The step's traps, and then its input."""
         traps = self._traps_for(step, line)
         # Nothing may delay the announcement of a move.
@@ -262,7 +262,7 @@ class Stage:
             line = replace(line, orderings=(order,))
         return [*traps, line]
 
-    def _traps_for(self, step: Step, line: Line) -> list[Line]:
+    def _traps_for(self, step: SketchStep, line: Line) -> list[Line]:
         most = {"drop": self._target.fuzz_drops_per_burst, "hold": _HOLDS_PER_BURST}
         lines = []
         for trap in step.traps:
@@ -282,7 +282,7 @@ class Stage:
         channel = Layout(self._target).channels.get(selector.channel or PEER_PORT)
         return channel is not None and channel.framing != "opaque"
 
-    def _aimed(self, trap: Trap, selector: Selector, line: Line) -> list[Selector]:
+    def _aimed(self, trap: SketchTrap, selector: Selector, line: Line) -> list[Selector]:
         has_roles = trap.role != "any" and self._target.replicas > 1
         if selector.type is None:
             if trap.where == "all":
@@ -309,7 +309,7 @@ class Stage:
             wait_s = round(0.0005 * 60 ** self._chance.random(), 4)  # up to 30 ms
             self._add(Line("release", selector=anyones, wait_s=wait_s))
 
-    def _timing_after(self, step: Step, line: Line) -> Line:
+    def _timing_after(self, step: SketchStep, line: Line) -> Line:
         """When the next line goes in, as a settle that carries only `wait` or `after`."""
         longest_s = self.announcements.longest_pause_s
         if not step.awaits:

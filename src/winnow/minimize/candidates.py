@@ -6,7 +6,7 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from winnow.minimize.clues.moves import origins_of, to_free_ports
-from winnow.minimize.clues.network import Network
+from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.evidence.trials import Size
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Subsequence
@@ -25,14 +25,14 @@ _FAULTS_BY_SIMPLICITY: tuple[Action, ...] = (
 )
 _MORE_THAN_ANY_FIELDS = 8
 
-SwitchChoice = Callable[[Network, Sequence[Line]], set[int]]
+SwitchChoice = Callable[[SwitchPicker, Sequence[Line]], set[int]]
 
 
 class Candidates:
     def __init__(self, outline: Outline) -> None:
         self.inputs = {each.number: each for each in outline.inputs}
         self.whole = Subsequence(tuple(sorted(self.inputs)))
-        self.network = Network(outline.topology, outline.original.violation.witnesses[0])
+        self.network = SwitchPicker(outline.topology, outline.original.violation.witnesses[0])
         self._topology = outline.topology
         self._moves = {
             each.number: each.line

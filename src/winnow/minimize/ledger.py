@@ -73,7 +73,7 @@ class Finding:
     violation: Violation
 
 
-class Ledger:
+class SearchLedger:
     def __init__(self) -> None:
         self.standings: dict[Subsequence, Standing] = {}
         self.running: dict[int, Standing] = {}

@@ -21,9 +21,9 @@ from typing import Literal
 from msgspec import Struct
 
 from winnow.minimize.causes import Cause, Matcher
-from winnow.minimize.clues.pacing import Timeline
+from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.entries import Ended, Entry
-from winnow.minimize.ledger import Ledger
+from winnow.minimize.ledger import SearchLedger
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Subsequence
 
@@ -47,9 +47,9 @@ class Conclusion(Struct, frozen=True):
 
 class Probe:
     def __init__(self, outline: Outline) -> None:
-        self.ledger = Ledger()
+        self.ledger = SearchLedger()
         self._matcher = Matcher(outline)
-        self._timeline = Timeline(outline)
+        self._timeline = Pacing(outline)
         self._without: dict[frozenset[str], Subsequence] = {}
         self._matches: dict[Cause, list[Subsequence]] = {}
         self._likelihoods: dict[Cause, float] = {}

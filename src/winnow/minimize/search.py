@@ -29,7 +29,7 @@ from winnow.minimize.evidence.agenda import Agenda, Ask
 from winnow.minimize.evidence.leads import Lead, choose_lead
 from winnow.minimize.evidence.rates import DEPENDABLE, measured_rate, proven_rate
 from winnow.minimize.evidence.trials import Trial
-from winnow.minimize.ledger import Ledger, Standing
+from winnow.minimize.ledger import SearchLedger, Standing
 from winnow.minimize.outline import Outline
 from winnow.minimize.passes.certifying import REPLAYS_TO_CERTIFY, Certifying
 from winnow.minimize.passes.inputs import InputPass
@@ -58,13 +58,13 @@ class Limits(Struct, frozen=True):
     topology: bool = True  # whether the result may be on fewer switches
 
 
-class Plan(Struct, frozen=True):
+class SearchPlan(Struct, frozen=True):
     entries: list[Entry] = []  # record these, and then plan again
     start: list[Ask] = []  # the best first
     stop: list[int] = []  # running attempts that are no longer wanted
 
 
-class Progress(Struct, frozen=True):
+class SearchProgress(Struct, frozen=True):
     """For display. A lead is not a result, and may be given up."""
 
     doing: str
@@ -75,7 +75,7 @@ class Progress(Struct, frozen=True):
 class Search:
     def __init__(self, outline: Outline, limits: Limits = Limits()) -> None:  # noqa: B008
         self.outline = outline
-        self.ledger = Ledger()
+        self.ledger = SearchLedger()
         self._limits = limits
         kept_back = min(_REPLAYS_KEPT_FOR_THE_END, limits.replays // 2)
         self._replays_to_explore = limits.replays - kept_back
@@ -86,7 +86,7 @@ class Search:
         self._spent_at_last_batch_s = 0.0
         self._reason_to_wrap_up: str | None = None
         self._left_s, self._slots = math.inf, 1
-        self._progress = Progress("looking for a first hit", len(outline.inputs), None)
+        self._progress = SearchProgress("looking for a first hit", len(outline.inputs), None)
 
     def record(self, entry: Entry) -> None:
         self.ledger.record(entry)
@@ -141,17 +141,17 @@ class Search:
     def is_wrapping_up(self) -> bool:
         return self._why_wrap_up() is not None
 
-    def progress(self) -> Progress:
+    def progress(self) -> SearchProgress:
         """As of the last plan."""
         return self._progress
 
-    def plan(self, slots: int) -> Plan:
+    def plan(self, slots: int) -> SearchPlan:
         """What to do now, if this search may have so many attempts running in all."""
         ledger = self.ledger
         if ledger.finished is not None:
-            return Plan(stop=list(ledger.running))
+            return SearchPlan(stop=list(ledger.running))
         if verdicts := [sealed for each in self._unsealed.values() if (sealed := each.seal())]:
-            return Plan(entries=[*verdicts])
+            return SearchPlan(entries=[*verdicts])
         reason = self._why_wrap_up()
         most_replays = self._limits.replays if reason else self._replays_to_explore
         free_slots = min(slots - len(ledger.running), most_replays - ledger.replays)
@@ -167,8 +167,8 @@ class Search:
         if not entries and (is_spent or self._left_s <= 0):
             entries = self._finish(reason or "", lead.trial if lead else None)
         if entries:
-            return Plan(entries=entries)
-        return Plan(start=agenda.asks, stop=self._overtaken(lead.trial) if lead else [])
+            return SearchPlan(entries=entries)
+        return SearchPlan(start=agenda.asks, stop=self._overtaken(lead.trial) if lead else [])
 
     def _look_for_first_hit(self, agenda: Agenda, reason: str | None) -> list[Entry]:
         if reason is not None:
@@ -340,5 +340,5 @@ class Search:
 
     def _busy(self, doing: str, lead: Trial) -> list[Entry]:
         """There is nothing to record until a replay ends."""
-        self._progress = Progress(doing, lead.size.inputs, lead.ordering_count)
+        self._progress = SearchProgress(doing, lead.size.inputs, lead.ordering_count)
         return []

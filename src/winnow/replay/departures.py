@@ -1,13 +1,13 @@
 """Says where a replay left its recording."""
 
-from winnow.replay.plan import Plan
+from winnow.replay.plan import ReplayPlan
 from winnow.replay.words import describe_cue, describe_event
 from winnow.testbed.gate.gate import Gate
 from winnow.trace.violation import Violation
 from winnow.trace.words import describe_violation
 
 
-def explain_miss(plan: Plan, gate: Gate, other: Violation | None) -> str:
+def explain_miss(plan: ReplayPlan, gate: Gate, other: Violation | None) -> str:
     lapsed, empty = set(gate.lapsed), set(gate.empty_traps)
     departures = []
     for placed in plan.edges:
@@ -34,7 +34,7 @@ def explain_miss(plan: Plan, gate: Gate, other: Violation | None) -> str:
     return "; ".join(parts)
 
 
-def _name(plan: Plan, index: int) -> str:
+def _name(plan: ReplayPlan, index: int) -> str:
     cue = plan.cues[index]
     if cue.number is None:
         return "a settle"

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from winnow.replay.attempt import ATTEMPT, MAX_INPUTS_WITH_HISTORY, Attempt, Phases, Subsequence
 from winnow.replay.derive.planner import Planner
-from winnow.replay.plan import PLAN, Plan, stored_plan
+from winnow.replay.plan import PLAN, ReplayPlan, stored_plan
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.proposals import history_of
 from winnow.replay.roles import Roles
@@ -104,7 +104,7 @@ class Replayer:
             return replace(attempt, reason=str(error), seconds=seconds, has_run=False)
         return attempt
 
-    def _plan_for(self, subsequence: Subsequence | None) -> Plan:
+    def _plan_for(self, subsequence: Subsequence | None) -> ReplayPlan:
         trace = self._trace
         plan = stored_plan(trace) if subsequence is None else None
         if plan:
@@ -114,5 +114,5 @@ class Replayer:
         ratio = trace.header.target.speed / self._target.speed
         return slowed(plan, trace, ratio) if ratio > 1 else plan
 
-    def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: Plan) -> ReplayPlayer:
+    def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> ReplayPlayer:
         return ReplayPlayer(run, gate, roles, plan)

@@ -38,7 +38,7 @@ class Aim(Struct, frozen=True, array_like=True):
     is_chatter: bool
 
 
-class Step(Struct, frozen=True, omit_defaults=True):
+class PlayedLine(Struct, frozen=True, omit_defaults=True):
     """A line as it went in."""
 
     line: Line
@@ -55,7 +55,7 @@ class Step(Struct, frozen=True, omit_defaults=True):
 
 
 # The steps up to and including a settle.
-Burst = tuple[Step, ...]
+Burst = tuple[PlayedLine, ...]
 
 
 class Habits(Struct, frozen=True, array_like=True):

@@ -31,7 +31,7 @@ class PlacedEdge(Struct, frozen=True, array_like=True):
     place: int | Literal["wait", "after"]  # an index into the line's orderings, or one of its keys
 
 
-class Plan(Struct, frozen=True):
+class ReplayPlan(Struct, frozen=True):
     cues: tuple[Cue, ...]
     edges: tuple[PlacedEdge, ...]
     habits: Habits
@@ -43,17 +43,17 @@ class Plan(Struct, frozen=True):
     casts: dict[int, tuple[int, ...]] = {}
 
 
-def stored_plan(trace: Trace) -> Plan | None:
+def stored_plan(trace: Trace) -> ReplayPlan | None:
     """The plan that a replay's log, or a result, was played from."""
     if PLAN not in trace.attachments:
         return None
     try:
-        return msgpack.decode(trace.attachments[PLAN], type=Plan)
+        return msgpack.decode(trace.attachments[PLAN], type=ReplayPlan)
     except DecodeError as error:
         raise BadInputError(f"the plan in this trace is damaged: {error}") from error
 
 
-def as_played(plan: Plan) -> Plan:
+def as_played(plan: ReplayPlan) -> ReplayPlan:
     """With the numbers that the replicas have in the log that it was stored with."""
     renamings: list[Renaming] = []
     cast = next(iter(plan.casts.values()), ())

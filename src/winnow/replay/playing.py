@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from winnow.replay.attempt import MAX_LISTED_EDGES, Attempt, Tally
 from winnow.replay.departures import explain_miss
 from winnow.replay.learn.leadership import is_unsettling
-from winnow.replay.plan import Plan
+from winnow.replay.plan import ReplayPlan
 from winnow.replay.roles import Roles
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.player import Cue, Player
@@ -22,7 +22,7 @@ _MOST_PASSED = 3  # each costs a whole `grace`
 
 
 class ReplayPlayer(Player):
-    def __init__(self, run: Run, gate: Gate, roles: Roles, plan: Plan) -> None:
+    def __init__(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> None:
         super().__init__(run, gate, roles)
         self._roles = roles
         self._plan = plan

@@ -25,7 +25,7 @@ from winnow.replay.derive.planner import edges_in
 from winnow.replay.derive.pruning import windows_of
 from winnow.replay.derive.reading import BurstReader, find_bursts
 from winnow.replay.graph import Edge, sorted_edges
-from winnow.replay.history import Burst, Habits, History, Step, Wave
+from winnow.replay.history import Burst, Habits, History, PlayedLine, Wave
 from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.trace.events import Record
 from winnow.trace.lines import ReplicaName, Selector
@@ -56,7 +56,7 @@ def history_of(
     return History(habits, tuple(bursts)) if waves <= MAX_WAVES_IN_HISTORY else None
 
 
-def _recast(step: Step, cast: tuple[int, ...]) -> Step:
+def _recast(step: PlayedLine, cast: tuple[int, ...]) -> PlayedLine:
     recorded_numbers: dict[ReplicaName, int] = {live: number for number, live in enumerate(cast)}
 
     def rename(live: ReplicaName) -> ReplicaName:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from winnow.replay.derive.writing import with_edges
 from winnow.replay.graph import END, Edge
-from winnow.replay.plan import Plan
+from winnow.replay.plan import ReplayPlan
 from winnow.trace.events import Connection, Input, Trace
 from winnow.trace.target import Target
 
@@ -25,7 +25,7 @@ def at_speed(target: Target, speed: float) -> Target:
     return replace(target, speed=speed, check=check)
 
 
-def slowed(plan: Plan, trace: Trace, ratio: float) -> Plan:
+def slowed(plan: ReplayPlan, trace: Trace, ratio: float) -> ReplayPlan:
     """Lets as much time pass between inputs, on the controller's clock, as passed in the trace."""
     edges = [_stretched(each.edge, ratio) for each in plan.edges]
     aimed = {each.line for each in edges if each.rule == "aim"}

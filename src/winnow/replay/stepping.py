@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from winnow.replay.attempt import Attempt
 from winnow.replay.driver import Replayer
-from winnow.replay.plan import Plan
+from winnow.replay.plan import ReplayPlan
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.roles import Roles
 from winnow.testbed.gate.gate import Gate
@@ -44,7 +44,7 @@ class SteppingReplayer(Replayer):
         super().__init__(trace, target, Options())
         self._guide = guide
 
-    def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: Plan) -> ReplayPlayer:
+    def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> ReplayPlayer:
         return _SteppingPlayer(run, gate, roles, plan, self._guide)
 
 
@@ -67,7 +67,7 @@ def stops_of(cues: Sequence[Cue]) -> dict[int, list[Cue]]:
 
 
 class _SteppingPlayer(ReplayPlayer):
-    def __init__(self, run: Run, gate: Gate, roles: Roles, plan: Plan, guide: Guide) -> None:
+    def __init__(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan, guide: Guide) -> None:
         super().__init__(run, gate, roles, plan)
         self._guide = guide
         self._stops = stops_of(plan.cues)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from winnow.replay.graph import END
 from winnow.replay.history import Habits
-from winnow.replay.plan import PlacedEdge, Plan
+from winnow.replay.plan import PlacedEdge, ReplayPlan
 from winnow.testbed.gate.player import Cue
 from winnow.trace.lines import ReplicaName, Selector
 from winnow.trace.selecting import renamed_line, renamed_selector
@@ -27,7 +27,7 @@ _FAMILIAR_NAMES = {
 }
 
 
-def describe_edge(plan: Plan, placed: PlacedEdge) -> str:
+def describe_edge(plan: ReplayPlan, placed: PlacedEdge) -> str:
     edge, cue, habits = placed.edge, plan.cues[placed.cue], plan.habits
     line = "the run ends" if edge.line == END else describe_cue(cue, habits)
     first, then = (

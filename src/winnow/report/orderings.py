@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.replay.plan import PlacedEdge, Plan, as_played, stored_plan
+from winnow.replay.plan import PlacedEdge, ReplayPlan, as_played, stored_plan
 from winnow.replay.words import describe_duration, describe_edge
 from winnow.trace.events import Caught, Input, Message, Outcome, Record, Settle, Trace
 from winnow.trace.lines import WAVE_S, Line, Selector
@@ -73,7 +73,7 @@ def _planned(trace: Trace) -> list[OrderingMark]:
 
 
 def _mark(
-    plan: Plan, placed: PlacedEdge, positions: list[int | None], records: Sequence[Record]
+    plan: ReplayPlan, placed: PlacedEdge, positions: list[int | None], records: Sequence[Record]
 ) -> OrderingMark:
     edge, orderings = placed.edge, plan.cues[placed.cue].line.orderings
     since = placed.cue - (orderings[placed.place].since if isinstance(placed.place, int) else 1)

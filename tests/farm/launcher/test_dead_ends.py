@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import pytest
 
 from bench.storage.rig import STORES, Rig, patiently
-from winnow.farm.store.calls import Call, Reply, Write
+from winnow.farm.store.calls import LedgerCall, Reply, Write
 from winnow.farm.store.interface import EMPTY, StoreError
 from winnow.farm.store.lease import Lease
 
@@ -48,7 +48,7 @@ async def write_in_vain(rig: Rig, names: Sequence[str]) -> None:
     async with rig.client() as storage:
         stores = [store for store in storage.caller.access.stores if store.name in names]
         for number in range(OVERRULED):
-            call = Call(requests=(Write(f"vain.{number}", EMPTY, "id", (b"entry",), 1),))
+            call = LedgerCall(requests=(Write(f"vain.{number}", EMPTY, "id", (b"entry",), 1),))
             with contextlib.suppress(StoreError):
                 await storage.caller.ask(stores[number % 2], "call", call, Reply, within_s=0.01)
                 pytest.fail("two stores acknowledged a write")

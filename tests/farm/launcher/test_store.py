@@ -20,7 +20,7 @@ from winnow.farm.launcher import run, voter
 from winnow.farm.launcher.store import serve
 from winnow.farm.operate.configure import STORE_FILE, save_farm
 from winnow.farm.store.bus import stop
-from winnow.farm.store.calls import Call, Read, Reply
+from winnow.farm.store.calls import LedgerCall, Read, Reply
 from winnow.farm.store.interface import EMPTY, UnavailableError, UnknownOutcomeError
 
 pytestmark = pytest.mark.anyio
@@ -125,7 +125,7 @@ async def test_a_leader_that_wakes_up_deposed_gives_no_stale_read(rig: Rig) -> N
     await save_things(rig)
     async with rig.client() as storage:
         (store,) = [each for each in storage.caller.access.stores if each.name == sleeper]
-        call = Call(requests=(Read("job", EMPTY, None),))
+        call = LedgerCall(requests=(Read("job", EMPTY, None),))
         rig.signal(signal.SIGCONT, sleeper)
         for _ in range(50):
             reply = await patiently(lambda: storage.caller.ask(store, "call", call, Reply, 10))

@@ -21,7 +21,7 @@ from winnow.farm.store.interface import (
     StoreHealth,
 )
 from winnow.farm.worker.node import Permit
-from winnow.minimize.search import Plan, Search
+from winnow.minimize.search import Search, SearchPlan
 
 EASY = Bug(20, (frozenset([4, 10]),))
 
@@ -35,7 +35,7 @@ def _hungry_after_a_first_result(monkeypatch: pytest.MonkeyPatch) -> list[Search
     """Gives the searches that have got that far."""
     plan, reported = Search.plan, []
 
-    def plan_on(search: Search, slots: int) -> Plan:
+    def plan_on(search: Search, slots: int) -> SearchPlan:
         if search.ledger.best is None:
             return plan(search, slots)
         if search not in reported:

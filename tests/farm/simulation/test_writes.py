@@ -11,7 +11,7 @@ from winnow.farm.coordinator.job_runs.base import STRIKES_TO_FAIL
 from winnow.farm.messages import WRITE_OFF_S
 from winnow.farm.records import history
 from winnow.minimize.evidence.agenda import Ask
-from winnow.minimize.search import Plan, Search
+from winnow.minimize.search import Search, SearchPlan
 from winnow.replay.attempt import Subsequence
 
 BUG = Bug(20, (frozenset([4, 10]),))
@@ -45,8 +45,10 @@ def test_a_worker_loads_while_its_attempt_is_saved_and_starts_only_after(
 def test_an_answer_is_soon_saved_though_no_attempt_follows_it(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    def plan_only_two(search: Search, slots: int) -> Plan:
-        return Plan(start=[Ask(Subsequence((0,)), False, False, 1.0)] * (2 - search.ledger.replays))
+    def plan_only_two(search: Search, slots: int) -> SearchPlan:
+        return SearchPlan(
+            start=[Ask(Subsequence((0,)), False, False, 1.0)] * (2 - search.ledger.replays)
+        )
 
     monkeypatch.setattr(Search, "plan", plan_only_two)
     world = World(seed=1)

@@ -17,7 +17,7 @@ from winnow.trace.words import describe_speed, describe_violation
 
 if TYPE_CHECKING:
     from winnow.minimize.entries import Certificate
-    from winnow.minimize.ledger import Ledger
+    from winnow.minimize.ledger import SearchLedger
     from winnow.trace.events import Trace
 
 app = typer.Typer()
@@ -165,7 +165,7 @@ def _following(trace: "Trace", cause: int) -> "Trace":
 
 
 def _finish_search(
-    ledger: "Ledger", out: Path, seconds: float, is_complete: bool, as_json: bool
+    ledger: "SearchLedger", out: Path, seconds: float, is_complete: bool, as_json: bool
 ) -> NoReturn:
     from winnow.minimize.local.driver import finding_path, uncertified_path
     from winnow.report.form import form_of
@@ -236,6 +236,6 @@ def _size_of(certificate: "Certificate") -> str:
     )
 
 
-def _when_interrupted(ledger: "Ledger", out: Path) -> str:
+def _when_interrupted(ledger: "SearchLedger", out: Path) -> str:
     so_far = f"{out} has {_size_of(ledger.best)}" if ledger.best else "nothing is certified yet"
     return f"interrupted: {so_far}. The same command carries on from here."

@@ -11,7 +11,7 @@ from rich.text import Text
 
 from winnow.cli.output import counted
 from winnow.minimize.entries import Certificate
-from winnow.minimize.search import Progress, Search
+from winnow.minimize.search import Search, SearchProgress
 
 _REDRAW_EVERY_S = 0.1
 _PLAIN_LINE_AT_MOST_EVERY_S, _PLAIN_LINE_AT_LEAST_EVERY_S = 2.0, 15.0
@@ -33,7 +33,7 @@ class SearchDisplay:
             redirect_stdout=False,
             redirect_stderr=False,
         )
-        self._shown: Progress | None = None
+        self._shown: SearchProgress | None = None
         self._shown_s = 0.0
         self._reported: Certificate | None = None
 
@@ -67,7 +67,7 @@ class SearchDisplay:
         else:
             self._console.print(self._line(progress))
 
-    def _line(self, progress: Progress) -> str:
+    def _line(self, progress: SearchProgress) -> str:
         ledger = self._search.ledger
         size = f"{progress.lead_inputs:,} of {counted(len(self._search.outline.inputs), 'input')}"
         if progress.lead_orderings is not None:

@@ -54,7 +54,7 @@ class DamagedCopyError(Exception):
     pass
 
 
-class Cover(Struct, frozen=True):
+class SnapshotHeader(Struct, frozen=True):
     """The first frame of a snapshot. Pages of rows follow."""
 
     head: Head
@@ -192,7 +192,7 @@ class Copy:
             raise MismatchError("it has no sound copy of the ledger")
         with contextlib.closing(sqlite3.connect(self.path)) as database:
             rows = database.execute("SELECT * FROM appends WHERE version > ?", [after])
-            yield framed(Cover(self.head, self.sequence, after))
+            yield framed(SnapshotHeader(self.head, self.sequence, after))
             page, size_bytes = [], 0
             for row in rows:
                 page.append(row)
@@ -289,8 +289,8 @@ def only_at(head: Head, source: Snapshots) -> Snapshots:
     return snapshot
 
 
-def _cover_in(frame: bytes) -> Cover:
-    return msgspec.msgpack.decode(frame[4:], type=Cover)
+def _cover_in(frame: bytes) -> SnapshotHeader:
+    return msgspec.msgpack.decode(frame[4:], type=SnapshotHeader)
 
 
 def verify(path: Path) -> Head | None:

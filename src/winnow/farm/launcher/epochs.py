@@ -60,7 +60,7 @@ class Start(Struct, frozen=True):
     founders: tuple[str, ...]
 
 
-class Started(Struct, frozen=True):
+class EpochStarted(Struct, frozen=True):
     epoch: Epoch
     source: str | None  # the store whose copy was taken; None for a backup
     heads: dict[str, Head | None]  # as they were when they were fenced
@@ -104,7 +104,7 @@ def has_voting_quorum(reports: Mapping[str, Report]) -> bool:
     return len(voting) >= QUORUM
 
 
-async def decree(access: Access, backup: Copy | None = None) -> Started:
+async def decree(access: Access, backup: Copy | None = None) -> EpochStarted:
     """The operator's word: an epoch with whichever stores answer, from their best or a backup."""
     async with contextlib.aclosing(Caller(access)) as caller:
         reports = await caller.reports(access.voters)
@@ -114,7 +114,7 @@ async def decree(access: Access, backup: Copy | None = None) -> Started:
 
 async def start_epoch(
     caller: Caller, stores: Sequence[StoreAddress], is_decreed: bool, backup: Copy | None = None
-) -> Started:
+) -> EpochStarted:
     """Raises a StoreError if any of the stores fails. It is always safe to try again."""
     if len(stores) < QUORUM:
         raise UnavailableError(
@@ -157,7 +157,7 @@ async def start_epoch(
     await ask_each("reserve", epoch, bool)
     await _from_each(caller, stores, map(adopt, stores))
     await ask_each("start", Start(epoch, names), bool)
-    return Started(epoch, best, heads)
+    return EpochStarted(epoch, best, heads)
 
 
 async def _from_each(

@@ -35,7 +35,7 @@ class LeaveError(Exception):
     """The store must stop its server, and come back in as any other would."""
 
 
-class Run:
+class ServerRun:
     def __init__(
         self,
         config: StoreConfig,

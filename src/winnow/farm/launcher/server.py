@@ -204,7 +204,7 @@ async def fetch(client: Client, sequence: int) -> bytes | None:
     return base64.b64decode(answer["message"]["data"]) if "message" in answer else None
 
 
-class Standing(Struct, frozen=True):
+class StreamStatus(Struct, frozen=True):
     """One server's own replica of the stream."""
 
     sequence: int
@@ -212,13 +212,15 @@ class Standing(Struct, frozen=True):
     replicas: int
 
 
-async def standing(system: Client, name: str) -> Standing | None:
+async def standing(system: Client, name: str) -> StreamStatus | None:
     wanted = {"accounts": True, "streams": True, "config": True, "exact_match": True}
     answer = await _ask(system, "$SYS.REQ.SERVER.PING.JSZ", wanted | {"server_name": name})
     for account in (answer.get("data") or {}).get("account_details") or []:
         for stream in account.get("stream_detail") or []:
             leader = (stream.get("cluster") or {}).get("leader")
-            return Standing(stream["state"]["last_seq"], leader, stream["config"]["num_replicas"])
+            return StreamStatus(
+                stream["state"]["last_seq"], leader, stream["config"]["num_replicas"]
+            )
     return None
 
 

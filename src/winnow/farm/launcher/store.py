@@ -16,11 +16,19 @@ from aiohttp import web
 
 from winnow.farm.config import Identity, StoreAddress, StoreConfig, load_config
 from winnow.farm.launcher import server
-from winnow.farm.launcher.blob_keeper import BlobKeeper
+from winnow.farm.launcher.blob_supervisor import BlobSupervisor
 from winnow.farm.launcher.epochs import Fence, Start
 from winnow.farm.launcher.voter import Voter, free_bytes
 from winnow.farm.operate.ports import require_free
-from winnow.farm.store.calls import SILENCE_S, STATUS_OF, Call, Caller, Epoch, Report, frames_in
+from winnow.farm.store.calls import (
+    SILENCE_S,
+    STATUS_OF,
+    Caller,
+    Epoch,
+    LedgerCall,
+    Report,
+    frames_in,
+)
 from winnow.farm.store.interface import MAX_APPEND_BYTES, StoreError
 from winnow.trace.errors import BadInputError
 
@@ -43,7 +51,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         caller = await stack.enter_async_context(contextlib.aclosing(Caller(config.access)))
         is_voter = address in config.access.voters
         voter = Voter(config, address, folder, caller) if is_voter else None
-        blobs = BlobKeeper(config.access, config_path, name, folder)
+        blobs = BlobSupervisor(config.access, config_path, name, folder)
         application = _application(config, address, folder, blobs, voter)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
@@ -58,7 +66,11 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
 
 
 def _application(
-    config: StoreConfig, address: StoreAddress, folder: Path, blobs: BlobKeeper, voter: Voter | None
+    config: StoreConfig,
+    address: StoreAddress,
+    folder: Path,
+    blobs: BlobSupervisor,
+    voter: Voter | None,
 ) -> web.Application:
     expected = f"Bearer {config.access.ledger_secret}".encode()
 
@@ -97,7 +109,7 @@ def _routes_of(voter: Voter) -> web.RouteTableDef:
 
     @routes.post("/call")
     async def call(request: web.Request) -> web.Response:
-        return _answer(await voter.call(await _body(request, Call)))
+        return _answer(await voter.call(await _body(request, LedgerCall)))
 
     @routes.post("/snapshot")
     async def snapshot(request: web.Request) -> web.StreamResponse:

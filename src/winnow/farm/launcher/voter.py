@@ -25,9 +25,9 @@ from winnow.farm.config import QUORUM, REPLICAS, StoreAddress, StoreConfig
 from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, send
 from winnow.farm.launcher.epochs import Fence, Fenced, Start
-from winnow.farm.launcher.run import LeaveError, Run
+from winnow.farm.launcher.run import LeaveError, ServerRun
 from winnow.farm.store.bus import stop
-from winnow.farm.store.calls import Call, Caller, Epoch, ReplacedError, Reply, Report
+from winnow.farm.store.calls import Caller, Epoch, LedgerCall, ReplacedError, Reply, Report
 from winnow.farm.store.interface import StoreError, UnavailableError
 from winnow.trace.errors import BadInputError
 
@@ -57,7 +57,7 @@ class Voter:
         if set(self.copy.path.parent.glob("farm-*.sqlite")) - {self.copy.path}:
             raise BadInputError(f"{folder} holds the ledger of another farm")
         self._life: asyncio.Task[None] | None = None
-        self._run: Run | None = None
+        self._run: ServerRun | None = None
         self._waiting_for = "it is checking its disk"
         self._fence: Fence | None = None
         self._fenced_until_s = 0.0
@@ -81,7 +81,7 @@ class Voter:
         waiting = {"state": "waiting", "detail": self._waiting_for}
         return structs.replace(report, **waiting, in_touch=False, is_whole=False)
 
-    async def call(self, call: Call) -> Reply:
+    async def call(self, call: LedgerCall) -> Reply:
         run, head = self._run, self.copy.head
         if run is None or run.replica is None or head is None:
             raise UnavailableError(f"{self._address.name} is waiting: {self._waiting_for}")
@@ -111,7 +111,9 @@ class Voter:
         async with self._between_lives(start.epoch):
             self._fence = None  # an epoch's server is started on this word only once
             logger.info("starting epoch %d with %s", start.epoch.number, ", ".join(start.founders))
-            self._run = Run(self._config, self._address, self.copy, self._caller, start.founders)
+            self._run = ServerRun(
+                self._config, self._address, self.copy, self._caller, start.founders
+            )
 
     @contextlib.asynccontextmanager
     async def _between_lives(self, epoch: Epoch | None = None) -> AsyncIterator[None]:
@@ -148,7 +150,7 @@ class Voter:
             self.copy.close()
             await asyncio.sleep(LOOK_EVERY_S)
 
-    async def _return(self) -> Run:
+    async def _return(self) -> ServerRun:
         while True:
             while free_bytes(self._folder) < LEAST_FREE_BYTES:
                 self._wait_for("its disk is full")
@@ -163,13 +165,15 @@ class Voter:
                 self._fence = None
                 try:
                     await self._catch_up_with(random.choice(confirmed))
-                    return Run(self._config, self._address, self.copy, self._caller, founders=())
+                    return ServerRun(
+                        self._config, self._address, self.copy, self._caller, founders=()
+                    )
                 except StoreError as error:
                     self._wait_for(f"it cannot return yet: {error}")
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _catch_up_with(self, source: StoreAddress) -> None:
-        fresh = await self._caller.ask(source, "call", Call(), Reply, RETURN_S)
+        fresh = await self._caller.ask(source, "call", LedgerCall(), Reply, RETURN_S)
         self._wait_for(f"it is fetching the ledger from {source.name}")
         take = partial(self.copy.take, epoch=fresh.head.epoch)
         await send(partial(self._caller.snapshot, source), self.copy.head, take)

@@ -28,7 +28,7 @@ from winnow.farm.config import Access
 from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, send, verify
 from winnow.farm.service import sync_folder
-from winnow.farm.store.calls import Call, Caller, Head, Reply
+from winnow.farm.store.calls import Caller, Head, LedgerCall, Reply
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import digest, is_blob_id, manifest_of
@@ -73,7 +73,7 @@ async def _fetch_ledger(caller: Caller, draft: Copy) -> None:
     reports = await caller.reports(caller.access.voters)
     for store in caller.access.voters:
         if store.name in reports and reports[store.name].is_confirmed:
-            fresh = await caller.ask(store, "call", Call(), Reply, within_s=5)
+            fresh = await caller.ask(store, "call", LedgerCall(), Reply, within_s=5)
             take = partial(draft.take, epoch=fresh.head.epoch)
             return await send(partial(caller.snapshot, store), None, take)
     raise UnavailableError("no storage quorum is running (`winnow stores` says why)")

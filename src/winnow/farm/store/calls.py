@@ -60,7 +60,7 @@ class Answer(Struct, frozen=True):
     has_more: bool = False  # the read was cut short for its size
 
 
-class Call(Struct, frozen=True):
+class LedgerCall(Struct, frozen=True):
     """With no requests, it only proves that there is a quorum."""
 
     decree: int | None = None  # under which the caller learnt what it knows, if it knows anything

@@ -17,7 +17,7 @@ import msgspec
 
 from winnow.farm.config import StoreAddress
 from winnow.farm.store import names
-from winnow.farm.store.calls import Answer, Call, Caller, Read, ReplacedError, Reply, Write
+from winnow.farm.store.calls import Answer, Caller, LedgerCall, Read, ReplacedError, Reply, Write
 from winnow.farm.store.interface import (
     EMPTY,
     MAX_APPEND_BYTES,
@@ -154,7 +154,7 @@ class ReplicatedLedger:
 
     async def _send(self, batch: list[_PendingRequest], store: StoreAddress, try_s: float) -> None:
         floor = self._monitor.floor()
-        call = Call(self._decree, tuple(each.request for each in batch if each.request))
+        call = LedgerCall(self._decree, tuple(each.request for each in batch if each.request))
         for each in batch:
             each.open_tries += 1
         try:

@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from winnow.minimize.clues.history import Step, link_name
+from winnow.minimize.clues.history import TracedInput, link_name
 from winnow.trace.kinds import RECOVERY_OF, REPLICAS
 from winnow.trace.topology import Topology
 from winnow.trace.violation import Violation, Witness
@@ -26,7 +26,9 @@ _PASSED_ON = 0.6
 _LATEST_INPUTS = 6
 
 
-def guess_suspicion(steps: list[Step], violation: Violation, topology: Topology) -> list[float]:
+def guess_suspicion(
+    steps: list[TracedInput], violation: Violation, topology: Topology
+) -> list[float]:
     """For each step, the chance that the bug needs it."""
     if not steps:
         return []
@@ -73,7 +75,7 @@ def _things_named(
                 yield f"host {each.name}", 0.5
 
 
-def _by_time_and_kind(steps: list[Step]) -> list[float]:
+def _by_time_and_kind(steps: list[TracedInput]) -> list[float]:
     last = steps[-1]
     commonness = Counter(step.line.do for step in steps)
     undone = {step.failure for step in steps}
@@ -93,11 +95,11 @@ def _by_time_and_kind(steps: list[Step]) -> list[float]:
     return [min(_MOST, suspicion) for suspicion in suspicions]
 
 
-def _is_lasting(step: Step) -> bool:
+def _is_lasting(step: TracedInput) -> bool:
     return step.had_effect and step.line.do in RECOVERY_OF and step.line.do != "hold"
 
 
-def _by_things(steps: list[Step], suspects: dict[str, float]) -> list[float]:
+def _by_things(steps: list[TracedInput], suspects: dict[str, float]) -> list[float]:
     later_inputs: defaultdict[tuple[str, float], int] = defaultdict(int)
     suspicions = []
     for step in reversed(steps):

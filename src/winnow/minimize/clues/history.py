@@ -9,7 +9,7 @@ from winnow.trace.lines import Line, Selector
 
 
 @dataclass(frozen=True)
-class Step:
+class TracedInput:
     number: int
     line: Line
     burst: int
@@ -23,13 +23,13 @@ class Step:
     master: int | None
 
 
-def read_steps(trace: Trace) -> list[Step]:
+def read_steps(trace: Trace) -> list[TracedInput]:
     caught = {record.input_number for record in trace.records if isinstance(record, Caught)}
     home_of = {host.name: host.switch for host in trace.header.topology.hosts}
     port_of = {host.name: (host.switch, host.port) for host in trace.header.topology.hosts}
     in_force: dict[Hashable, int] = {}
     holds: list[Input] = []
-    steps: list[Step] = []
+    steps: list[TracedInput] = []
     burst = 0
     for record in trace.records:
         if isinstance(record, Settle):
@@ -54,7 +54,7 @@ def read_steps(trace: Trace) -> list[Step]:
         switches = _switches_of(line, home_of)
         things = _things_of(line, port_of)
         facts = (had_effect, failure, switches, *things, _kind_of(record), record.master)
-        steps.append(Step(record.number, line, burst, at_s, *facts))
+        steps.append(TracedInput(record.number, line, burst, at_s, *facts))
         if line.do == "host-move" and line.host and line.switch and line.port and record.changed:
             port_of[line.host] = line.switch, line.port
     return steps

@@ -27,7 +27,7 @@ _MOST_WAYS_ROUND = 40
 _MOVES_KEPT_IN_PLACE = 3
 
 
-class Network:
+class SwitchPicker:
     def __init__(self, topology: Topology, witness: Witness) -> None:
         self._topology = topology
         self._witness = witness

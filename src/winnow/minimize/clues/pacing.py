@@ -26,7 +26,7 @@ _LAST_TIMER_OF_A_CRASH_S = 2.0
 _LEAST_LIMIT_S = 120.0
 
 
-class Timeline:
+class Pacing:
     def __init__(self, outline: Outline) -> None:
         self.inputs = {each.number: each for each in outline.inputs}
         self.last_timer_s = outline.grace_s or _LAST_TIMER_OF_A_CRASH_S

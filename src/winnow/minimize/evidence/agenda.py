@@ -4,7 +4,7 @@ from collections import Counter
 
 from msgspec import Struct
 
-from winnow.minimize.clues.pacing import Timeline
+from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.entries import Started
 from winnow.minimize.evidence.trials import MOST_TRIES, Evidence, Trial
 from winnow.replay.attempt import Subsequence
@@ -28,7 +28,7 @@ class Ask(Struct, frozen=True):
 class Agenda:
     """What is asked for first gets a slot first."""
 
-    def __init__(self, evidence: Evidence, timeline: Timeline, free_slots: int) -> None:
+    def __init__(self, evidence: Evidence, timeline: Pacing, free_slots: int) -> None:
         self.asks: list[Ask] = []
         self.free_slots = free_slots
         self._evidence = evidence

@@ -13,7 +13,7 @@ from winnow.minimize.evidence.agenda import Agenda
 from winnow.minimize.evidence.leads import may_have_batch
 from winnow.minimize.evidence.rates import DEPENDABLE, is_beyond_luck
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
-from winnow.minimize.ledger import Ledger
+from winnow.minimize.ledger import SearchLedger
 from winnow.minimize.passes.workbench import Workbench
 
 _MOST_FAILED_BATCHES = 4
@@ -30,7 +30,7 @@ _TRIES_FOR_A_LOG = 8
 
 
 class Certifying:
-    def __init__(self, bench: Workbench, ledger: Ledger, original: Original) -> None:
+    def __init__(self, bench: Workbench, ledger: SearchLedger, original: Original) -> None:
         self._bench = bench
         self._ledger = ledger
         self._original = original

@@ -13,7 +13,7 @@ import math
 
 from msgspec.structs import replace
 
-from winnow.minimize.clues.network import Network
+from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import longest_gap_s, with_gaps_capped, with_gaps_halved
 from winnow.minimize.cutting.bits import Bits
 from winnow.minimize.cutting.cutter import Cutter, ask_for_cuts
@@ -123,7 +123,7 @@ class InputPass:
         guesses = [self._trial_of(kept, is_paced=False) for kept in self._groups.most_suspect]
         guesses += [self._trial_of(kept, is_paced=True) for kept in self._groups.most_suspect[1:2]]
         small = [
-            bench.trial(bench.candidates.on_switches(guess.subsequence, Network.as_recorded))
+            bench.trial(bench.candidates.on_switches(guess.subsequence, SwitchPicker.as_recorded))
             for guess in (guesses if bench.shrinks_topology else ())
         ]
         return [

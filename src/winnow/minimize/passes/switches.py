@@ -7,12 +7,12 @@ to choose from. Switches are not cut at random, which would mostly leave the net
 
 from msgspec.structs import replace
 
-from winnow.minimize.clues.network import Network
+from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.evidence.agenda import Agenda
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.passes.workbench import Workbench
 
-_CHOICES = (Network.fewest, Network.as_recorded, Network.with_neighbours)
+_CHOICES = (SwitchPicker.fewest, SwitchPicker.as_recorded, SwitchPicker.with_neighbours)
 # With more, the inputs name so many switches that there is little to gain.
 _MOST_INPUTS = 4 * FEW_INPUTS
 # After so many, the bug seems to need its network, and the question waits for the last lead.
@@ -26,7 +26,7 @@ def ask_for_far_fewer_switches(bench: Workbench, lead: Trial, agenda: Agenda) ->
     misses = sum(each.misses for each in failed if each.size.switches < lead.size.switches)
     if not bench.shrinks_topology or lead.size.inputs > _MOST_INPUTS or misses > _MOST_EARLY_MISSES:
         return False
-    trial = bench.trial(bench.candidates.on_switches(lead.subsequence, Network.as_recorded))
+    trial = bench.trial(bench.candidates.on_switches(lead.subsequence, SwitchPicker.as_recorded))
     return bench.is_worth_moving(lead, trial, factor=2) and agenda.want(trial, 1)
 
 
@@ -40,10 +40,10 @@ def ask_for_fewer_switches(bench: Workbench, lead: Trial, agenda: Agenda) -> boo
     if is_open or lead.size.inputs > FEW_INPUTS:
         return is_open
     # An input may be needed only to close a path that its own switches have opened.
-    fewest = bench.candidates.on_switches(lead.subsequence, Network.fewest).switches
+    fewest = bench.candidates.on_switches(lead.subsequence, SwitchPicker.fewest).switches
     for kept in bench.facts.groups_of(lead.subsequence.inputs).each_less_one:
         without = replace(lead.subsequence, inputs=kept.sorted())
-        smaller = bench.candidates.on_switches(without, Network.fewest)
+        smaller = bench.candidates.on_switches(without, SwitchPicker.fewest)
         is_sound = len(smaller.switches or ()) > bench.evidence.unsound_switches
         if is_sound and smaller.switches not in (fewest, lead.subsequence.switches):
             is_open |= agenda.want(bench.trial(smaller), 1)

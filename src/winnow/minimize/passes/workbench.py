@@ -1,7 +1,7 @@
 """What every pass works with."""
 
 from winnow.minimize.candidates import Candidates
-from winnow.minimize.clues.pacing import Timeline
+from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.cutting.bits import Bits
 from winnow.minimize.cutting.input_groups import InputFacts
 from winnow.minimize.evidence.trials import Evidence, Trial
@@ -20,7 +20,7 @@ class Workbench:
         has_network = len(outline.topology.switches) > 1
         self.shrinks_topology = shrinks_topology and has_network and not is_users_own
         self.facts = InputFacts(outline)
-        self.timeline = Timeline(outline)
+        self.timeline = Pacing(outline)
         self.candidates = Candidates(outline)
         self.evidence = Evidence(self.candidates.size_of)
         self._lessons: dict[tuple[int, int], tuple[int, Lessons]] = {}

@@ -18,7 +18,7 @@ from winnow.replay.derive.writing import cues_of, with_edges
 from winnow.replay.graph import END, Edge
 from winnow.replay.history import Burst, Habits
 from winnow.replay.learn.fingerprints import Fingerprinter
-from winnow.replay.plan import Plan
+from winnow.replay.plan import ReplayPlan
 from winnow.replay.study import Study
 from winnow.trace.events import Trace
 from winnow.trace.lines import Line
@@ -67,7 +67,7 @@ class Planner:
             return topology
         return topology.restricted_to(frozenset(subsequence.switches))
 
-    def plan(self, subsequence: Subsequence) -> Plan:
+    def plan(self, subsequence: Subsequence) -> ReplayPlan:
         study, topology = self._study, self.topology_of(subsequence)
         rewrites = dict(subsequence.rewrites)
         switches, hosts = set(topology.switches), {None, *(host.name for host in topology.hosts)}
@@ -91,7 +91,7 @@ class Planner:
         edges = [edge for edge in edges if _can_happen(edge, switches)]
         cues = cues_of(bursts, set(kept), rewrites, switches, study.habits)
         cues, placed = with_edges(cues, edges, self._burst_of)
-        return Plan(
+        return ReplayPlan(
             tuple(cues),
             tuple(placed),
             study.habits,

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from winnow.replay.derive.reading import switches_named_by
-from winnow.replay.history import Burst, Habits, Step, Wave
+from winnow.replay.history import Burst, Habits, PlayedLine, Wave
 from winnow.trace.kinds import KINDS
 from winnow.trace.lines import ReplicaName, Selector
 
@@ -38,11 +38,11 @@ class Expected(NamedTuple):
 class Window:
     """From a kept line to the next, or to the end of the settle."""
 
-    opener: Step
+    opener: PlayedLine
     is_sure: bool  # no input that did anything has been pruned from the burst before the opener
     has_cause: bool  # a kept input of the burst has done something, the opener included
     # Those that were pruned from just before the opener, and the opener itself.
-    merged: list[Step]
+    merged: list[PlayedLine]
     # No election is under way, so every replica's role is known. And who has been cut off.
     is_led: bool
     failed: frozenset[ReplicaName | None]
@@ -62,7 +62,7 @@ def windows_of(burst: Burst, kept: Container[int], habits: Habits) -> list[Windo
     window_of_step = [sum(is_kept[: index + 1]) - 1 for index in range(len(burst))]
 
     windows: list[Window] = []
-    merged: list[Step] = []
+    merged: list[PlayedLine] = []
     is_sure, has_cause = True, False
     failed: frozenset[ReplicaName | None] = frozenset()
     for index, step in enumerate(burst):
@@ -108,7 +108,7 @@ def windows_of(burst: Burst, kept: Container[int], habits: Habits) -> list[Windo
     return windows
 
 
-def _named_by(steps: Iterable[Step]) -> set[int]:
+def _named_by(steps: Iterable[PlayedLine]) -> set[int]:
     return set().union(*(switches_named_by(step.line) for step in steps))
 
 

@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from winnow.replay.derive.waves import WaveGatherer, is_report
-from winnow.replay.history import Aim, Burst, Step
+from winnow.replay.history import Aim, Burst, PlayedLine
 from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.trace.events import Caught, Input, Message, Record, Settle, StateChange
 from winnow.trace.lines import SETTLE, Line, Selector
@@ -104,10 +104,10 @@ class BurstReader:
         waves = self._gatherer.waves([mark.time_us for mark in self._marks])
         return tuple(replace(self._step(at), waves=tuple(some)) for at, some in enumerate(waves))
 
-    def _step(self, index: int) -> Step:
+    def _step(self, index: int) -> PlayedLine:
         mark, previous = self._marks[index], self._previous[index]
         record = mark.record
-        step = Step(
+        step = PlayedLine(
             replace(record.line, orderings=(), alias=None),
             mark.number,
             mark.time_us,

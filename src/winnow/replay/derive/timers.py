@@ -20,7 +20,7 @@ from winnow.replay.derive.cuts import edge_to
 from winnow.replay.derive.pruning import Window
 from winnow.replay.derive.reading import Mark
 from winnow.replay.graph import END, Edge
-from winnow.replay.history import Habits, Step
+from winnow.replay.history import Habits, PlayedLine
 from winnow.trace.events import Message, Trace
 from winnow.trace.kinds import touched_by
 from winnow.trace.openflow_types import TYPE_NUMBERS, type_of
@@ -60,7 +60,7 @@ def wait(windows: list[Window], habits: Habits) -> Iterator[Edge]:
             yield edge_to("wait", windows, index, None, seconds)
 
 
-def _meant_wait_s(step: Step, habits: Habits) -> float:
+def _meant_wait_s(step: PlayedLine, habits: Habits) -> float:
     """An `after` that never came was only time passing."""
     seconds = step.line.wait_s if step.aim else step.waited_us / 1e6
     is_meant = limits.is_long_wait(seconds, habits) or (habits.is_scripted and step.line.wait_s)

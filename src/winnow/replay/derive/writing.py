@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from winnow.replay.derive.pruning import Window, by_role, windows_of
 from winnow.replay.graph import END, Edge
-from winnow.replay.history import Burst, Habits, Step
+from winnow.replay.history import Burst, Habits, PlayedLine
 from winnow.replay.plan import PlacedEdge
 from winnow.testbed.gate.player import Cue
 from winnow.trace.lines import SETTLE, Line, Ordering, Selector
@@ -56,7 +56,7 @@ def _replicas_in(selector: Selector) -> dict[str, object]:
     return {name: replica for name, replica in ends.items() if replica is not None}
 
 
-def _is_release_of(other: Step, hold: Step) -> bool:
+def _is_release_of(other: PlayedLine, hold: PlayedLine) -> bool:
     return hold.line.do == "hold" and other.line.do == "release" and other.time_us >= hold.time_us
 
 

@@ -16,7 +16,7 @@ RESTART_S = 0.5
 logger = logging.getLogger(__name__)
 
 
-class BlobKeeper:
+class BlobSupervisor:
     def __init__(self, access: Access, config_path: Path, name: str, folder: Path) -> None:
         self._access = access
         self._name = name
