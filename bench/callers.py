@@ -15,9 +15,9 @@ from winnow.testbed.processes.diverting import SWITCH_VARIABLE
 from winnow.testbed.recorder import record
 from winnow.trace.events import Message, StateChange
 from winnow.trace.file import read_trace
-from winnow.trace.processes import ChannelSpec, OpenFlowSpec, ProcessSpec, Readiness
-from winnow.trace.target import StatePattern, Target
-from winnow.trace.topology import Topology
+from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, ProcessSpec, Readiness
+from winnow.trace.targets.target import StatePattern, Target
+from winnow.trace.topologies.topology import Topology
 
 CALLS = 1000
 CALLER = """

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from bench.corpus import kestrel
 from winnow.fuzz.campaign import fuzz
 from winnow.trace.events import Summary
-from winnow.trace.topology_file import load_topology
+from winnow.trace.topologies.topology_file import load_topology
 
 
 class Campaign(NamedTuple):

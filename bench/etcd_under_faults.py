@@ -14,10 +14,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from winnow.testbed.recorder import record
-from winnow.trace.kinds import undo_of
-from winnow.trace.lines import SETTLE, Line, Selector
-from winnow.trace.target_file import load_target
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.kinds import undo_of
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology import Topology
 
 FAULTS = 30
 TARGET = """

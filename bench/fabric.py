@@ -17,9 +17,9 @@ from tests.fabric import messages as of
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.checking.paths import Paths
 from winnow.fabric.network import Network
-from winnow.trace.target import Switches
-from winnow.trace.topology import Host, Topology
-from winnow.trace.topology_file import load_topology
+from winnow.trace.targets.target import Switches
+from winnow.trace.topologies.topology import Host, Topology
+from winnow.trace.topologies.topology_file import load_topology
 
 INVARIANTS = ("loop", "isolation", "blackhole")
 FAILURES = 60

@@ -20,7 +20,7 @@ from pathlib import Path
 from bench.corpus import BUGS, fired, kestrel, noting, read_notes
 from winnow.fuzz.campaign import fuzz
 from winnow.trace.events import Summary
-from winnow.trace.topology_file import load_topology
+from winnow.trace.topologies.topology_file import load_topology
 
 NO_BUG = "none"
 

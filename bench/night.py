@@ -31,7 +31,7 @@ from winnow.farm.api.shapes import CampaignRequest
 from winnow.farm.client import Client, FarmError
 from winnow.farm.jobs import Job, State
 from winnow.minimize.certificate import verify
-from winnow.trace.topology_file import load_topology
+from winnow.trace.topologies.topology_file import load_topology
 
 # Of 500 campaigns. The fuzzer seldom finds the last three, and has never found the very last.
 MIX = {

@@ -23,7 +23,7 @@ from winnow.testbed.options import Options
 from winnow.testbed.processes.reaper import descendants
 from winnow.testbed.settling.quiet import PATIENT_S
 from winnow.trace.file import read_trace
-from winnow.trace.topology_file import load_topology
+from winnow.trace.topologies.topology_file import load_topology
 
 _LOOK_EVERY_EVENTS = 20_000
 

@@ -20,8 +20,8 @@ from bench.corpus.trials import (
     run_trial,
     settled_between_inputs,
 )
-from winnow.trace.lines import Line
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.topologies.topology_file import load_topology
 
 VARIATIONS = ("whole", "bug-off", "less-one", "settled", "timed")
 

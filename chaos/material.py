@@ -12,10 +12,10 @@ from bench.corpus import make_case
 from winnow.testbed.recorder import record
 from winnow.trace.events import Trace
 from winnow.trace.file import encode_trace, read_trace
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.target import Check, Target, TargetFile
-from winnow.trace.topology import Link
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.targets.target import Check, Target, TargetFile
+from winnow.trace.topologies.topology import Link
+from winnow.trace.topologies.topology_file import load_topology
 
 _TRIPWIRE = Path(__file__).with_name("tripwire.py")
 _CAMPAIGN_TOPOLOGY = "mesh:4"

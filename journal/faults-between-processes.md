@@ -3,7 +3,7 @@
 ## One table
 
 A kind of input used to be named in a dozen places: the scenario's keys, two sets of words, the fuzzer's weights, and sets in the testbed and in
-replay that said which kinds upset an election. Missing one gave no error, only a fault that never shrank. Now `trace/kinds.py` has a row for each,
+replay that said which kinds upset an election. Missing one gave no error, only a fault that never shrank. Now `trace/scenarios/kinds.py` has a row for each,
 and a failure is paired with its recovery by `subject_of`, which is worked out from the row.
 
 ## Fields, not more kinds

@@ -18,7 +18,7 @@ The archive keeps the files' times. Setting them to zero would give a rebuilt fo
 but Python and the JVM then distrust their caches, and every replay would pay for that at each start.
 
 The standard library's safe filter for tar files refuses links to absolute paths, and both virtual
-environments and root file systems are full of them. So `trace/archive.py` unpacks by itself, under
+environments and root file systems are full of them. So `trace/targets/archive.py` unpacks by itself, under
 one rule: a member must be new, and must lie in a real folder that the archive made. A worker unpacks
 outside its sandbox, so this rule has tests with hostile archives.
 

@@ -17,8 +17,8 @@ from winnow.replay.driver import Replayer
 from winnow.testbed.recorder import record
 from winnow.trace.events import Input, Settle, Trace
 from winnow.trace.file import read_trace
-from winnow.trace.lines import Line, Selector
-from winnow.trace.target import Target
+from winnow.trace.scenarios.lines import Line, Selector
+from winnow.trace.targets.target import Target
 
 MARGIN = 1.25
 

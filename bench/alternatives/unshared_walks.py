@@ -13,7 +13,7 @@ import networkx
 
 from bench.fabric import Bench, measure_flooding
 from winnow.fabric.checking import paths
-from winnow.trace.topology_file import load_topology
+from winnow.trace.topologies.topology_file import load_topology
 
 
 def main(spec: str = "fat-tree:400") -> None:

@@ -16,9 +16,9 @@ from bench.corpus.noise import Noise
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.topology import Topology
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.topology_file import load_topology
 
 _MOST_TRIES = 8
 

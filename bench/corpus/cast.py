@@ -3,7 +3,7 @@
 import random
 from typing import NamedTuple
 
-from winnow.trace.topology import EdgePort, Host, Topology
+from winnow.trace.topologies.topology import EdgePort, Host, Topology
 
 
 class Cast(NamedTuple):

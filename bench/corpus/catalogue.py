@@ -8,8 +8,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from bench.corpus.cast import Cast, choose_cast
-from winnow.trace.lines import SETTLE, Action, Line, Selector
-from winnow.trace.topology import EdgePort, Host, Topology
+from winnow.trace.scenarios.lines import SETTLE, Action, Line, Selector
+from winnow.trace.topologies.topology import EdgePort, Host, Topology
 
 ELECTED = Selector(state="leader")
 

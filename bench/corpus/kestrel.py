@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from bench.corpus.catalogue import BUGS
 from winnow.testbed.options import Options
-from winnow.trace.target import Target
-from winnow.trace.target_file import load_target
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import load_target
 
 FOLDER = Path(__file__).parents[2] / "targets" / "kestrel"
 

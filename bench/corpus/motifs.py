@@ -19,9 +19,9 @@ from typing import NamedTuple
 from bench.corpus.cast import Cast, neighbours_of
 from bench.corpus.catalogue import ELECTED
 from bench.corpus.claims import Claim, Claims
-from winnow.trace.kinds import RECOVERY_OF
-from winnow.trace.lines import Action, Line, Selector
-from winnow.trace.topology import EdgePort, Topology
+from winnow.trace.scenarios.kinds import RECOVERY_OF
+from winnow.trace.scenarios.lines import Action, Line, Selector
+from winnow.trace.topologies.topology import EdgePort, Topology
 
 AIM_WITHIN_S = 0.04
 _UPDATE = Selector(sender="master", contains='"update"')

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from bench.corpus.cast import Cast
 from bench.corpus.motifs import AIM_WITHIN_S, Motif, Motifs
-from winnow.trace.lines import Line, Selector
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.lines import Line, Selector
+from winnow.trace.topologies.topology import Topology
 
 Mix = dict[Callable[[], Motif | None], float]
 

@@ -12,8 +12,8 @@ from bench.corpus.kestrel import fired, kestrel, noting
 from winnow.testbed.recorder import record
 from winnow.trace.events import Input
 from winnow.trace.file import read_trace
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.topologies.topology import Topology
 
 
 class Trial(NamedTuple):

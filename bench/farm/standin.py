@@ -27,8 +27,8 @@ from winnow.night.shift import Lesson
 from winnow.replay.attempt import Gap, Subsequence
 from winnow.trace.events import Header, Summary, Trace
 from winnow.trace.file import encode_trace, parse_cover
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, Witness
 
 TARGET = Target("stand-in", ("true",))

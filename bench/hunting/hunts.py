@@ -27,8 +27,8 @@ from winnow.night.topologies import with_smaller
 from winnow.replay.driver import Replayer
 from winnow.testbed.options import Options
 from winnow.trace.file import read_trace
-from winnow.trace.target_file import load_target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 FUZZERS = ("new", "no-feedback", "one-run-a-core", "old")
 _REPLAYS_TO_NAME = 3

@@ -13,7 +13,7 @@ from winnow.minimize.certificate import verify
 from winnow.replay.driver import Replayer
 from winnow.testbed.recorder import record
 from winnow.trace.file import read_trace
-from winnow.trace.scenario import load_scenario
+from winnow.trace.scenarios.scenario import load_scenario
 
 FURTHER_REPLAYS = 20
 REPLAYS_WITHOUT_THE_BUG = 5

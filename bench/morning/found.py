@@ -17,9 +17,9 @@ from bench.corpus import kestrel
 from bench.morning.night import minimize_once
 from bench.second_controller.cases import Case
 from winnow.fuzz.campaign import fuzz
-from winnow.trace.target import Target
-from winnow.trace.target_file import load_target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 # The bugs that the fuzzer finds within a minute or two. The commonest come twice or more.
 MIXES = {

@@ -32,8 +32,8 @@ from winnow.replay.learn import profile
 from winnow.testbed.gate import gate
 from winnow.testbed.testbed import Testbed
 from winnow.trace.file import read_trace
-from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF, subject_of
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF, subject_of
+from winnow.trace.topologies.topology_file import load_topology
 
 RACES = ("half-handshake", "lost-update", "stuck-handover", "takeover-gap")
 _MOST_EVENTS = 15_000

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from bench.second_controller.causes import CAUSES, SETTLE, Line, Stage
-from winnow.trace.topology_file import load_topology
+from winnow.trace.topologies.topology_file import load_topology
 
 HERON = Path(__file__).parents[2] / "targets" / "heron"
 NEED_ONE_MASTER = ("single-claim", "spent-guards", "early-move")

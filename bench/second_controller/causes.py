@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import networkx
 
-from winnow.trace.topology import Topology
+from winnow.trace.topologies.topology import Topology
 
 Line = dict[str, object]
 SETTLE: Line = {"do": "settle"}

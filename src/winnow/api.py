@@ -31,17 +31,18 @@ from winnow.fuzz import campaign
 from winnow.replay.attempt import Attempt
 from winnow.testbed import recorder
 from winnow.testbed.options import Options
-from winnow.trace import file, target_file
-from winnow.trace.build import labelled
+from winnow.trace import file
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.flaws import FlawError
-from winnow.trace.lines import Line
 from winnow.trace.output import output_of
-from winnow.trace.scenario import load_scenario
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.scenario import load_scenario
+from winnow.trace.targets import target_file
+from winnow.trace.targets.build import labelled
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.words import describe_line
 
 __all__ = [

@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING, Any
 import pytest
 
 if TYPE_CHECKING:
-    from winnow.trace.target import Target
+    from winnow.trace.targets.target import Target
 
 _SCENARIO = ".scenario.jsonl"
 _TARGET = pytest.StashKey["Target"]()

@@ -9,8 +9,8 @@ from bench.corpus.cast import choose_cast
 from bench.corpus.noise import Noise
 from winnow.trace.events import Input
 from winnow.trace.file import read_trace
-from winnow.trace.kinds import RECOVERY_OF
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.kinds import RECOVERY_OF
+from winnow.trace.topologies.topology_file import load_topology
 
 
 def test_a_case_fails_by_its_cause_which_lies_scattered_in_noise(tmp_path: Path) -> None:

@@ -2,7 +2,7 @@ import json
 from pathlib import Path
 
 from bench.found.subjects import SUBJECTS, UNKNOWN
-from winnow.trace.target_file import load_target
+from winnow.trace.targets.target_file import load_target
 
 
 def test_the_culprit_is_the_bug_whose_harm_to_that_invariant_lasted(tmp_path: Path) -> None:

@@ -13,8 +13,8 @@ import typer
 from typer.testing import CliRunner
 
 from winnow.cli.main import app
-from winnow.trace import topology_file
 from winnow.trace.file import read_trace
+from winnow.trace.topologies import topology_file
 
 WINNOW = str(Path(sys.executable).with_name("winnow"))
 KESTREL = Path(__file__).parents[2] / "targets" / "kestrel"

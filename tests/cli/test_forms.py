@@ -9,8 +9,8 @@ from bench.corpus import kestrel
 from bench.farm.rig import local_farm
 from tests.cli.test_commands import as_json
 from winnow.testbed.recorder import record
-from winnow.trace.lines import SETTLE, Line, Selector
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
+from winnow.trace.topologies.topology_file import load_topology
 
 BUGS = ["assumed-master"]
 TOPOLOGY = load_topology("leaf-spine:6")

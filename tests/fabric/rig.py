@@ -5,8 +5,8 @@ from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import Network
 from winnow.fabric.openflow.describe import describe_message
 from winnow.fabric.view import NetworkView
-from winnow.trace.target import Switches
-from winnow.trace.topology import EdgePort, Host, Link, Topology
+from winnow.trace.targets.target import Switches
+from winnow.trace.topologies.topology import EdgePort, Host, Link, Topology
 
 EDGE, SPARE = 9, 8
 MACS = {"red1": 0x020000000001, "red2": 0x020000000002, "blue3": 0x020000000003}

@@ -13,7 +13,7 @@ from tests.fabric.open_vswitch import OpenVSwitch, Outcome, in_words
 from tests.fabric.traffic import PORTS, TABLES, Traffic
 from winnow.fabric.frame import ipv4_frame
 from winnow.fabric.switches.switch import Switch
-from winnow.trace.target import Switches
+from winnow.trace.targets.target import Switches
 
 pytestmark = pytest.mark.skipif(
     not open_vswitch.is_installed(), reason="needs Open vSwitch (Debian: openvswitch-switch)"

@@ -13,9 +13,9 @@ from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import MAX_STORM_COPIES, MAX_WARNINGS, Network
 from winnow.fabric.storms import MAX_PASSES, STORM_WARNING
 from winnow.fabric.switches.switch import Switch, SwitchLike
-from winnow.trace.target import Switches
-from winnow.trace.topology import EdgePort
-from winnow.trace.topology_file import load_topology
+from winnow.trace.targets.target import Switches
+from winnow.trace.topologies.topology import EdgePort
+from winnow.trace.topologies.topology_file import load_topology
 
 TO_CONTROLLER = flow_mod(instructions=apply(output(of.CONTROLLER)), priority=0)
 

@@ -19,8 +19,8 @@ from winnow.farm.client import Client
 from winnow.minimize.certificate import verify
 from winnow.testbed.recorder import record
 from winnow.trace.file import parse_trace
-from winnow.trace.target import Check, Target, TargetFile
-from winnow.trace.topology_file import load_topology
+from winnow.trace.targets.target import Check, Target, TargetFile
+from winnow.trace.topologies.topology_file import load_topology
 
 WINNOW = str(Path(sys.executable).with_name("winnow"))
 BUG = "lost-update"

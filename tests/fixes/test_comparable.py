@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from winnow.fixes.comparable import comparable_build
 from winnow.testbed.processes.workspace import Workspace
-from winnow.trace.declarations import DeclaredInput, DeclaredInvariant
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import Check, Fingerprints, Switches, Target, TargetFile
-from winnow.trace.target_file import load_target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.targets.target import Check, Fingerprints, Switches, Target, TargetFile
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 TARGETS = Path(__file__).parents[2] / "targets"
 KESTREL, HERON = load_target(TARGETS / "kestrel"), load_target(TARGETS / "heron/heron.toml")

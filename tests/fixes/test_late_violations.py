@@ -6,7 +6,7 @@ from tests.testbed.toys import LINK_DOWN, toy
 from winnow import api
 from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 
 
 def _resigning_after(seconds: float) -> Target:

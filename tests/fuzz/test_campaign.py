@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from winnow.fuzz.campaign import fuzz
 from winnow.trace.events import Caught, Input
 from winnow.trace.file import read_trace
-from winnow.trace.generators import generate
-from winnow.trace.target_file import load_target
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.generators import generate
 
 TRUSTING = load_target(Path(__file__).with_name("trusting.toml"))
 

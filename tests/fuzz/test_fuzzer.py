@@ -14,17 +14,17 @@ from winnow.fuzz.drawing import DRAWERS
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.fuzz.knowledge import Knowledge
 from winnow.fuzz.steering import Trigger, TriggerInput
-from winnow.trace.declaration_checks import declaration_of
-from winnow.trace.declarations import DeclaredInput
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Fate, Input, Message, Record, Settle, StateChange
-from winnow.trace.generators import generate
-from winnow.trace.kinds import FAULT_KINDS, RECOVERY_OF
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.openflow_types import TYPE_NUMBERS
-from winnow.trace.scenario import format_line, load_scenario
-from winnow.trace.target import Peers, Target
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.kinds import FAULT_KINDS, RECOVERY_OF
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
+from winnow.trace.scenarios.scenario import format_line, load_scenario
+from winnow.trace.targets.declaration_checks import declaration_of
+from winnow.trace.targets.declarations import DeclaredInput
+from winnow.trace.targets.target import Peers, Target
+from winnow.trace.topologies.generators import generate
+from winnow.trace.topologies.topology import Topology
 
 INPUTS = (
     DeclaredInput(

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 from tests.fuzz.test_fuzzer import TARGET, lines_of, run
 from winnow.fuzz.signs import selector_for, sign_of
 from winnow.trace.events import NO_CAUSE, Fate, Message, MessageRoute
-from winnow.trace.generators import generate
-from winnow.trace.kinds import KINDS, undo_of
-from winnow.trace.processes import ChannelSpec, ProcessSpec
-from winnow.trace.scenario import format_line, load_scenario
-from winnow.trace.selecting import selects
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.kinds import KINDS, undo_of
+from winnow.trace.scenarios.scenario import format_line, load_scenario
+from winnow.trace.scenarios.selecting import selects
+from winnow.trace.targets.processes import ChannelSpec, ProcessSpec
+from winnow.trace.topologies.generators import generate
+from winnow.trace.topologies.topology import Topology
 
 RING = generate("ring:4")
 STORE = ProcessSpec(

@@ -11,8 +11,8 @@ from tests.minimize.planted import Bug
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.trace.events import Header, Input, Record, Summary, Trace
 from winnow.trace.file import encode_trace
-from winnow.trace.lines import Line
-from winnow.trace.target import Target
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target import Target
 
 TARGET = Target("planted", ("true",))
 

@@ -12,8 +12,8 @@ from winnow.minimize.outline import Outline, OutlinedInput
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import MAX_LISTED_EDGES, Attempt, Subsequence
 from winnow.replay.graph import END, Edge, sorted_edges
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.topology import Link, Topology
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.topologies.topology import Link, Topology
 from winnow.trace.violation import Violation, Witness
 
 AT_START_UP = Violation("loop", (Witness("loop", "link 1-2", "a frame goes round"),))

@@ -1,6 +1,6 @@
 from winnow.minimize.clues.moves import origins_of, to_free_ports
-from winnow.trace.lines import Line
-from winnow.trace.topology import EdgePort, Host, Topology
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.topologies.topology import EdgePort, Host, Topology
 
 HOSTS = (Host("h1", "", "", 1, 1), Host("h2", "", "", 2, 1))
 TOPOLOGY = Topology((1, 2, 3), (), HOSTS, (EdgePort(3, 2), EdgePort(2, 2)))

@@ -2,9 +2,9 @@ import networkx as nx
 import pytest
 
 from winnow.minimize.clues.network import SwitchPicker
-from winnow.trace.lines import Line
-from winnow.trace.topology import Topology
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Witness
 
 FAT_TREE = load_topology("fat-tree:400")

@@ -13,7 +13,7 @@ from winnow.minimize.entries import Certificate, Ended, Lost, Reported, Sealed, 
 from winnow.minimize.passes import workbench
 from winnow.minimize.search import Limits
 from winnow.replay.graph import END, Edge
-from winnow.trace.lines import Line
+from winnow.trace.scenarios.lines import Line
 
 INPUTS = 200
 

@@ -8,7 +8,7 @@ from winnow.fuzz.knowledge import Knowledge
 from winnow.night.shift import Briefing, Shift
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
-from winnow.trace.generators import generate
+from winnow.trace.topologies.generators import generate
 
 
 def test_runs_side_by_side_hand_back_one_lesson_and_leave_no_clean_trace(tmp_path: Path) -> None:

@@ -31,10 +31,10 @@ from winnow.trace.events import (
     Summary,
     Trace,
 )
-from winnow.trace.lines import SETTLE, Line, Selector
-from winnow.trace.openflow_types import TYPE_NUMBERS
-from winnow.trace.target import Fingerprints, Target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
+from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
+from winnow.trace.targets.target import Fingerprints, Target
+from winnow.trace.topologies.topology_file import load_topology
 
 QUIET_S = 0.03
 GRACE_S = 2.0

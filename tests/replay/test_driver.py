@@ -21,10 +21,10 @@ from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Input
 from winnow.trace.file import read_trace, skim_trace
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.scenario import load_scenario
-from winnow.trace.target_file import load_target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.scenario import load_scenario
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 KESTREL = Path(__file__).parents[2] / "targets" / "kestrel"
 

@@ -32,8 +32,8 @@ from tests.replay.stage import (
 from winnow.replay.graph import sorted_edges
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input
-from winnow.trace.lines import SETTLE, Line, Ordering, Selector
-from winnow.trace.scenario import format_line, load_scenario
+from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
+from winnow.trace.scenarios.scenario import format_line, load_scenario
 
 UPDATES, ACKS = Selector(contains="update"), Selector(contains="ack")
 

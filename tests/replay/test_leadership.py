@@ -3,8 +3,8 @@ import struct
 from tests.replay.stage import TOPOLOGY, plan_of
 from winnow.report.scenario import scenario_of
 from winnow.trace.events import Fate, Header, Input, Message, Record, Settle, Summary, Trace
-from winnow.trace.lines import SETTLE, Line, Selector
-from winnow.trace.target import Target
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
+from winnow.trace.targets.target import Target
 
 GRANTED = struct.pack("!BBHII4xQ", 4, 25, 24, 0, 2, 0)
 SHARED, LED = (0, 0, 1, 2), (0, 0, 0, 0)

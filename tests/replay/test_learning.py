@@ -30,9 +30,9 @@ from winnow.trace.events import (
     Summary,
     Trace,
 )
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.selecting import selects
-from winnow.trace.target import Fingerprints, Target
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.selecting import selects
+from winnow.trace.targets.target import Fingerprints, Target
 
 # From a sequence number, a nonce, and a switch (none in a heartbeat) to a message.
 Dialect = Callable[[int, int, int | None], bytes]

@@ -18,7 +18,7 @@ from tests.replay.stage import (
 from winnow.replay.attempt import Attempt
 from winnow.replay.proposals import edges_of_hit, history_of, propose_edges
 from winnow.replay.words import describe_edge
-from winnow.trace.lines import Selector
+from winnow.trace.scenarios.lines import Selector
 
 SCENARIO = [link_down(1), link_down(2, wait_s=0.01)]
 

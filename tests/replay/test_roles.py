@@ -1,6 +1,6 @@
 from winnow.replay.roles import Roles
 from winnow.testbed.gate.player import Cue
-from winnow.trace.lines import Action, Line, ReplicaName
+from winnow.trace.scenarios.lines import Action, Line, ReplicaName
 
 
 class Election:

@@ -28,7 +28,7 @@ from tests.replay.stage import (
 )
 from winnow.replay.attempt import Subsequence
 from winnow.trace.events import Fate, Input, Message, Settle
-from winnow.trace.lines import SETTLE, Line, Selector
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 
 UPDATES = Selector(contains="update")
 

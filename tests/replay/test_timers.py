@@ -8,7 +8,7 @@ from winnow.replay.graph import END
 from winnow.replay.plan import ReplayPlan
 from winnow.replay.slowing import at_speed, slowed
 from winnow.trace.events import Trace
-from winnow.trace.lines import Line, Selector
+from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.violation import Violation, Witness
 
 IDLE_TIMEOUT, DELETE = 0, 2

@@ -7,9 +7,9 @@ from winnow.replay.attempt import Subsequence
 from winnow.replay.driver import Replayer
 from winnow.testbed.recorder import record
 from winnow.trace.file import read_trace
-from winnow.trace.lines import SETTLE, Line
 from winnow.trace.sameness import causes_of
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.topologies.topology_file import load_topology
 
 
 def test_a_replay_that_shows_only_the_second_cause_has_missed(tmp_path: Path) -> None:

@@ -20,9 +20,9 @@ from winnow.trace.events import (
     Trace,
 )
 from winnow.trace.file import encode_trace
-from winnow.trace.lines import SETTLE, Line, Selector
-from winnow.trace.target import Target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Hop, Violation, Witness
 
 HOSTILE = '<img src=x onerror="document.title=`owned`"></style></title><script>alert(1)</script>'

@@ -12,7 +12,7 @@ from winnow.report.perfetto import perfetto_of
 from winnow.trace import events
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import encode_trace, parse_trace
-from winnow.trace.lines import SETTLE, Line, Selector
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.violation import Hop, Violation, Witness
 
 TIMES = st.integers(0, 10**7)

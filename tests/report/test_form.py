@@ -4,7 +4,7 @@ from tests.report.examples import trace_of
 from winnow.report.form import form_of
 from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.events import NO_CAUSE, Caught, Fate, Input, Message, Record, Settle, Trace
-from winnow.trace.lines import SETTLE, Line, Selector
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.violation import Violation, Witness
 
 DOWN, UP = Line("link-down", a=1, b=3), Line("link-up", a=3, b=1)

@@ -13,7 +13,7 @@ from winnow.cli.main import app
 from winnow.report.page.explanation import decode_explanation, explain
 from winnow.report.page.render import page_of
 from winnow.trace.file import encode_trace, parse_trace
-from winnow.trace.lines import Line
+from winnow.trace.scenarios.lines import Line
 
 
 def report(data: bytes, folder: Path) -> str:

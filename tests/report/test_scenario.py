@@ -19,9 +19,9 @@ from winnow.trace.events import (
     Summary,
     Trace,
 )
-from winnow.trace.lines import SETTLE, Line, Ordering, Selector
-from winnow.trace.target import Target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology_file import load_topology
 
 DROP = Line("drop", selector=Selector(type="ROLE_REQUEST"))
 

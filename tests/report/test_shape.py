@@ -3,7 +3,7 @@ from msgspec.structs import replace
 from tests.report.examples import trace_of
 from winnow.report.shape import shape_of
 from winnow.trace.events import Caught, Input
-from winnow.trace.lines import Line, Selector
+from winnow.trace.scenarios.lines import Line, Selector
 
 
 def flap(one: int, other: int, times: int = 1) -> list[Line]:

@@ -16,8 +16,8 @@ from winnow.report.page.render import page_of
 from winnow.report.why.wording import Wording
 from winnow.trace.events import NO_CAUSE, Fate, Input, Message, Record, Trace
 from winnow.trace.file import encode_trace, parse_trace
-from winnow.trace.lines import Line
 from winnow.trace.output import OUTPUT, OutputLine, pack_output
+from winnow.trace.scenarios.lines import Line
 from winnow.trace.violation import Hop, Violation, Witness
 
 BLANK = trace_of()

@@ -10,9 +10,9 @@ from winnow.fabric.view import NetworkView
 from winnow.testbed.processes.clock import find_libfaketime
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.target_file import load_target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 FAUCET = Path(__file__).parents[2] / "targets" / "faucet"
 POLICY = replace(load_target(FAUCET / "policy.toml"), replicas=1)

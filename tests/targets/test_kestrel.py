@@ -11,8 +11,8 @@ from bench.corpus.trials import Trial, run_trial
 from winnow.fuzz.campaign import fuzz
 from winnow.testbed.errors import StartError
 from winnow.testbed.recorder import record
-from winnow.trace.lines import SETTLE, Direction, Line, Selector
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import SETTLE, Direction, Line, Selector
+from winnow.trace.topologies.topology_file import load_topology
 
 TOPOLOGY = load_topology("leaf-spine:8")
 HOST = TOPOLOGY.hosts[0]

@@ -6,11 +6,11 @@ import pytest
 from bench.corpus import BUGS, trigger
 from bench.corpus.kestrel import FOLDER
 from bench.corpus.trials import Trial, each_less_one_input, run_trial, settled_between_inputs
-from winnow.trace.lines import Line
-from winnow.trace.scenario import load_scenario
-from winnow.trace.target import INVARIANTS
-from winnow.trace.target_file import load_target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.scenario import load_scenario
+from winnow.trace.targets.target import INVARIANTS
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 TOPOLOGY = load_topology("leaf-spine:16")
 CLEAN = Trial(None, set())

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.cli.test_commands import as_json
-from winnow.trace.target_file import load_target
+from winnow.trace.targets.target_file import load_target
 
 OSPREY = Path(__file__).parents[2] / "targets" / "osprey"
 BUGS = {

@@ -14,10 +14,10 @@ from winnow.minimize.certificate import verify
 from winnow.testbed.processes.clock import find_libfaketime
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
-from winnow.trace.bundles import INSTALLS_VARIABLE
-from winnow.trace.lines import Line
-from winnow.trace.target_file import load_target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.bundles import INSTALLS_VARIABLE
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 ROOT = Path(__file__).parents[2]
 TARGETS, CASES = ROOT / "targets", ROOT / "docs" / "case-studies"

@@ -7,7 +7,7 @@ from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
 from winnow.replay.driver import Replayer
 from winnow.testbed.errors import FloodError, StartError
 from winnow.trace.events import Connection, Settle
-from winnow.trace.target import Check
+from winnow.trace.targets.target import Check
 
 
 def test_one_that_fails_to_start_is_shown_with_its_log(tmp_path: Path) -> None:

@@ -9,10 +9,10 @@ from tests.cli.test_commands import as_json, winnow
 from tests.testbed.toys import LINK_DOWN, SETTLE, run, toy
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
-from winnow.trace.declarations import DeclaredInput, DeclaredInvariant
 from winnow.trace.errors import BadInputError
-from winnow.trace.reach import ReachRule
-from winnow.trace.target import StatePattern, Target
+from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.targets.reach import ReachRule
+from winnow.trace.targets.target import StatePattern, Target
 from winnow.trace.violation import Violation
 
 MARK = {"do": "apply", "name": "mark", "with": {"colour": "red"}}

@@ -10,7 +10,7 @@ from winnow.testbed.channels.poller import Wire
 from winnow.testbed.options import Options
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Settle, StateChange
 from winnow.trace.output import output_of
-from winnow.trace.target import TargetFile
+from winnow.trace.targets.target import TargetFile
 
 PORT_STATUS_BYTES = 80
 LINK_UP = LINK_DOWN | {"do": "link-up"}

@@ -8,10 +8,10 @@ from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
 from winnow.trace.events import Message, Record, Trace
 from winnow.trace.file import read_trace
-from winnow.trace.openflow_types import type_of
-from winnow.trace.scenario import load_scenario
-from winnow.trace.target import Check, Peers, StatePattern, Target, TargetFile
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.openflow_types import type_of
+from winnow.trace.scenarios.scenario import load_scenario
+from winnow.trace.targets.target import Check, Peers, StatePattern, Target, TargetFile
+from winnow.trace.topologies.topology_file import load_topology
 
 RING = load_topology("ring:4")
 LINK_DOWN = {"do": "link-down", "a": 1, "b": 2}

@@ -30,9 +30,9 @@ from winnow.trace.events import (
     Trace,
 )
 from winnow.trace.file import TraceWriter, encode_trace, parse_cover, parse_trace, read_trace
-from winnow.trace.generators import generate
-from winnow.trace.lines import SETTLE, Line, Selector
-from winnow.trace.target import Target, TargetFile
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
+from winnow.trace.targets.target import Target, TargetFile
+from winnow.trace.topologies.generators import generate
 from winnow.trace.violation import Hop, Violation, Witness
 
 TARGET = Target("example", ("run",), replicas=2, files=(TargetFile("lib/a.py", b"pass", True),))

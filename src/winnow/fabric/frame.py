@@ -15,7 +15,7 @@ from winnow.fabric.openflow.fields import (
     VLAN_VID,
     Field,
 )
-from winnow.trace.reach import PLAIN_TRAFFIC
+from winnow.trace.targets.reach import PLAIN_TRAFFIC
 
 ETHERNET_HEADER_BYTES = 14
 MAX_VLAN_TAGS = 8

@@ -12,9 +12,9 @@ from winnow.fabric.storms import STORM_WARNING, Storms
 from winnow.fabric.switches.datapath import Effects
 from winnow.fabric.switches.switch import MakeSwitch, Switch
 from winnow.fabric.wiring import LinkEnds, Place, Wiring
-from winnow.trace.reach import PLAIN_TRAFFIC, ReachRule
-from winnow.trace.target import Switches
-from winnow.trace.topology import Topology
+from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
+from winnow.trace.targets.target import Switches
+from winnow.trace.topologies.topology import Topology
 
 MAX_WARNINGS = 100
 # How many copies and packet-ins one real frame may give rise to. A storm ends here at the latest.

@@ -6,8 +6,8 @@ from winnow.fabric.checking.walk import Arrival, walk
 from winnow.fabric.network import Network
 from winnow.fabric.switches.pipeline import Forwarding
 from winnow.fabric.wiring import LinkEnds
-from winnow.trace.reach import BROADCAST, PLAIN_TRAFFIC
-from winnow.trace.topology import Host
+from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
+from winnow.trace.topologies.topology import Host
 from winnow.trace.violation import Hop
 
 

@@ -6,8 +6,8 @@ from msgspec import structs
 
 from winnow.fabric.frame import Frame, arp_reply, gratuitous_arp, ipv4_frame
 from winnow.fabric.openflow.fields import ETH_DST
-from winnow.trace.reach import BROADCAST, PLAIN_TRAFFIC
-from winnow.trace.topology import Host, Topology
+from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
+from winnow.trace.topologies.topology import Host, Topology
 
 Place = tuple[int, int]  # a switch and one of its ports
 LinkEnds = tuple[int, int]  # two switches, the lower first

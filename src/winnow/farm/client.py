@@ -52,11 +52,12 @@ from winnow.farm.triage.records import (
     SuspectBuilds,
 )
 from winnow.replay.attempt import Attempt
-from winnow.trace import bundles, hashing
-from winnow.trace.build import Build
+from winnow.trace import hashing
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
-from winnow.trace.target import Bundle, Target
+from winnow.trace.targets import bundles
+from winnow.trace.targets.build import Build
+from winnow.trace.targets.target import Bundle, Target
 
 PATIENCE_S = 60.0
 CHOOSE_WITHIN_S = 3.6

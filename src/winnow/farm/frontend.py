@@ -42,10 +42,10 @@ from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.minimize.entries import Ended
 from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
-from winnow.trace.build import Build, build_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, parse_cover
-from winnow.trace.target import Target
+from winnow.trace.targets.build import Build, build_of
+from winnow.trace.targets.target import Target
 
 CREATE_AT_ONCE = 32
 EXAMINE_AT_ONCE = 2

@@ -6,10 +6,10 @@ from typing import Literal
 from msgspec import Struct
 
 from winnow.minimize.causes import Cause
-from winnow.trace.build import Build
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.targets.build import Build
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
 
 Kind = Literal["minimize", "campaign", "replay", "night"]

@@ -44,8 +44,8 @@ from winnow.night.book import Book, Settlement, pack, unpack
 from winnow.night.coverage import coverage_of
 from winnow.night.pace import fuzzers_allowed, fuzzing_seconds, shift_length_s
 from winnow.night.shift import Lesson
-from winnow.trace.build import build_of
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.build import build_of
 
 logger = logging.getLogger(__name__)
 

@@ -45,11 +45,11 @@ from winnow.replay.driver import Replayer
 from winnow.report.form import form_of
 from winnow.report.page.explanation import explain_result
 from winnow.testbed.options import Options
-from winnow.trace.build import build_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover, read_trace
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.targets.build import build_of
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 
 _LOOK_EVERY_S = 0.25
 _COMPLAINTS_TO_GIVE_UP = 3

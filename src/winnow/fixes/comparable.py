@@ -9,11 +9,11 @@ import re
 
 from msgspec.structs import replace
 
-from winnow.trace.declarations import DeclaredInvariant
 from winnow.trace.errors import BadInputError
-from winnow.trace.layout import Layout
-from winnow.trace.placeholders import fill_in
-from winnow.trace.target import INVARIANTS, RECORDED_FILES, Target
+from winnow.trace.targets.declarations import DeclaredInvariant
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.placeholders import fill_in
+from winnow.trace.targets.target import INVARIANTS, RECORDED_FILES, Target
 
 # The share of the smaller build's lines that the other must have too. A kindred name lowers it,
 # though not to nothing, since a target file is often begun as a copy of another controller's.

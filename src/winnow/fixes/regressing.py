@@ -22,7 +22,7 @@ from winnow.fixes.counts import Counts, count
 from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 
 DEFAULT_TIMES = 5
 # After two replays that could not even start, a third tells no more.

@@ -15,7 +15,7 @@ from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, parse_cover, parse_trace
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 
 _WHOLE = Subsequence(())
 # A build's first replay may have to install it.

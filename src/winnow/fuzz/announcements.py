@@ -8,9 +8,9 @@ whatever could lose the announcement waits until the controller has acted on it.
 from collections.abc import Collection
 
 from winnow.fuzz.terrain import Terrain
-from winnow.trace.kinds import KINDS
-from winnow.trace.lines import Line, Selector
-from winnow.trace.topology import EdgePort
+from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.lines import Line, Selector
+from winnow.trace.topologies.topology import EdgePort
 
 # These may be caught while the next fault waits for the controller to act on a move.
 _ANSWERS = ("FLOW_MOD", "BARRIER_REQUEST", "BARRIER_REPLY")

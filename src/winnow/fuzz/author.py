@@ -20,8 +20,8 @@ from winnow.fuzz.signs import Sign, is_message
 from winnow.fuzz.situations import JOINT, trapped
 from winnow.fuzz.sketch import MOST_STEPS, MOST_TRAPS, Role, Sketch, SketchStep, SketchTrap
 from winnow.fuzz.terrain import SPOTS
-from winnow.trace.kinds import FAILURE_OF, KINDS, RECOVERY_OF
-from winnow.trace.lines import Action
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF
+from winnow.trace.scenarios.lines import Action
 
 # Each run draws one. Variations find a deep race several times sooner, and fresh sketches a bug
 # that gives no sign of itself until it strikes. Nobody knows beforehand which a controller has.

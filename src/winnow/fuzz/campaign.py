@@ -11,10 +11,10 @@ from winnow.testbed.recorder import record
 from winnow.testbed.recording import Recording
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
-from winnow.trace.lines import Line
 from winnow.trace.output import OutputLine
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 
 
 def fuzz(

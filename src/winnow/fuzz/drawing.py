@@ -4,7 +4,7 @@ A kind whose fields are a switch, a link, an edge port or a replica needs nothin
 needs a function in DRAWERS.
 
 All else that the fuzzer needs to know of a kind (its weight, its recovery, whether it costs a
-replica or must end before the settle) it reads from trace/kinds.py.
+replica or must end before the settle) it reads from trace/scenarios/kinds.py.
 """
 
 import random
@@ -14,13 +14,13 @@ from typing import Any
 
 from winnow.fuzz.narrowing import narrowed
 from winnow.fuzz.terrain import Scene, Spot, Terrain
-from winnow.trace.declaration_checks import machines_for
-from winnow.trace.declarations import ON_A_REPLICA
 from winnow.trace.errors import BadInputError
-from winnow.trace.kinds import FAULT_KINDS, KINDS
-from winnow.trace.lines import Action, Line, ReplicaName
-from winnow.trace.target import Target
-from winnow.trace.topology import EdgePort, Topology
+from winnow.trace.scenarios.kinds import FAULT_KINDS, KINDS
+from winnow.trace.scenarios.lines import Action, Line, ReplicaName
+from winnow.trace.targets.declaration_checks import machines_for
+from winnow.trace.targets.declarations import ON_A_REPLICA
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import EdgePort, Topology
 
 # These are aimed at the messages that another input causes, so they never stand alone.
 TRAP_KINDS: tuple[Action, ...] = ("hold", "drop")

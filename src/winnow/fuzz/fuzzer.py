@@ -17,11 +17,11 @@ from winnow.fuzz.staging import Burst, SketchPlayer
 from winnow.fuzz.steering import Steering, Trigger
 from winnow.fuzz.terrain import RouteFinder, Terrain
 from winnow.trace.events import Record, Settle
-from winnow.trace.kinds import FAILURE_OF
-from winnow.trace.lines import Line
 from winnow.trace.output import OutputLine
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.kinds import FAILURE_OF
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 
 # Known bugs may rule out nearly everything. After so many sketches in vain, time is let pass.
 _MOST_EMPTY_SKETCHES = 50

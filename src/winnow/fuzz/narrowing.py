@@ -11,10 +11,10 @@ import random
 
 from msgspec.structs import replace
 
-from winnow.trace.kinds import KINDS
-from winnow.trace.layout import Layout, machine_count
-from winnow.trace.lines import Line
-from winnow.trace.target import Target
+from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.layout import Layout, machine_count
+from winnow.trace.targets.target import Target
 
 _FIELD_SHARES = {"process": 0.5, "peer": 0.25, "way": 0.25, "channel": 0.3}
 _SWITCH_SHARE = 0.3

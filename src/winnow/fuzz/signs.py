@@ -13,10 +13,10 @@ means the same in every run and on every topology, and workers can share what th
 import re
 
 from winnow.trace.events import Message, StateChange
-from winnow.trace.lines import Direction, Selector
-from winnow.trace.openflow_types import TYPE_NUMBERS, full_type_of
-from winnow.trace.processes import PEER_PORT
-from winnow.trace.shapes import body_of, is_text, words_of
+from winnow.trace.scenarios.lines import Direction, Selector
+from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, full_type_of
+from winnow.trace.scenarios.shapes import body_of, is_text, words_of
+from winnow.trace.targets.processes import PEER_PORT
 
 Sign = str
 

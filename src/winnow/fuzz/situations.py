@@ -25,9 +25,9 @@ from dataclasses import dataclass, field
 from winnow.fuzz.knowledge import ALL_INPUTS, Knowledge, Reaction
 from winnow.fuzz.signs import Sign, sign_of, sign_of_output
 from winnow.trace.events import Caught, Input, Message, Outcome, Record, StateChange
-from winnow.trace.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of, touched_by
-from winnow.trace.lines import Line
 from winnow.trace.output import OutputLine
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of, touched_by
+from winnow.trace.scenarios.lines import Line
 
 JOINT = " | "
 # The controller changed a switch so late that a little more would have been a violation.

@@ -15,8 +15,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from winnow.trace.kinds import FAILURE_OF, KINDS
-from winnow.trace.lines import Action
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS
+from winnow.trace.scenarios.lines import Action
 
 MOST_STEPS = 32
 MOST_TRAPS = 4  # of one step

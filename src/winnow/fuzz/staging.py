@@ -22,12 +22,12 @@ from winnow.fuzz.situations import switches_of
 from winnow.fuzz.sketch import Role, Sketch, SketchStep, SketchTrap
 from winnow.fuzz.steering import Steering
 from winnow.fuzz.terrain import Scene, Terrain
-from winnow.trace.kinds import FAILURE_OF, KINDS, subject_of, undo_of
-from winnow.trace.layout import Layout
-from winnow.trace.lines import SETTLE, Action, Line, Ordering, ReplicaName, Selector
-from winnow.trace.processes import PEER_PORT
-from winnow.trace.target import Target
-from winnow.trace.topology import EdgePort, Topology
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of, undo_of
+from winnow.trace.scenarios.lines import SETTLE, Action, Line, Ordering, ReplicaName, Selector
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.processes import PEER_PORT
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import EdgePort, Topology
 
 # A controller can notice the loss of these, or make up for it by polling. It could not with a
 # packet-in, a handshake or one part of a multipart reply.

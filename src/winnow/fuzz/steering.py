@@ -18,8 +18,15 @@ from msgspec import Struct
 
 from winnow.fuzz.drawing import TRAP_KINDS
 from winnow.fuzz.situations import kind_of, switches_of
-from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF, REPLICAS, subject_of, touched_by, undo_of
-from winnow.trace.lines import Line
+from winnow.trace.scenarios.kinds import (
+    FAILURE_OF,
+    RECOVERY_OF,
+    REPLICAS,
+    subject_of,
+    touched_by,
+    undo_of,
+)
+from winnow.trace.scenarios.lines import Line
 
 # An input that has no tie to the later ones, and is over, counts for this many bursts.
 _RECENT_BURSTS = 3

@@ -18,7 +18,7 @@ from collections.abc import Callable, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
-from winnow.trace.topology import EdgePort, Topology
+from winnow.trace.topologies.topology import EdgePort, Topology
 
 SPOTS = 6
 

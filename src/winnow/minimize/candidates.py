@@ -11,8 +11,8 @@ from winnow.minimize.evidence.trials import Size
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Subsequence
 from winnow.replay.graph import END
-from winnow.trace.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of
-from winnow.trace.lines import Action, Line
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of
+from winnow.trace.scenarios.lines import Action, Line
 
 # The simplest first. Each of these does less than the next of its sort, or is easier to picture.
 _FAULTS_BY_SIMPLICITY: tuple[Action, ...] = (

@@ -15,7 +15,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
 from winnow.trace.sameness import same_violation
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 from winnow.trace.violation import Violation
 
 CERTIFICATE = "certificate"

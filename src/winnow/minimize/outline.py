@@ -7,8 +7,8 @@ from winnow.minimize.clues.history import read_steps
 from winnow.minimize.entries import Original
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.topologies.topology import Topology
 
 
 class OutlinedInput(Struct, frozen=True, array_like=True, gc=False):

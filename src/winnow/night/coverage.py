@@ -8,7 +8,7 @@ from msgspec import Struct
 from winnow.fuzz.signs import is_message
 from winnow.fuzz.situations import JOINT, LATE_REPAIR
 from winnow.night.book import Book, Settlement
-from winnow.trace.kinds import KINDS
+from winnow.trace.scenarios.kinds import KINDS
 
 # New situations are "still coming" if the last quarter of the fuzzing brought this part of them.
 _STILL_COMING_SHARE = 0.02

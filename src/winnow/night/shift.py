@@ -28,8 +28,8 @@ from winnow.fuzz.knowledge import Amount, Count, Knowledge, Pay
 from winnow.fuzz.steering import Trigger
 from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 
 MOST_SIDE_BY_SIDE = 4
 # A run's length, in multiples of `grace`, or of its start-up if that is longer. Short runs make

@@ -7,7 +7,7 @@ minimize. They are of the same family, since a controller may be made for that f
 import re
 from collections.abc import Sequence
 
-from winnow.trace.generators import GENERATORS
+from winnow.trace.topologies.generators import GENERATORS
 
 # Two spines and a few leaves; the smallest tree of three tiers; and the textbook one.
 _SMALL_SIZES = (6, 12, 20)

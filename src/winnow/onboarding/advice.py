@@ -9,8 +9,8 @@ from msgspec import Struct
 
 from winnow.onboarding.channels import ChannelReport
 from winnow.onboarding.checkup import Checkup
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
 from winnow.trace.words import describe_evidence, describe_speed, describe_violation
 

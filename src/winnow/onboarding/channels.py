@@ -10,7 +10,7 @@ from msgspec import Struct
 from winnow.onboarding.sniffing import as_toml, is_tls, suggest_framing
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Message, Trace
-from winnow.trace.layout import Layout
+from winnow.trace.targets.layout import Layout
 
 _ESTABLISHED = "01"
 

@@ -17,10 +17,10 @@ from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Connection, Message, Settle, StateChange, Trace
 from winnow.trace.file import read_trace
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.openflow_types import type_of
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.openflow_types import type_of
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
 
 _MOST_SENDERS = 8

@@ -17,8 +17,8 @@ import msgspec
 from winnow.testbed.framing.pieces import FramingError
 from winnow.testbed.framing.splitters import FRAMINGS
 from winnow.trace.events import Message
-from winnow.trace.processes import ChannelSpec
-from winnow.trace.shapes import is_text
+from winnow.trace.scenarios.shapes import is_text
+from winnow.trace.targets.processes import ChannelSpec
 
 _READS_SAMPLED = 400
 _LEAST_READS = 4  # to believe in a length field, which random bytes can pass for once or twice

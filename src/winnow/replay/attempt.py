@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from winnow.replay.graph import Edge
 from winnow.replay.history import History
-from winnow.trace.lines import SETTLE, Line
+from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.violation import Violation
 
 # The attachment of a replay's log that holds its Attempt, as MessagePack.

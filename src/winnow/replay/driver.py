@@ -21,7 +21,7 @@ from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.settling.strain import Usage
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 
 
 class Replayer:

@@ -24,7 +24,7 @@ from typing import Literal
 from msgspec import Struct, msgpack
 from msgspec.structs import force_setattr
 
-from winnow.trace.lines import Selector
+from winnow.trace.scenarios.lines import Selector
 
 # In place of an input's number: the end of the run.
 END = -1

@@ -10,7 +10,7 @@ the answer.
 
 from msgspec import Struct
 
-from winnow.trace.lines import Line, Selector
+from winnow.trace.scenarios.lines import Line, Selector
 
 
 class Wave(Struct, frozen=True, array_like=True, gc=False):

@@ -15,8 +15,8 @@ from winnow.replay.learn.fingerprints import ControllerProfile
 from winnow.testbed.gate.player import Cue
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
-from winnow.trace.lines import ReplicaName
-from winnow.trace.selecting import Renaming, renamed_line, renamed_selector
+from winnow.trace.scenarios.lines import ReplicaName
+from winnow.trace.scenarios.selecting import Renaming, renamed_line, renamed_selector
 from winnow.trace.violation import Violation
 
 # The attachment of a replay's log that holds its Plan, as MessagePack.

@@ -12,8 +12,8 @@ from winnow.testbed.gate.player import Cue, Player
 from winnow.testbed.run import Run
 from winnow.testbed.settling.settle import is_violated
 from winnow.testbed.settling.strain import Strain
-from winnow.trace.lines import SETTLE, Line
 from winnow.trace.sameness import same_violation
+from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.violation import Violation
 from winnow.trace.words import describe_violation
 

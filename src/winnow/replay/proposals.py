@@ -28,8 +28,8 @@ from winnow.replay.graph import Edge, sorted_edges
 from winnow.replay.history import Burst, Habits, History, PlayedLine, Wave
 from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.trace.events import Record
-from winnow.trace.lines import ReplicaName, Selector
-from winnow.trace.selecting import renamed_line, renamed_selector
+from winnow.trace.scenarios.lines import ReplicaName, Selector
+from winnow.trace.scenarios.selecting import renamed_line, renamed_selector
 
 _HITS_READ = 4  # and as many misses
 _MOST_RACERS = 24  # in one window; their pairs are tried

@@ -11,9 +11,9 @@ from collections.abc import Callable, Hashable
 from msgspec.structs import replace
 
 from winnow.testbed.gate.player import Cue
-from winnow.trace.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of
-from winnow.trace.lines import Line, ReplicaName
-from winnow.trace.selecting import renamed_line
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of
+from winnow.trace.scenarios.lines import Line, ReplicaName
+from winnow.trace.scenarios.selecting import renamed_line
 
 
 class Roles:

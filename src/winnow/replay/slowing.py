@@ -6,7 +6,7 @@ from winnow.replay.derive.writing import with_edges
 from winnow.replay.graph import END, Edge
 from winnow.replay.plan import ReplayPlan
 from winnow.trace.events import Connection, Input, Trace
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 
 # A shorter pause was aimed between two messages, and those come no later on a slower clock.
 _SHORTEST_FOR_A_TIMER_S = 0.05

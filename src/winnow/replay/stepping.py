@@ -23,7 +23,7 @@ from winnow.testbed.options import Options
 from winnow.testbed.run import Run
 from winnow.testbed.settling.strain import Strain
 from winnow.trace.events import Trace
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 
 # Go on to the next input, to the end of this burst, or to the end of the run.
 Stride = Literal["input", "burst", "end"]

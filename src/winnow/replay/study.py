@@ -14,7 +14,7 @@ from winnow.replay.learn.fingerprints import ControllerProfile
 from winnow.replay.learn.leadership import has_steady_master, is_shared
 from winnow.replay.learn.profile import learn_profile
 from winnow.trace.events import Trace
-from winnow.trace.target import Fingerprints
+from winnow.trace.targets.target import Fingerprints
 
 
 class Study(Struct, frozen=True):

@@ -13,8 +13,8 @@ from winnow.replay.graph import END
 from winnow.replay.history import Habits
 from winnow.replay.plan import PlacedEdge, ReplayPlan
 from winnow.testbed.gate.player import Cue
-from winnow.trace.lines import ReplicaName, Selector
-from winnow.trace.selecting import renamed_line, renamed_selector
+from winnow.trace.scenarios.lines import ReplicaName, Selector
+from winnow.trace.scenarios.selecting import renamed_line, renamed_selector
 from winnow.trace.words import describe_line, describe_replica
 
 _SHORTEST_NAMED_S = 0.0002

@@ -16,8 +16,8 @@ import hashlib
 from winnow.report.shape import effects_of, shape_of_effects
 from winnow.report.stack import stack_of
 from winnow.trace.events import Input, Trace
-from winnow.trace.kinds import touched_by
 from winnow.trace.sameness import manner_of
+from winnow.trace.scenarios.kinds import touched_by
 from winnow.trace.violation import Witness
 
 FORM_LENGTH = 12

@@ -20,9 +20,9 @@ from winnow.trace.events import (
     StateChange,
     Trace,
 )
-from winnow.trace.lines import Selector
-from winnow.trace.openflow_types import type_of
-from winnow.trace.processes import CONTROLLER
+from winnow.trace.scenarios.lines import Selector
+from winnow.trace.scenarios.openflow_types import type_of
+from winnow.trace.targets.processes import CONTROLLER
 from winnow.trace.words import describe_line, describe_node
 
 Kind = Literal["input", "settle", "openflow", "peer", "state", "connection"]

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from winnow.replay.plan import PlacedEdge, ReplayPlan, as_played, stored_plan
 from winnow.replay.words import describe_duration, describe_edge
 from winnow.trace.events import Caught, Input, Message, Outcome, Record, Settle, Trace
-from winnow.trace.lines import WAVE_S, Line, Selector
-from winnow.trace.openflow_types import type_of
-from winnow.trace.selecting import selects
+from winnow.trace.scenarios.lines import WAVE_S, Line, Selector
+from winnow.trace.scenarios.openflow_types import type_of
+from winnow.trace.scenarios.selecting import selects
 from winnow.trace.words import describe_line, describe_node, describe_selector
 
 _SHORTEST_TIMER_S = 0.05

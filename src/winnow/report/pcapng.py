@@ -17,8 +17,8 @@ from ipaddress import IPv4Address
 
 from winnow.report.listing import text_of
 from winnow.trace.events import Connection, Fate, Message, Node, Outcome, Record, StateChange, Trace
-from winnow.trace.layout import Layout, machine_count
-from winnow.trace.processes import PEER_PORT as PEER_CHANNEL
+from winnow.trace.targets.layout import Layout, machine_count
+from winnow.trace.targets.processes import PEER_PORT as PEER_CHANNEL
 from winnow.trace.words import describe_violation
 
 OPENFLOW_PORT = 6653

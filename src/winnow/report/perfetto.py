@@ -22,7 +22,7 @@ from winnow.trace.events import (
     StateChange,
     Trace,
 )
-from winnow.trace.layout import machine_count
+from winnow.trace.targets.layout import machine_count
 from winnow.trace.words import describe_line, describe_node, describe_violation
 
 _WINNOW, _REPLICAS, _SWITCHES = 1, 2, 3

@@ -16,9 +16,14 @@ from winnow.replay.plan import as_played, stored_plan
 from winnow.replay.study import study_of
 from winnow.testbed.gate.player import Cue
 from winnow.trace.events import Input, Settle, Trace
-from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF, subject_of
-from winnow.trace.lines import SETTLE, Line, ReplicaName
-from winnow.trace.selecting import renamed_line, renamed_ordering, renamed_selector, replica_of
+from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF, subject_of
+from winnow.trace.scenarios.lines import SETTLE, Line, ReplicaName
+from winnow.trace.scenarios.selecting import (
+    renamed_line,
+    renamed_ordering,
+    renamed_selector,
+    replica_of,
+)
 
 # The timer that brought a crash may be slower next time.
 _TIMER_MARGIN = 1.25

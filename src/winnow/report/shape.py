@@ -8,8 +8,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from winnow.trace.events import Caught, Input, Trace
-from winnow.trace.kinds import KINDS
-from winnow.trace.lines import ReplicaName, Selector
+from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.lines import ReplicaName, Selector
 
 MAX_SHAPE_LENGTH = 1000
 _LONGEST_FOLDED = 4  # phrases

@@ -6,7 +6,7 @@ from typing import TypeVar
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.workspace import empty_folder
 from winnow.testbed.testbed import Testbed
-from winnow.trace.lines import Line
+from winnow.trace.scenarios.lines import Line
 
 Member = TypeVar("Member")
 

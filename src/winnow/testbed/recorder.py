@@ -12,9 +12,9 @@ from winnow.testbed.options import Options
 from winnow.testbed.run import new_header, open_run
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
-from winnow.trace.lines import SETTLE, Line
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 
 Scenario = Iterable[Line] | Callable[[Testbed], Iterable[Line]]
 

@@ -24,12 +24,12 @@ from winnow.testbed.testbed import Testbed
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter
-from winnow.trace.kinds import KINDS
-from winnow.trace.lines import SETTLE, Line
 from winnow.trace.output import OUTPUT, pack_output
 from winnow.trace.sameness import with_followed_first
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, fault_made_by
 
 _WARNINGS_IN_AN_ERROR = 5

@@ -13,8 +13,8 @@ from typing import Any, NoReturn, cast
 from winnow.fabric.network import Network
 from winnow.fabric.switches.switch import Switch, SwitchLike
 from winnow.testbed.options import Options
-from winnow.trace.target import Switches, Target
-from winnow.trace.topology import Topology
+from winnow.trace.targets.target import Switches, Target
+from winnow.trace.topologies.topology import Topology
 
 
 def make_network(

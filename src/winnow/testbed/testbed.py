@@ -29,12 +29,12 @@ from winnow.testbed.recording import Recording
 from winnow.testbed.settling.quiet import Quiet
 from winnow.testbed.settling.spinning import SpinWatch
 from winnow.testbed.switch_processes import make_network
-from winnow.trace.declarations import DeclaredInvariant
 from winnow.trace.errors import BadInputError
-from winnow.trace.layout import Layout
-from winnow.trace.processes import keys_of
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.targets.declarations import DeclaredInvariant
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.processes import keys_of
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
 
 # How long to wait before looking whether the controller is idle: at first, and at most.

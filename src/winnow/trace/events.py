@@ -11,9 +11,9 @@ from typing import Literal
 
 from msgspec import Struct
 
-from winnow.trace.lines import Line
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
 
 # A switch is its datapath id, and replica N is ~N, so that one integer names either.

@@ -32,7 +32,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Record, Summary, Trace
 from winnow.trace.flaws import FlawError
 from winnow.trace.soundness import MAX_RECORDS, RecordChecker, check_cover
-from winnow.trace.target import TargetFile
+from winnow.trace.targets.target import TargetFile
 
 MAX_ATTACHMENTS = 1000
 

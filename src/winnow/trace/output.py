@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from msgspec import DecodeError, Struct, msgpack
 
 from winnow.trace.events import Trace
-from winnow.trace.layout import machine_count
+from winnow.trace.targets.layout import machine_count
 
 OUTPUT = "output"
 

@@ -19,10 +19,10 @@ from winnow.trace.events import (
     Summary,
 )
 from winnow.trace.flaws import FlawError
-from winnow.trace.kinds import KINDS
-from winnow.trace.layout import machine_count
-from winnow.trace.target_file import check_target
-from winnow.trace.topology_file import check_topology
+from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.targets.layout import machine_count
+from winnow.trace.targets.target_file import check_target
+from winnow.trace.topologies.topology_file import check_topology
 
 MAX_RECORDS = 5_000_000
 # The words of commands and the groups of state changes: few bytes in a file, but many in memory.

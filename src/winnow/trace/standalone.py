@@ -10,9 +10,9 @@ import struct
 from pathlib import Path
 from typing import BinaryIO
 
-from winnow.trace import bundles
 from winnow.trace.blocks import MAX_FILE_BYTES
-from winnow.trace.target import Bundle
+from winnow.trace.targets import bundles
+from winnow.trace.targets.target import Bundle
 
 MAGIC = b"\x89WINNOW+"
 

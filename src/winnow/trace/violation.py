@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from winnow.trace.lines import Line
+from winnow.trace.scenarios.lines import Line
 
 
 class Hop(Struct, frozen=True, array_like=True):

@@ -3,8 +3,8 @@
 import shlex
 
 from winnow.trace.events import Node
-from winnow.trace.kinds import KINDS
-from winnow.trace.lines import Line, ReplicaName, Selector
+from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.lines import Line, ReplicaName, Selector
 from winnow.trace.violation import Violation, Witness
 
 

@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from tests.cli.test_commands import KESTREL, MUTE_CONTROLLER, as_json, winnow, write_target
-from winnow.trace.target_file import load_target
+from winnow.trace.targets.target_file import load_target
 
 
 def test_a_sound_controller_is_ok_and_its_habits_are_told() -> None:

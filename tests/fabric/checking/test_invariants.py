@@ -6,8 +6,8 @@ from tests.fabric.rig import EDGE, MACS, SPARE, Rig
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.view import NetworkView
 from winnow.trace.errors import BadInputError
-from winnow.trace.openflow_types import type_of
-from winnow.trace.target import INVARIANTS
+from winnow.trace.scenarios.openflow_types import type_of
+from winnow.trace.targets.target import INVARIANTS
 from winnow.trace.violation import Hop, Witness
 
 

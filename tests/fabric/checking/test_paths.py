@@ -18,7 +18,7 @@ from winnow.fabric.frame import Frame
 from winnow.fabric.network import Network
 from winnow.fabric.switches.pipeline import Forwarding
 from winnow.fabric.switches.switch import Switch
-from winnow.trace.topology_file import load_topology
+from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Violation
 
 NAMES = ("loop", "isolation", "blackhole")

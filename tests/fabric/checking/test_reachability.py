@@ -11,8 +11,8 @@ from tests.fabric.messages import apply, flow_mod, match, output
 from tests.fabric.rig import EDGE, MACS, TOPOLOGY, Rig
 from winnow.fabric.checking import paths
 from winnow.fabric.checking.invariants import Checker
-from winnow.trace.reach import ReachRule
-from winnow.trace.topology import Subnet
+from winnow.trace.targets.reach import ReachRule
+from winnow.trace.topologies.topology import Subnet
 
 RED1, RED2, BLUE3 = TOPOLOGY.hosts
 GATEWAY = 0x0E0000000001

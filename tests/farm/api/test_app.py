@@ -17,7 +17,7 @@ from tests.minimize.planted import Bug
 from winnow.farm.api import ingest
 from winnow.farm.api.shapes import CampaignRequest
 from winnow.trace.file import encode_trace, parse_trace
-from winnow.trace.target import TargetFile
+from winnow.trace.targets.target import TargetFile
 
 TRACE, ANOTHER = (standin_trace(Planted(Bug(5, ()), 1.0), "look", run) for run in "ab")
 CAMPAIGN = CampaignRequest(TARGET, TOPOLOGY, seed=5, events=100, count=3)

@@ -20,7 +20,7 @@ from winnow.farm.triage.records import (
     StoredBuild,
 )
 from winnow.farm.triage.sorting import Sorter
-from winnow.trace.build import Build
+from winnow.trace.targets.build import Build
 
 V0, V1, V2, V3, V4 = (Build(str(number) * 64, f"v{number}") for number in range(5))
 

@@ -10,8 +10,8 @@ from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.testbed.processes.installs import installed_folder
-from winnow.trace.bundles import INSTALLS_VARIABLE, installs_folder
-from winnow.trace.target import Target
+from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder
+from winnow.trace.targets.target import Target
 
 
 @pytest.fixture(params=["bubblewrap", "unshare"])

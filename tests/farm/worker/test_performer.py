@@ -18,8 +18,8 @@ from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.replay.attempt import Subsequence
-from winnow.trace.target import Target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology_file import load_topology
 
 
 async def _permit() -> float:

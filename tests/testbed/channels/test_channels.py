@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
 from winnow.trace.events import Caught, Connection, Input, Message, StateChange, Trace
-from winnow.trace.processes import ChannelSpec, OpenFlowSpec, ProcessSpec, Readiness
-from winnow.trace.target import StatePattern, Target, TargetFile
+from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, ProcessSpec, Readiness
+from winnow.trace.targets.target import StatePattern, Target, TargetFile
 
 OWN_KEYS = "{tls_ca} {tls_cert} {tls_key}"
 LINES, OPAQUE = ChannelSpec("lines"), ChannelSpec("opaque")

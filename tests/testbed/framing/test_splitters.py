@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from winnow.testbed.framing.http2 import PREFACE
 from winnow.testbed.framing.pieces import FramingError, Piece, Splitter, path_label
 from winnow.testbed.framing.splitters import FRAMINGS
-from winnow.trace.processes import ChannelSpec
+from winnow.trace.targets.processes import ChannelSpec
 
 Talk = tuple[ChannelSpec, list[Piece], list[Piece]]  # what the caller sends, and the replies
 

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from tests.testbed.toys import run, toy
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.installs import install, installed_folder, is_installed
-from winnow.trace.bundles import INSTALLS_VARIABLE
-from winnow.trace.target import Target, TargetFile
+from winnow.trace.targets.bundles import INSTALLS_VARIABLE
+from winnow.trace.targets.target import Target, TargetFile
 
 
 @pytest.fixture(autouse=True)

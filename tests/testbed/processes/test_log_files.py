@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from tests.testbed.toys import LINK_DOWN, all_of, run, toy
 from winnow.testbed.processes.log_files import LogFile
 from winnow.trace.events import StateChange
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 
 
 def test_a_log_is_followed_through_half_lines_rotation_and_truncation(tmp_path: Path) -> None:

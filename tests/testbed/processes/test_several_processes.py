@@ -8,8 +8,8 @@ import pytest
 from tests.testbed.toys import SETTLE, all_of, run
 from winnow.testbed.errors import StartError
 from winnow.trace.events import Input, Message, Settle, StateChange, Trace
-from winnow.trace.target import Target
-from winnow.trace.target_file import load_target
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import load_target
 
 TOY = """
 command = ["{python}", "{here}/toy.py", "{replica}", "{openflow_port}", "{peer_port}", "{peers}"]

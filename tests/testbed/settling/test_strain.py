@@ -12,7 +12,7 @@ from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.recorder import record
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.file import read_trace
-from winnow.trace.lines import Line
+from winnow.trace.scenarios.lines import Line
 
 ALONE_ON_ONE_CORE = Usage(own_cpu_s=18, controller_cpu_s=24, waited_s=26)
 CROWDED = Usage(own_cpu_s=18, controller_cpu_s=24, waited_s=50)

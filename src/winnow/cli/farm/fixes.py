@@ -16,7 +16,7 @@ from winnow.fixes.checking import FixReport
 from winnow.fixes.counts import Counts
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 
 if TYPE_CHECKING:
     from winnow.farm.client import Client
@@ -154,7 +154,7 @@ def _bisect_here(bug: str, builds: list[Path], jobs: int | None, as_json: bool) 
     from winnow.fixes import bisecting
     from winnow.fixes.comparable import comparable_build
     from winnow.fixes.replaying import ReplayOrder
-    from winnow.trace.target_file import load_target
+    from winnow.trace.targets.target_file import load_target
 
     trace = _traces_of(bug, as_json, with_original=False, other_shapes=0)[0][0]
     targets, site = [*map(load_target, builds)], replays_here(jobs)
@@ -273,7 +273,7 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> None:
     """The verdict stands whether or not this works, as with a token that may only read."""
     from winnow.farm.client import Client, FarmError
     from winnow.farm.triage.records import FixCheck
-    from winnow.trace.build import build_of
+    from winnow.trace.targets.build import build_of
 
     build = build_of(target)
     check = FixCheck(finding.verdict, build.label, finding.reason[:1000], build.digest)

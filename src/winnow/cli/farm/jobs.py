@@ -124,7 +124,7 @@ def campaign(
     Each run is a job. The trace of a run that fails is saved, and is minimized by a job of its own.
     """
     from winnow.farm.api.shapes import CampaignRequest
-    from winnow.trace.topology_file import load_topology
+    from winnow.trace.topologies.topology_file import load_topology
 
     key = key or uuid.uuid4().hex
     if seed is None:

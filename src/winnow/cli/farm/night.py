@@ -29,7 +29,7 @@ from winnow.cli.local.topology import TOPOLOGY_HELP
 from winnow.cli.output import JsonFlag, Status, counted, example, finish, note, write_file
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import Bug
-from winnow.trace.build import build_of
+from winnow.trace.targets.build import build_of
 
 if TYPE_CHECKING:
     from winnow.farm.api.shapes import NightReport
@@ -130,7 +130,7 @@ def night(
     from winnow.farm.api.shapes import NightRequest
     from winnow.farm.rechecks.known_bugs import KnownBugs, fails_a_night
     from winnow.night.topologies import with_smaller
-    from winnow.trace.topology_file import load_topology
+    from winnow.trace.topologies.topology_file import load_topology
 
     began_s = time.monotonic()
     target = with_weights(load_target_with(target_path, env, build), weight)

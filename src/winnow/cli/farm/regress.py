@@ -18,7 +18,7 @@ from winnow.cli.local.runs import (
 )
 from winnow.cli.output import JsonFlag, Status, counted, example, finish, note, write_file
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 
 if TYPE_CHECKING:
     from winnow.farm.client import Client
@@ -175,7 +175,7 @@ def _report(
     as_json: bool,
 ) -> None:
     from winnow.report.junit import Case, junit_of
-    from winnow.trace.build import build_of
+    from winnow.trace.targets.build import build_of
 
     verdicts = [each.verdict for each in found.values()]
     back, doubtful = verdicts.count("back"), verdicts.count("inconclusive")

@@ -81,8 +81,8 @@ def _exported(trace: Trace, kind: Rendering, numbered: bool) -> Iterable[bytes]:
     from winnow.report.pcapng import pcapng_of
     from winnow.report.perfetto import perfetto_of
     from winnow.report.scenario import scenario_of
-    from winnow.trace.scenario import format_line
-    from winnow.trace.topology_file import format_topology
+    from winnow.trace.scenarios.scenario import format_line
+    from winnow.trace.topologies.topology_file import format_topology
 
     match kind:
         case "scenario":

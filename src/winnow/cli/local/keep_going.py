@@ -16,8 +16,8 @@ from winnow.farm.solo_night import SoloNight, SoloPlan
 from winnow.fuzz.drawing import usable_weights
 from winnow.night.coverage import coverage_of
 from winnow.night.topologies import with_smaller
-from winnow.trace.target import Target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology_file import load_topology
 
 _PROGRESS_EVERY_S = 60.0
 

@@ -67,8 +67,8 @@ def install(
     Use it on a worker that may not install by itself, or before going offline.
     """
     from winnow.testbed.processes.installs import installed_folder
-    from winnow.trace.bundles import unpacked_folder
     from winnow.trace.file import parse_cover, read_trace_bytes
+    from winnow.trace.targets.bundles import unpacked_folder
 
     if path.is_dir() or path.suffix == ".toml":
         target = load_target_with(path, None)
@@ -97,7 +97,7 @@ def check(
     """
     from winnow.onboarding.advice import logs_in_words, remarks_on
     from winnow.onboarding.checkup import check_up
-    from winnow.trace.topology_file import NO_TOPOLOGY, load_topology
+    from winnow.trace.topologies.topology_file import NO_TOPOLOGY, load_topology
 
     try:
         target = with_speed(load_target_with(target_path, env), speed)

@@ -84,7 +84,7 @@ def replay(
     from winnow.replay.slowing import at_speed
     from winnow.replay.stepping import SteppingReplayer
     from winnow.trace.file import read_trace
-    from winnow.trace.target_file import load_target
+    from winnow.trace.targets.target_file import load_target
 
     began_s = time.monotonic()
     trace = read_trace(trace_path)

@@ -18,7 +18,7 @@ from winnow.cli.local.topology import TOPOLOGY_HELP
 from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 
 app = typer.Typer()
 
@@ -85,8 +85,8 @@ def record(
     """
     from winnow.testbed import recorder
     from winnow.testbed.options import Options
-    from winnow.trace.scenario import load_scenario
-    from winnow.trace.topology_file import load_topology
+    from winnow.trace.scenarios.scenario import load_scenario
+    from winnow.trace.topologies.topology_file import load_topology
 
     target = with_speed(load_target_with(target_path, env, build), speed)
     topology = load_topology(topology_spec)
@@ -159,7 +159,7 @@ def fuzz(
     began_s = time.monotonic()
     from winnow.fuzz import campaign
     from winnow.testbed.options import Options
-    from winnow.trace.topology_file import load_topology
+    from winnow.trace.topologies.topology_file import load_topology
 
     target = with_weights(with_speed(load_target_with(target_path, env, build), speed), weight)
     topology = load_topology(topology_spec)
@@ -198,7 +198,7 @@ def with_speed(target: Target, speed: float | None) -> Target:
 
 def with_weights(target: Target, settings: list[str] | None) -> Target:
     from winnow.trace.flaws import FlawError
-    from winnow.trace.target_file import check_weights
+    from winnow.trace.targets.target_file import check_weights
 
     weights = {}
     for setting in settings or ():
@@ -214,9 +214,9 @@ def with_weights(target: Target, settings: list[str] | None) -> Target:
 
 
 def load_target_with(path: Path, settings: list[str] | None, build: str | None = None) -> Target:
-    from winnow.trace.build import labelled
     from winnow.trace.flaws import FlawError
-    from winnow.trace.target_file import check_target, load_target
+    from winnow.trace.targets.build import labelled
+    from winnow.trace.targets.target_file import check_target, load_target
 
     target = labelled(load_target(path), path, build)
     for setting in settings or ():

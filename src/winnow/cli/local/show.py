@@ -13,13 +13,13 @@ import typer
 from winnow.cli.local.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
 from winnow.cli.output import JsonFlag, counted, example, finish, say
 from winnow.cli.trace_argument import TraceArgument
-from winnow.trace.build import build_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.flaws import listing, suggestion
-from winnow.trace.layout import machine_count
-from winnow.trace.lines import ACTIONS
-from winnow.trace.openflow_types import TYPE_NAMES
+from winnow.trace.scenarios.lines import ACTIONS
+from winnow.trace.scenarios.openflow_types import TYPE_NAMES
+from winnow.trace.targets.build import build_of
+from winnow.trace.targets.layout import machine_count
 from winnow.trace.words import describe_speed
 
 if TYPE_CHECKING:

@@ -21,7 +21,7 @@ def topology(
     as_json: JsonFlag = False,
 ) -> None:
     """Print a topology as a file, to read or edit."""
-    from winnow.trace.topology_file import format_topology, load_topology
+    from winnow.trace.topologies.topology_file import format_topology, load_topology
 
     network = load_topology(spec)
     # The file is one JSON object already, so --json changes only how an error is reported.

@@ -7,8 +7,8 @@ from winnow.fabric.checking.paths import Misdelivery
 from winnow.fabric.network import Network
 from winnow.fabric.view import NetworkView
 from winnow.trace.errors import BadInputError
-from winnow.trace.reach import BROADCAST, PLAIN_TRAFFIC
-from winnow.trace.target import INVARIANTS
+from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
+from winnow.trace.targets.target import INVARIANTS
 from winnow.trace.violation import Violation, Witness
 
 CustomInvariant = Callable[[NetworkView], str | None]

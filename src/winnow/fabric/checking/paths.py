@@ -21,7 +21,7 @@ from winnow.fabric.switches.pipeline import Forwarding
 from winnow.fabric.switches.switch import SwitchLike
 from winnow.fabric.switches.tables import Rule
 from winnow.fabric.wiring import LinkEnds, Wiring
-from winnow.trace.reach import BROADCAST
+from winnow.trace.targets.reach import BROADCAST
 
 # Past this many edits to one switch, sorting them out costs more than it saves.
 _MAX_EDITS = 1024

@@ -14,8 +14,8 @@ among the blue. It does not let red's broadcasts out of their subnet.
 from collections.abc import Sequence
 
 from winnow.fabric.wiring import Wiring
-from winnow.trace.reach import ANYONE, BROADCAST, Expectation, ReachRule
-from winnow.trace.topology import Host
+from winnow.trace.targets.reach import ANYONE, BROADCAST, Expectation, ReachRule
+from winnow.trace.topologies.topology import Host
 
 
 class Reachability:

@@ -8,7 +8,7 @@ from winnow.fabric.frame import Frame
 from winnow.fabric.switches.pipeline import Forwarding
 from winnow.fabric.switches.tables import Rule
 from winnow.fabric.wiring import LinkEnds, Wiring, link_between
-from winnow.trace.topology import Host
+from winnow.trace.topologies.topology import Host
 from winnow.trace.violation import Hop
 
 Arrival = tuple[int, int, Frame]  # a switch, the port that the frame enters it by, and the frame

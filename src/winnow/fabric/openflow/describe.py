@@ -21,7 +21,7 @@ from winnow.fabric.switches.groups import GROUP_DELETE, GROUP_MOD, parse_buckets
 from winnow.fabric.switches.multipart import MORE, MULTIPART, Part
 from winnow.fabric.switches.ports import PORT, STATE_LIVE
 from winnow.fabric.switches.switch import FEATURES
-from winnow.trace.openflow_types import type_name
+from winnow.trace.scenarios.openflow_types import type_name
 
 _LONGEST_LINE = 400
 _ERROR_NAMES = {error.value: error.name for error in Error}

@@ -16,7 +16,7 @@ from winnow.fabric.switches.meters import Meters
 from winnow.fabric.switches.pipeline import Passage, Punt
 from winnow.fabric.switches.ports import Port
 from winnow.fabric.switches.tables import SEND_FLOW_REMOVED, FlowEntry, Rule, Tables
-from winnow.trace.target import Switches
+from winnow.trace.targets.target import Switches
 
 PACKET_IN = Layout("!IHBBQ")
 FLOW_REMOVED = Layout("!QHBBIIHHQQ")

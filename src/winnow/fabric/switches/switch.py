@@ -21,8 +21,8 @@ from winnow.fabric.switches.multipart import answer_multipart
 from winnow.fabric.switches.pipeline import Forwarding
 from winnow.fabric.switches.ports import PORT_ADDED, PORT_MODIFIED, Port
 from winnow.fabric.switches.tables import Rule
-from winnow.trace.openflow_types import type_name
-from winnow.trace.target import Switches
+from winnow.trace.scenarios.openflow_types import type_name
+from winnow.trace.targets.target import Switches
 
 FEATURES = Layout("!QIBB2xII")
 CONFIG = Layout("!HH")

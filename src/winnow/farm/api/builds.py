@@ -16,8 +16,8 @@ from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
-from winnow.trace.target import Target
-from winnow.trace.target_file import check_target
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import check_target
 
 router = APIRouter(prefix="/v1")
 

@@ -11,9 +11,9 @@ from fastapi import Path as InPath
 from winnow.farm.api.common import ApiError, Farm, Reader, Submitter, answer, gives, takes
 from winnow.farm.api.ingest import Intake, receive
 from winnow.farm.api.shapes import BundleState
-from winnow.trace.bundles import MAX_BUNDLE_BYTES
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id
+from winnow.trace.targets.bundles import MAX_BUNDLE_BYTES
 
 router = APIRouter(prefix="/v1")
 

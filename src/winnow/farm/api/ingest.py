@@ -14,11 +14,11 @@ from winnow.farm.api.common import ApiError, Farm, Submitter, answer, gives, tak
 from winnow.farm.api.shapes import KEY_PATTERN, MAX_KEY_LENGTH, CampaignReceipt, CampaignRequest
 from winnow.farm.jobs import CampaignPlan, Receipt
 from winnow.trace.blocks import MAX_FILE_BYTES
-from winnow.trace.build import MAX_LABEL_LENGTH
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
-from winnow.trace.target_file import check_target
-from winnow.trace.topology_file import check_topology
+from winnow.trace.targets.build import MAX_LABEL_LENGTH
+from winnow.trace.targets.target_file import check_target
+from winnow.trace.topologies.topology_file import check_topology
 
 ROOM_BYTES = MAX_FILE_BYTES + 64 * 2**20
 # However small its body, a request costs about this much, which bounds how many are in hand.

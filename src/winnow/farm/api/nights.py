@@ -14,8 +14,8 @@ from winnow.farm.api.shapes import NightReport, NightRequest
 from winnow.farm.jobs import Job
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
-from winnow.trace.target_file import check_target
-from winnow.trace.topology_file import check_topology
+from winnow.trace.targets.target_file import check_target
+from winnow.trace.topologies.topology_file import check_topology
 
 router = APIRouter(prefix="/v1/nights")
 

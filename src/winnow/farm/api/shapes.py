@@ -12,8 +12,8 @@ from winnow.farm.triage.records import Bug, StoredBuild
 from winnow.night.coverage import Coverage
 from winnow.night.shift import MOST_SIDE_BY_SIDE
 from winnow.replay.attempt import Attempt
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 
 MAX_KEY_LENGTH = 200
 KEY_PATTERN = r"^[^\x00-\x1f]+$"

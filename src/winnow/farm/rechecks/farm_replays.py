@@ -12,8 +12,8 @@ from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
 from winnow.replay.attempt import Attempt
-from winnow.trace.build import Build, build_of
-from winnow.trace.target import Target
+from winnow.trace.targets.build import Build, build_of
+from winnow.trace.targets.target import Target
 
 LOOK_EVERY_S = 0.5
 # Enough for a check to ask for all that it needs in one go. The farm shares its workers out.

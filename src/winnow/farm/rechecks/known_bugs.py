@@ -24,9 +24,9 @@ from winnow.farm.triage.records import Bug, BugFilter, FixCheck, FixVerdict, Sto
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.regressing import DEFAULT_TIMES, look_for
 from winnow.fixes.replaying import FailingTrace, check_build
-from winnow.trace.build import Build
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import Target
+from winnow.trace.targets.build import Build
+from winnow.trace.targets.target import Target
 
 # A thread for each bug only waits for the farm, but holds that bug's traces in memory.
 BUGS_AT_ONCE = 32

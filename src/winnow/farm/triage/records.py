@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from winnow.farm.ids import starting_with
 from winnow.farm.jobs import State
 from winnow.farm.run_tally import RunTally
-from winnow.trace.build import MAX_LABEL_LENGTH, Build, Digest
+from winnow.trace.targets.build import MAX_LABEL_LENGTH, Build, Digest
 
 LOG = "triage"
 MAX_SPLIT_JOBS = 10_000

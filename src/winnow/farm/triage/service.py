@@ -36,8 +36,8 @@ from winnow.farm.triage.records import (
     Unmerged,
 )
 from winnow.farm.triage.sorting import Sorter, bug_id
-from winnow.trace.build import Build
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.build import Build
 
 # Unless a client says otherwise, what was first seen in this time is new.
 RECENT_S = 86_400

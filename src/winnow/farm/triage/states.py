@@ -36,7 +36,7 @@ from winnow.farm.triage.records import (
     StoredBuild,
     Unmerged,
 )
-from winnow.trace.build import Build
+from winnow.trace.targets.build import Build
 
 
 class _Sighting(NamedTuple):

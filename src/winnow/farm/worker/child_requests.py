@@ -16,7 +16,7 @@ from winnow.minimize.outline import Outline
 from winnow.night.shift import Lesson
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.blocks import MAX_FILE_BYTES
-from winnow.trace.target import Target
+from winnow.trace.targets.target import Target
 
 LENGTH = struct.Struct(">I")
 MAX_ANSWER_BYTES = MAX_FILE_BYTES + 2**20

@@ -13,9 +13,9 @@ from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.installs import install, is_installed
-from winnow.trace import bundles
-from winnow.trace.bundles import installs_folder
-from winnow.trace.target import Bundle, Target
+from winnow.trace.targets import bundles
+from winnow.trace.targets.bundles import installs_folder
+from winnow.trace.targets.target import Bundle, Target
 
 # How package managers find a mirror, a proxy and the certificates for them.
 _PASSED_ON = ("PIP_", "UV_", "NPM_CONFIG_", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY", "SSL_CERT_")

@@ -47,10 +47,10 @@ from winnow.night.book import pack
 from winnow.night.shift import MOST_SIDE_BY_SIDE
 from winnow.report.form import FORM_LENGTH
 from winnow.report.shape import MAX_SHAPE_LENGTH
-from winnow.trace.build import decode_build
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
-from winnow.trace.target import Target
+from winnow.trace.targets.build import decode_build
+from winnow.trace.targets.target import Target
 
 # A certificate holds several attempts, and must fit in one entry of the ledger.
 MAX_ATTEMPT_BYTES = MAX_APPEND_BYTES // 32

@@ -14,8 +14,8 @@ from pathlib import Path
 from winnow.farm.config import WorkerConfig
 from winnow.farm.worker import confine
 from winnow.farm.worker.mounts import SCRATCH_INSIDE, Mounts, python_paths, system_paths
-from winnow.trace.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder
 
 LEAST_FREE_BYTES = 16 * 2**20
 

@@ -11,8 +11,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from winnow.minimize.clues.history import TracedInput, link_name
-from winnow.trace.kinds import RECOVERY_OF, REPLICAS
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.kinds import RECOVERY_OF, REPLICAS
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, Witness
 
 _MOST = 0.6

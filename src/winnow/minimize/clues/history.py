@@ -4,8 +4,8 @@ from collections.abc import Hashable
 from dataclasses import dataclass
 
 from winnow.trace.events import Caught, Input, Settle, Trace
-from winnow.trace.kinds import FAILURE_OF, RECOVERY_OF, REPLICAS, subject_of
-from winnow.trace.lines import Line, Selector
+from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF, REPLICAS, subject_of
+from winnow.trace.scenarios.lines import Line, Selector
 
 
 @dataclass(frozen=True)

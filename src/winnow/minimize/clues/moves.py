@@ -12,8 +12,8 @@ from collections.abc import Callable, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from winnow.trace.lines import Line
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.topologies.topology import Topology
 
 Port = tuple[int, int]  # a switch, and a port of it
 

@@ -15,8 +15,8 @@ from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 
 from winnow.minimize.clues.guesses import switches_of_place
-from winnow.trace.lines import Line
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Witness
 
 Graph = dict[int, list[int]]

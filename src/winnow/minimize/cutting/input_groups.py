@@ -21,7 +21,7 @@ from winnow.minimize.cutting.bits import Bits, Indices
 from winnow.minimize.cutting.parts import Parts
 from winnow.minimize.outline import Outline
 from winnow.trace.errors import BadInputError
-from winnow.trace.kinds import FAILURE_OF
+from winnow.trace.scenarios.kinds import FAILURE_OF
 
 _OPENING_SIZES = (3, 6, 10, 16, 26)
 _MOST_ON_ONE_OBJECT = 24

@@ -21,8 +21,8 @@ from winnow.minimize.evidence.agenda import Agenda
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.passes.workbench import Workbench
 from winnow.replay.attempt import Subsequence
-from winnow.trace.kinds import FAILURE_OF, simpler_forms, subject_of, undo_of
-from winnow.trace.lines import Line
+from winnow.trace.scenarios.kinds import FAILURE_OF, simpler_forms, subject_of, undo_of
+from winnow.trace.scenarios.lines import Line
 
 # A larger lead is far from any simplest form, and has too many ways to be rewritten.
 _MOST_INPUTS = 16

@@ -20,8 +20,8 @@ from winnow.replay.derive import limits
 from winnow.replay.derive.pruning import WRITES, Expected, Window, at_any_switch, by_role
 from winnow.replay.graph import Edge, Rule
 from winnow.replay.history import Aim, Habits
-from winnow.trace.lines import WAVE_S, Selector
-from winnow.trace.selecting import contradict
+from winnow.trace.scenarios.lines import WAVE_S, Selector
+from winnow.trace.scenarios.selecting import contradict
 
 # Later waves than this are not counted: by then two runs hardly ever agree on the count.
 _MOST_WAVES = 3

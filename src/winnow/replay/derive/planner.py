@@ -21,8 +21,8 @@ from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.replay.plan import ReplayPlan
 from winnow.replay.study import Study
 from winnow.trace.events import Trace
-from winnow.trace.lines import Line
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.topologies.topology import Topology
 
 BurstRule = Callable[[list[Window], Habits], Iterable[Edge]]
 

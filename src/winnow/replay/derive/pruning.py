@@ -17,8 +17,8 @@ from msgspec.structs import replace
 
 from winnow.replay.derive.reading import switches_named_by
 from winnow.replay.history import Burst, Habits, PlayedLine, Wave
-from winnow.trace.kinds import KINDS
-from winnow.trace.lines import ReplicaName, Selector
+from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.lines import ReplicaName, Selector
 
 # Which switches get these, and whether any does, depends on the paths that the controller chose.
 WRITES = ("FLOW_MOD", "GROUP_MOD", "METER_MOD", "BARRIER_REQUEST")

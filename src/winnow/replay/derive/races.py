@@ -18,7 +18,7 @@ from winnow.replay.derive.cuts import edge_to
 from winnow.replay.derive.pruning import Expected, Window, at_any_switch
 from winnow.replay.graph import Edge
 from winnow.replay.history import Habits, Wave
-from winnow.trace.lines import Selector
+from winnow.trace.scenarios.lines import Selector
 
 _CHANGES = ("FLOW_MOD", "GROUP_MOD")
 _MOST_REPORTERS = 32

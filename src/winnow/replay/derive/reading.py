@@ -14,8 +14,8 @@ from winnow.replay.derive.waves import WaveGatherer, is_report
 from winnow.replay.history import Aim, Burst, PlayedLine
 from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.trace.events import Caught, Input, Message, Record, Settle, StateChange
-from winnow.trace.lines import SETTLE, Line, Selector
-from winnow.trace.selecting import selects
+from winnow.trace.scenarios.lines import SETTLE, Line, Selector
+from winnow.trace.scenarios.selecting import selects
 
 _FLOW_MOD_MATCH_AT = 48
 _CRASH_MARGIN = 1.5

@@ -22,8 +22,8 @@ from winnow.replay.derive.reading import Mark
 from winnow.replay.graph import END, Edge
 from winnow.replay.history import Habits, PlayedLine
 from winnow.trace.events import Message, Trace
-from winnow.trace.kinds import touched_by
-from winnow.trace.openflow_types import TYPE_NUMBERS, type_of
+from winnow.trace.scenarios.kinds import touched_by
+from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, type_of
 
 # Enough to keep a line from going in with the one before, so that the controller reads that first.
 _A_MOMENT_S = 0.0001

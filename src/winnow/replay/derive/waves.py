@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from winnow.replay.history import Wave
 from winnow.replay.learn.fingerprints import ChatterFilter, Fingerprinter, Form, with_ends
 from winnow.trace.events import Connection, Fate, Input, Message, Node, Outcome, Record, StateChange
-from winnow.trace.lines import WAVE_S
+from winnow.trace.scenarios.lines import WAVE_S
 
 # What a switch sends by itself, or because of what happened at another switch.
 _UNASKED = ("FLOW_REMOVED", "PACKET_IN")

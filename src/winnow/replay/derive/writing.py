@@ -10,8 +10,8 @@ from winnow.replay.graph import END, Edge
 from winnow.replay.history import Burst, Habits, PlayedLine
 from winnow.replay.plan import PlacedEdge
 from winnow.testbed.gate.player import Cue
-from winnow.trace.lines import SETTLE, Line, Ordering, Selector
-from winnow.trace.selecting import contradict
+from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
+from winnow.trace.scenarios.selecting import contradict
 
 
 def cues_of(

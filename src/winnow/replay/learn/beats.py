@@ -18,7 +18,7 @@ from itertools import pairwise
 from statistics import median
 
 from winnow.trace.events import Input, Message, Node, Record, Settle, StateChange
-from winnow.trace.lines import WAVE_S
+from winnow.trace.scenarios.lines import WAVE_S
 
 _INTERVALS_TRIED = 20
 _STEADY_RATIO = 1.25  # to the usual interval, either way

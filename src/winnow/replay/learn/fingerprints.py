@@ -19,9 +19,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from winnow.trace.events import Connection, Input, Message, Node, Record, StateChange
-from winnow.trace.lines import Selector
-from winnow.trace.openflow_types import full_type_of
-from winnow.trace.shapes import SAMPLE_BYTES, body_of, words_of
+from winnow.trace.scenarios.lines import Selector
+from winnow.trace.scenarios.openflow_types import full_type_of
+from winnow.trace.scenarios.shapes import SAMPLE_BYTES, body_of, words_of
 
 # What looks like chatter and comes later than this after some work is taken for the next beat.
 AT_ONCE_S = 0.01

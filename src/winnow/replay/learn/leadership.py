@@ -8,9 +8,9 @@ from collections import Counter
 from itertools import pairwise
 
 from winnow.trace.events import Input, Message, Node, Settle, Trace
-from winnow.trace.kinds import FAILURE_OF, KINDS
-from winnow.trace.lines import Action
-from winnow.trace.openflow_types import full_type_of
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS
+from winnow.trace.scenarios.lines import Action
+from winnow.trace.scenarios.openflow_types import full_type_of
 
 _LIONS_SHARE = 0.75
 

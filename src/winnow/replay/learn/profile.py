@@ -16,10 +16,10 @@ from winnow.replay.learn.beats import periodic_labels
 from winnow.replay.learn.fingerprints import ChatterFilter, ControllerProfile, Fingerprinter
 from winnow.replay.learn.sequels import learn_sequels
 from winnow.trace.events import Input, Message, Node, StateChange, Trace
-from winnow.trace.layout import Layout
-from winnow.trace.lines import WAVE_S
-from winnow.trace.shapes import body_of, is_text, words_of
-from winnow.trace.target import Fingerprints, Target
+from winnow.trace.scenarios.lines import WAVE_S
+from winnow.trace.scenarios.shapes import body_of, is_text, words_of
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.target import Fingerprints, Target
 
 _RECORDS_SAMPLED = 40_000
 _START_UP_SAMPLED = 10_000

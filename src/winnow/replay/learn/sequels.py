@@ -13,7 +13,7 @@ from collections.abc import Iterable
 
 from winnow.replay.learn.fingerprints import AT_ONCE_S, Form, Sequel
 from winnow.trace.events import Message, Node
-from winnow.trace.lines import WAVE_S
+from winnow.trace.scenarios.lines import WAVE_S
 
 _USUAL_SHARE = 0.5
 # A start-up has a crowd of handshakes at once, which are then slower than any batching delay.

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from winnow.report.listing import nodes_of
 from winnow.trace.events import Input, Trace
-from winnow.trace.topology import Topology
+from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Witness
 
 if TYPE_CHECKING:

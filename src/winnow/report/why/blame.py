@@ -13,7 +13,7 @@ from winnow.report.why.happenings import Happening, ToldRun
 from winnow.report.why.rows import Row, RowMaker, Said
 from winnow.report.why.suspects import Suspects
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome
-from winnow.trace.openflow_types import type_of
+from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.words import describe_node
 
 _TOLD_TYPES = ("FLOW_MOD", "FLOW_REMOVED", "GROUP_MOD", "ROLE_REQUEST", "ROLE_REPLY", "ERROR")

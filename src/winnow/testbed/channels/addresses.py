@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 from winnow.testbed.channels.ports import LOOPBACK, Ports
 from winnow.testbed.processes import diverting
-from winnow.trace.layout import Layout
-from winnow.trace.placeholders import expand
-from winnow.trace.processes import PEER_PORT
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.placeholders import expand
+from winnow.trace.targets.processes import PEER_PORT
 
 
 class ProcessId(NamedTuple):

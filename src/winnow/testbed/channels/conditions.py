@@ -20,8 +20,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from winnow.testbed.policy import Channel
-from winnow.trace.kinds import KINDS, undo_of
-from winnow.trace.lines import Line
+from winnow.trace.scenarios.kinds import KINDS, undo_of
+from winnow.trace.scenarios.lines import Line
 
 # TCP too gives up on a connection that stays stalled, though by the clock.
 _MAX_STALLED_BYTES = 16 << 20

@@ -17,9 +17,9 @@ from winnow.testbed.channels.ports import LOOPBACK
 from winnow.testbed.channels.relay import Relay
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.processes.machine import Machine
-from winnow.trace.layout import Layout
-from winnow.trace.lines import Line
-from winnow.trace.processes import keys_of
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.processes import keys_of
 
 _MAX_RELAYS = 2000
 

@@ -17,7 +17,7 @@ from winnow.testbed.framing.pieces import FramingError, Splitter
 from winnow.testbed.framing.splitters import FRAMINGS, split_opaque
 from winnow.testbed.policy import Channel
 from winnow.trace.events import MessageRoute
-from winnow.trace.processes import ChannelSpec
+from winnow.trace.targets.processes import ChannelSpec
 
 MAX_MESSAGE_BYTES = 16 << 20
 _STUCK_AFTER_S = 1.0  # over loopback, no message takes that long to write

@@ -15,8 +15,8 @@ from pathlib import Path
 from winnow.testbed.channels.poller import OpenWire, Poller, Wire
 from winnow.testbed.channels.ports import LOOPBACK
 from winnow.testbed.errors import StartError
-from winnow.trace.placeholders import expand
-from winnow.trace.processes import TlsKeys
+from winnow.trace.targets.placeholders import expand
+from winnow.trace.targets.processes import TlsKeys
 
 _READ_BYTES = 1 << 16
 

@@ -9,9 +9,9 @@ import shlex
 from collections.abc import Callable
 
 from winnow.testbed.testbed import Testbed
-from winnow.trace.declaration_checks import machines_for
-from winnow.trace.declarations import ONCE, DeclaredInvariant
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.declaration_checks import machines_for
+from winnow.trace.targets.declarations import ONCE, DeclaredInvariant
 from winnow.trace.violation import Violation, Witness
 
 _TRIES_PER_GRACE = 8

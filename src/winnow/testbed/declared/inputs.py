@@ -5,13 +5,13 @@ from collections.abc import Hashable
 from msgspec.structs import replace
 
 from winnow.testbed.testbed import Testbed
-from winnow.trace.declaration_checks import declaration_of, machines_for
-from winnow.trace.declarations import ON_EVERY_REPLICA, DeclaredInput
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
-from winnow.trace.kinds import subject_of
-from winnow.trace.lines import Line
-from winnow.trace.reach import ReachRule
+from winnow.trace.scenarios.kinds import subject_of
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.declaration_checks import declaration_of, machines_for
+from winnow.trace.targets.declarations import ON_EVERY_REPLICA, DeclaredInput
+from winnow.trace.targets.reach import ReachRule
 from winnow.trace.words import describe_line
 
 

@@ -14,7 +14,7 @@ What a process said is forgotten when it starts again.
 from collections.abc import Callable, Iterator, Sequence
 
 from winnow.testbed.channels.addresses import ProcessId
-from winnow.trace.declarations import DeclaredInvariant
+from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.violation import Violation, Witness
 
 Groups = tuple[tuple[str, str], ...]

@@ -9,7 +9,7 @@ new bytes behind it, and gives back the whole messages and what is left now:
 It never changes, drops or reorders a byte. If the stream is not what it expects, it raises
 FramingError, and the rest of that connection is passed on as it comes.
 
-To add a framing, give it a name in trace/processes.py and a row in FRAMINGS.
+To add a framing, give it a name in trace/targets/processes.py and a row in FRAMINGS.
 """
 
 import json
@@ -18,7 +18,7 @@ from collections.abc import Callable
 from functools import partial
 
 from winnow.testbed.framing.pieces import FramingError, Piece, Split, Splitter
-from winnow.trace.processes import ChannelSpec, Framing
+from winnow.trace.targets.processes import ChannelSpec, Framing
 
 _OPENFLOW_HEADER_BYTES = 8
 _JSON_SPACE = re.compile(r"[ \t\r\n]*")

@@ -43,9 +43,9 @@ from winnow.testbed.gate.watching import (
 )
 from winnow.testbed.policy import Channel, Moment
 from winnow.trace.events import Fate, StateChange
-from winnow.trace.kinds import KINDS
-from winnow.trace.lines import Line, Ordering, Selector
-from winnow.trace.selecting import Renaming, renamed_selector
+from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.lines import Line, Ordering, Selector
+from winnow.trace.scenarios.selecting import Renaming, renamed_selector
 
 # How long a line waits for a busy controller to read what it has been given.
 _TIME_TO_READ_S = 0.005

@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from winnow.testbed.gate.player import Cue
 from winnow.testbed.testbed import Testbed
-from winnow.trace.kinds import RECOVERY_OF, subject_of
-from winnow.trace.lines import Line, ReplicaName
-from winnow.trace.selecting import renamed_line, replica_of
+from winnow.trace.scenarios.kinds import RECOVERY_OF, subject_of
+from winnow.trace.scenarios.lines import Line, ReplicaName
+from winnow.trace.scenarios.selecting import renamed_line, replica_of
 
 
 class ScenarioNames:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.run import Run
-from winnow.trace.lines import Line, ReplicaName
+from winnow.trace.scenarios.lines import Line, ReplicaName
 from winnow.trace.words import describe_selector
 
 

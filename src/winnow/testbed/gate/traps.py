@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 
 from winnow.testbed.gate.watching import SentMessage
-from winnow.trace.lines import Selector
-from winnow.trace.selecting import contradict
+from winnow.trace.scenarios.lines import Selector
+from winnow.trace.scenarios.selecting import contradict
 
 
 @dataclass(eq=False)

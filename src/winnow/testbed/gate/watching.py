@@ -6,9 +6,9 @@ from dataclasses import dataclass
 
 from winnow.testbed.policy import Channel, Moment
 from winnow.trace.events import StateChange
-from winnow.trace.lines import WAVE_S, Selector
-from winnow.trace.openflow_types import TYPE_NUMBERS
-from winnow.trace.selecting import names_peers, selects, selects_message
+from winnow.trace.scenarios.lines import WAVE_S, Selector
+from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
+from winnow.trace.scenarios.selecting import names_peers, selects, selects_message
 
 # Events are filed by their OpenFlow type's number, or under one of these, so that looking for one
 # costs nothing for the thousands that are of other types.

@@ -19,11 +19,11 @@ import msgspec
 
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes import reaper
-from winnow.trace import bundles
-from winnow.trace.bundles import INSTALLS_VARIABLE, installs_folder
-from winnow.trace.placeholders import expand
-from winnow.trace.target import Target
-from winnow.trace.target_file import files_named_in, unpack_files
+from winnow.trace.targets import bundles
+from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder
+from winnow.trace.targets.placeholders import expand
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import files_named_in, unpack_files
 
 _LONGEST_S = 1800
 _TAIL_LINES = 25

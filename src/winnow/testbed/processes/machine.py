@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from winnow.testbed.channels.addresses import Addresses, ProcessId
 from winnow.testbed.processes.member import Member, Surroundings
 from winnow.testbed.processes.workspace import Workspace
-from winnow.trace.layout import Layout
+from winnow.trace.targets.layout import Layout
 
 
 class Machine:

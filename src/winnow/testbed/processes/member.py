@@ -14,9 +14,9 @@ from winnow.testbed.processes.clock import FastClock
 from winnow.testbed.processes.log_files import LogFile
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
-from winnow.trace.placeholders import expand
-from winnow.trace.processes import ProcessSpec
-from winnow.trace.target import Target
+from winnow.trace.targets.placeholders import expand
+from winnow.trace.targets.processes import ProcessSpec
+from winnow.trace.targets.target import Target
 
 
 class Surroundings(NamedTuple):

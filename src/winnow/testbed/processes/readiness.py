@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.processes.process import Process
-from winnow.trace.processes import Readiness
+from winnow.trace.targets.processes import Readiness
 
 _DIAL_EVERY_S = 0.005
 # A command takes a core from the process that it is waiting for, so it is tried less often.

@@ -12,12 +12,12 @@ from pathlib import Path
 from typing import Any
 
 from winnow.testbed.processes.installs import installed_folder
-from winnow.trace import bundles
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import INVARIANTS, RECORDED_FILES, Target
-from winnow.trace.target_file import unpack_files, uses_own_keys
-from winnow.trace.topology import Topology
-from winnow.trace.topology_file import format_topology
+from winnow.trace.targets import bundles
+from winnow.trace.targets.target import INVARIANTS, RECORDED_FILES, Target
+from winnow.trace.targets.target_file import unpack_files, uses_own_keys
+from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.topology_file import format_topology
 
 _PREFIX = "winnow-run-"
 _SURELY_LOCKED_AFTER_S = 60

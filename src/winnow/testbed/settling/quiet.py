@@ -14,7 +14,7 @@ from collections import deque
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
 
-from winnow.trace.shapes import shape_of
+from winnow.trace.scenarios.shapes import shape_of
 
 # The first settle waits this long. The next ones trust more and more in what they have seen.
 PATIENT_S = 0.12

@@ -4,9 +4,9 @@ import networkx
 import pytest
 
 from winnow.trace.errors import BadInputError
-from winnow.trace.generators import GENERATORS, generate
-from winnow.trace.topology import Topology
-from winnow.trace.topology_file import check_topology
+from winnow.trace.topologies.generators import GENERATORS, generate
+from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.topology_file import check_topology
 
 
 def graph_of(topology: Topology) -> "networkx.Graph[int]":

@@ -1,5 +1,5 @@
-from winnow.trace.kinds import FAILURE_OF, KINDS, simpler_forms, subject_of, undo_of
-from winnow.trace.lines import ACTIONS, Line
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, simpler_forms, subject_of, undo_of
+from winnow.trace.scenarios.lines import ACTIONS, Line
 
 CUT = Line("partition", replica=0, peer=1, way="out")
 

@@ -4,7 +4,9 @@ import math
 import re
 from collections.abc import Iterator
 
-from winnow.trace.declarations import (
+from winnow.trace.flaws import FlawError, Keys, listing, suggestion
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.declarations import (
     FROM_TOPOLOGY,
     ON_A_REPLICA,
     ON_EVERY_REPLICA,
@@ -12,13 +14,11 @@ from winnow.trace.declarations import (
     DeclaredInput,
     DeclaredInvariant,
 )
-from winnow.trace.flaws import FlawError, Keys, listing, suggestion
-from winnow.trace.layout import Layout
-from winnow.trace.lines import Line
-from winnow.trace.placeholders import PLACEHOLDERS, fill_in
-from winnow.trace.process_tables import own_placeholders
-from winnow.trace.reach import check_traffic
-from winnow.trace.target import INVARIANTS, Target
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.placeholders import PLACEHOLDERS, fill_in
+from winnow.trace.targets.process_tables import own_placeholders
+from winnow.trace.targets.reach import check_traffic
+from winnow.trace.targets.target import INVARIANTS, Target
 
 _NAME = re.compile(r"[A-Za-z][\w-]{0,63}")
 

@@ -3,11 +3,11 @@ from pathlib import Path
 import pytest
 
 from winnow.trace.errors import BadInputError
-from winnow.trace.layout import Layout
-from winnow.trace.scenario import load_scenario
-from winnow.trace.target import Target
-from winnow.trace.target_file import load_target
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.scenario import load_scenario
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology import Topology
 
 TEXT = """\
 replicas = 2

@@ -3,7 +3,7 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.trace.reach import ANYONE, ReachRule
+from winnow.trace.targets.reach import ANYONE, ReachRule
 
 
 class Link(Struct, frozen=True, forbid_unknown_fields=True):

@@ -10,8 +10,8 @@ from msgspec import Meta, Struct
 
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
-from winnow.trace.target import Target
-from winnow.trace.target_file import check_target
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import check_target
 
 MAX_LABEL_LENGTH = 200
 _GIT_WITHIN_S = 10.0

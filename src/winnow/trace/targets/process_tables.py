@@ -7,11 +7,11 @@ from typing import Any
 from msgspec import Struct
 
 from winnow.trace.flaws import FlawError, Keys, convert, suggestion
-from winnow.trace.kinds import FAULT_KINDS, KINDS
-from winnow.trace.layout import Layout, machine_count
-from winnow.trace.placeholders import PLACEHOLDERS, placeholders_in
-from winnow.trace.processes import CONTROLLER, ChannelSpec, ProcessSpec, Readiness, TlsKeys
-from winnow.trace.target import StatePattern, Target
+from winnow.trace.scenarios.kinds import FAULT_KINDS, KINDS
+from winnow.trace.targets.layout import Layout, machine_count
+from winnow.trace.targets.placeholders import PLACEHOLDERS, placeholders_in
+from winnow.trace.targets.processes import CONTROLLER, ChannelSpec, ProcessSpec, Readiness, TlsKeys
+from winnow.trace.targets.target import StatePattern, Target
 
 # Each process calls from a loopback address that holds these two numbers in a byte each.
 MAX_MACHINES = 250

@@ -2,9 +2,9 @@
 
 from msgspec import Struct, field
 
-from winnow.trace.declarations import DeclaredInput, DeclaredInvariant
-from winnow.trace.processes import ChannelSpec, OpenFlowSpec, ProcessSpec
-from winnow.trace.reach import PLAIN_TRAFFIC, ReachRule
+from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, ProcessSpec
+from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
 
 # In the order in which they are reported, when several are violated at once.
 INVARIANTS = ("crash", "one-master", "loop", "isolation", "blackhole")

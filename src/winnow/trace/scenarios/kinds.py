@@ -18,7 +18,7 @@ from typing import Any, Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.trace.lines import Action, Line
+from winnow.trace.scenarios.lines import Action, Line
 
 # The replicas count as one thing, since they take over from each other.
 REPLICAS = "replicas"

@@ -9,17 +9,17 @@ from pathlib import Path, PurePosixPath
 
 from msgspec import Struct, field, structs
 
-from winnow.trace.bundles import MAX_BUNDLE_BYTES, pack_bundle
-from winnow.trace.declaration_checks import check_declarations, declared_texts
-from winnow.trace.declarations import DeclaredInput, DeclaredInvariant
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
 from winnow.trace.hashing import is_blob_id
-from winnow.trace.kinds import FAULT_KINDS
-from winnow.trace.layout import Layout
-from winnow.trace.placeholders import check_placeholders
 from winnow.trace.positions import toml_line
-from winnow.trace.process_tables import (
+from winnow.trace.scenarios.kinds import FAULT_KINDS
+from winnow.trace.targets.bundles import MAX_BUNDLE_BYTES, pack_bundle
+from winnow.trace.targets.declaration_checks import check_declarations, declared_texts
+from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.placeholders import check_placeholders
+from winnow.trace.targets.process_tables import (
     ProcessTable,
     check_processes,
     own_placeholders,
@@ -27,9 +27,9 @@ from winnow.trace.process_tables import (
     processes_in,
     states_in,
 )
-from winnow.trace.processes import OpenFlowSpec
-from winnow.trace.reach import check_traffic
-from winnow.trace.target import (
+from winnow.trace.targets.processes import OpenFlowSpec
+from winnow.trace.targets.reach import check_traffic
+from winnow.trace.targets.target import (
     DROPS_PER_BURST,
     INVARIANTS,
     Bundle,

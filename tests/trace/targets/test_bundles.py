@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 import zstandard
 
-from winnow.trace import archive, bundles
 from winnow.trace.errors import BadInputError
-from winnow.trace.target import Bundle
+from winnow.trace.targets import archive, bundles
+from winnow.trace.targets.target import Bundle
 
 
 @pytest.fixture(autouse=True)

@@ -10,17 +10,25 @@ from typing import Any
 import msgspec
 from msgspec import Struct, field, structs
 
-from winnow.trace.declaration_checks import declaration_of
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, convert, listing, read_text, suggestion
-from winnow.trace.kinds import KINDS
-from winnow.trace.layout import Layout, machine_count
-from winnow.trace.lines import Action, Direction, Line, Ordering, ReplicaName, Selector, Way
-from winnow.trace.openflow_types import SUBTYPES, TYPE_NAMES
-from winnow.trace.placeholders import check_placeholders
-from winnow.trace.process_tables import own_placeholders
-from winnow.trace.target import Target
-from winnow.trace.topology import Topology
+from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.lines import (
+    Action,
+    Direction,
+    Line,
+    Ordering,
+    ReplicaName,
+    Selector,
+    Way,
+)
+from winnow.trace.scenarios.openflow_types import SUBTYPES, TYPE_NAMES
+from winnow.trace.targets.declaration_checks import declaration_of
+from winnow.trace.targets.layout import Layout, machine_count
+from winnow.trace.targets.placeholders import check_placeholders
+from winnow.trace.targets.process_tables import own_placeholders
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
 
 _ROLES = ("master", "backup", "other")
 _SELECTOR_KEYS: tuple[str, ...]

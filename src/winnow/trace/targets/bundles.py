@@ -22,10 +22,10 @@ from pathlib import Path
 
 import msgspec
 
-from winnow.trace import archive
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id, is_blob_id
-from winnow.trace.target import Bundle
+from winnow.trace.targets import archive
+from winnow.trace.targets.target import Bundle
 
 INSTALLS_VARIABLE = "WINNOW_INSTALLS"
 MAX_BUNDLE_BYTES = 32 * 2**30

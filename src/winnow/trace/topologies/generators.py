@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import suggestion
-from winnow.trace.topology import EdgePort, Host, Link, Subnet, Topology
+from winnow.trace.topologies.topology import EdgePort, Host, Link, Subnet, Topology
 
 MAX_SWITCHES = 10_000
 MAX_MESH_SWITCHES = 400

@@ -4,9 +4,9 @@ from pathlib import Path
 import pytest
 
 from winnow.trace.errors import BadInputError
-from winnow.trace.placeholders import expand
-from winnow.trace.target import StatePattern, Target, TargetFile
-from winnow.trace.target_file import load_target, unpack_files
+from winnow.trace.targets.placeholders import expand
+from winnow.trace.targets.target import StatePattern, Target, TargetFile
+from winnow.trace.targets.target_file import load_target, unpack_files
 
 TEXT = """\
 name = "example"

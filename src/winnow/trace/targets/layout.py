@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from winnow.trace.processes import CONTROLLER, PEER_PORT, ChannelSpec, ProcessSpec
-from winnow.trace.target import Target
+from winnow.trace.targets.processes import CONTROLLER, PEER_PORT, ChannelSpec, ProcessSpec
+from winnow.trace.targets.target import Target
 
 
 class Layout:

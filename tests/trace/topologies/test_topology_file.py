@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from winnow.trace.errors import BadInputError
-from winnow.trace.reach import ReachRule
-from winnow.trace.topology import EdgePort, Link
-from winnow.trace.topology_file import format_topology, load_topology
+from winnow.trace.targets.reach import ReachRule
+from winnow.trace.topologies.topology import EdgePort, Link
+from winnow.trace.topologies.topology_file import format_topology, load_topology
 
 TEXT = """\
 {"switches": [1, 2, 3],

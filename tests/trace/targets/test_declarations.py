@@ -3,10 +3,10 @@ from pathlib import Path
 import pytest
 
 from winnow.trace.errors import BadInputError
-from winnow.trace.scenario import load_scenario
-from winnow.trace.target import Target
-from winnow.trace.target_file import load_target
-from winnow.trace.topology_file import load_topology
+from winnow.trace.scenarios.scenario import load_scenario
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import load_target
+from winnow.trace.topologies.topology_file import load_topology
 
 START = """command = ["controller"]
 [[state]]

@@ -3,8 +3,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from winnow.trace.build import build_of, labelled
-from winnow.trace.target import Check, Target, TargetFile
+from winnow.trace.targets.build import build_of, labelled
+from winnow.trace.targets.target import Check, Target, TargetFile
 
 TARGET = Target("sample", ("run",), env={"A": "1", "B": "2"}, files=(TargetFile("run", b"1"),))
 

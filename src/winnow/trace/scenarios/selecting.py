@@ -5,8 +5,8 @@ from collections.abc import Callable
 from msgspec.structs import astuple, replace
 
 from winnow.trace.events import Message, MessageRoute, Node, Record, StateChange
-from winnow.trace.lines import Line, Ordering, ReplicaName, Selector
-from winnow.trace.openflow_types import subtype_of, type_of
+from winnow.trace.scenarios.lines import Line, Ordering, ReplicaName, Selector
+from winnow.trace.scenarios.openflow_types import subtype_of, type_of
 
 Renaming = Callable[[ReplicaName], ReplicaName]
 

@@ -9,10 +9,10 @@ import msgspec
 
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
-from winnow.trace.generators import GENERATORS, generate
 from winnow.trace.positions import json_line
-from winnow.trace.reach import check_traffic
-from winnow.trace.topology import Host, Topology
+from winnow.trace.targets.reach import check_traffic
+from winnow.trace.topologies.generators import GENERATORS, generate
+from winnow.trace.topologies.topology import Host, Topology
 
 MAX_PORT = 0xFFFFFF00  # OFPP_MAX
 MAX_DATAPATH_ID = 2**64 - 1

@@ -6,9 +6,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from winnow.trace.errors import BadInputError
-from winnow.trace.generators import generate
-from winnow.trace.lines import ACTIONS, Line, Selector
-from winnow.trace.scenario import format_line, load_scenario
+from winnow.trace.scenarios.lines import ACTIONS, Line, Selector
+from winnow.trace.scenarios.scenario import format_line, load_scenario
+from winnow.trace.topologies.generators import generate
 from winnow.trace.words import describe_line
 
 RING = generate("ring:8")

@@ -20,9 +20,9 @@ from typing import Literal
 
 from msgspec import Struct
 
-from winnow.trace.lines import Action, Line
-from winnow.trace.placeholders import fill_in, placeholders_in
-from winnow.trace.reach import ReachRule
+from winnow.trace.scenarios.lines import Action, Line
+from winnow.trace.targets.placeholders import fill_in, placeholders_in
+from winnow.trace.targets.reach import ReachRule
 
 # Where a command runs. It may also be a name under [machines].
 ONCE, ON_A_REPLICA, ON_EVERY_REPLICA = "cluster", "replica", "every-replica"

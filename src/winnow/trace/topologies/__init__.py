@@ -1,0 +1,1 @@
+"""The topology file, and the generators that stand for one. Start at topology.py."""
