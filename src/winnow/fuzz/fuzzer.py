@@ -1,19 +1,19 @@
 """Chooses a run's inputs, a burst at a time, and learns from what each burst brought about. No I/O.
 
-author.py ── a sketch ──> staging.py ── lines ──> the testbed
-    ^                                                 │ records
-    └──────── knowledge.py <── situations.py <────────┘
+sketch_writer.py ── a sketch ──> sketch_player.py ── lines ──> the testbed
+    ^                                                              │ records
+    └─────────── knowledge.py <────── situations.py <──────────────┘
 """
 
 import random
 from collections.abc import Sequence
 
-from winnow.fuzz.author import SketchWriter
 from winnow.fuzz.drawing import usable_weights
 from winnow.fuzz.knowledge import Knowledge, Pay, Reached
 from winnow.fuzz.situations import SituationReader
 from winnow.fuzz.sketch import Sketch
-from winnow.fuzz.staging import Burst, SketchPlayer
+from winnow.fuzz.sketch_player import Burst, SketchPlayer
+from winnow.fuzz.sketch_writer import SketchWriter
 from winnow.fuzz.steering import Steering, Trigger
 from winnow.fuzz.terrain import RouteFinder, Terrain
 from winnow.trace.events import Record, Settle
@@ -52,10 +52,10 @@ class Fuzzer:
         terrain = Terrain(chance, topology, lambda *hosts: self.find_route(*hosts))
         self._grace_s = target.check.grace_s
         self.steering = Steering(chance, triggers)
-        self._stage = SketchPlayer(
+        self._player = SketchPlayer(
             target, topology, weights, terrain, self.steering, self._knowledge
         )
-        self._author = SketchWriter(chance, weights, self._knowledge, self._grace_s, uses_feedback)
+        self._writer = SketchWriter(chance, weights, self._knowledge, self._grace_s, uses_feedback)
         self._reader = SituationReader(self._grace_s)
         self._sketch: Sketch = ()
         self._put_off: list[Sketch] = []
@@ -65,12 +65,12 @@ class Fuzzer:
 
     def next_burst(self) -> list[Line]:
         """It ends with a settle. Call `learn` before asking for another."""
-        self._stage.begin_burst(self._now_s)
+        self._player.begin_burst(self._now_s)
         for _ in range(_MOST_EMPTY_SKETCHES):
-            if not self._stage.is_sketch_over:
-                self._burst = self._stage.play()
+            if not self._player.is_sketch_over:
+                self._burst = self._player.play()
             elif self._sketch:
-                self._sketch, self._burst = (), self._stage.tidy_up()
+                self._sketch, self._burst = (), self._player.tidy_up()
             else:
                 self._begin_sketch()
                 continue
@@ -80,18 +80,18 @@ class Fuzzer:
         return [Line("settle", wait_s=self._grace_s / 10)]
 
     def _begin_sketch(self) -> None:
-        is_calm = not self._stage.announcements.calm_in_s
+        is_calm = not self._player.announcements.calm_in_s
         if self._put_off and (is_calm or len(self._put_off) > _MOST_PUT_OFF):
             sketch = self._put_off.pop(0)
         else:
-            sketch, situation = self._author.write()
+            sketch, situation = self._writer.write()
             if situation is not None:
                 self._add(Knowledge({situation: Reached(tries=1)}))
             if not is_calm and any(step.do == "host-move" for step in sketch):
                 self._put_off.append(sketch)
                 return
         self._sketch, self._sketch_began_s = sketch, self._now_s
-        self._stage.begin_sketch(sketch)
+        self._player.begin_sketch(sketch)
 
     def learn(self, seen: Sequence[Record], output: Sequence[OutputLine] = ()) -> None:
         """From all that was recorded since the last call, and what the replicas printed."""

@@ -19,7 +19,7 @@ from winnow.trace.scenarios.lines import ReplicaName
 from winnow.trace.scenarios.selecting import Renaming, renamed_line, renamed_selector
 from winnow.trace.violation import Violation
 
-# The attachment of a replay's log that holds its Plan, as MessagePack.
+# The attachment of a replay's log that holds its ReplayPlan, as MessagePack.
 PLAN = "replay-plan"
 
 

@@ -58,7 +58,7 @@ class SketchWriter:
         grace_s: float,
         uses_feedback: bool,
     ) -> None:
-        """`knowledge` goes on growing while the author reads it."""
+        """`knowledge` goes on growing while the writer reads it."""
         self._chance = chance
         self._weights = weights
         self._knowledge = knowledge
