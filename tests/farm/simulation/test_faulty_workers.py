@@ -143,6 +143,7 @@ def test_workers_that_die_under_a_job_slow_it_down_and_never_fail_it(
         await asyncio.sleep(600)
         assert world.job(job).is_open
         assert "vanished" in world.job(job).reason
+        assert len(deaths_s) <= 30
         assert sum(at_s > 20 for at_s in deaths_s) <= 15  # by then it gets one worker at a time
         assert sum(at_s > world.now_s - 300 for at_s in deaths_s) <= 1
         doomed.clear()

@@ -145,6 +145,8 @@ class Dispatcher:
         }
         self._plan_the_late(now_s)
         for held_job in self._held_jobs.values():
+            heard_s = (each.worker.heard_s for each in held_job.assignments.values())
+            held_job.run.are_workers_silent = now_s - max(heard_s, default=now_s) > WRITE_OFF_S / 2
             self._review(held_job, now_s)
             if held_job.run.unsaved:
                 self.changed.add(held_job.run.job.job)

@@ -42,7 +42,8 @@ STRIKES_TO_FAIL = 6
 # So lost workers never fail a job. After this many in a row it rests, twice as long each time.
 LOSSES_TO_REST = 10
 REST_S = (5.0, 1800.0)
-# After this many of either, a job gets one worker at a time.
+# After this many of either, a job gets one worker at a time. So does one whose workers have all
+# fallen silent at once, or it would be handed one fresh worker after another meanwhile.
 MISHAPS_FOR_PROBATION = 2
 
 CHORE_LIMIT_S = 600.0
@@ -121,6 +122,7 @@ class JobRun(ABC):
         self.saved = 0
         self.worker_s = job.worker_s
         self.tasks = 0  # that workers hold
+        self.are_workers_silent = False  # all of those
         self.failure: str | None = None
         self.has_begun = job.state != "queued"
         self.absences: dict[Needs, Absence] = {}
@@ -128,6 +130,7 @@ class JobRun(ABC):
         self.ranking: Ranking | None = None
         self._strikes = 0
         self._losses = 0
+        self._has_lost_all = False  # in the latest of those losses
         self._struck_s = float("-inf")
         self._is_resting = False
         self._serial = 0
@@ -172,7 +175,8 @@ class JobRun(ABC):
         if self.failure is not None or self.ranking is not None or self._is_resting:
             return 0, 0
         needed, speculative = self._wants()
-        if self._strikes + self._losses >= MISHAPS_FOR_PROBATION:
+        is_suspect = self.are_workers_silent or (self._losses and self._has_lost_all)
+        if is_suspect or self._strikes + self._losses >= MISHAPS_FOR_PROBATION:
             return (0 if self.tasks else min(needed, 1)), 0
         # Nobody waits for what a night finds, and a guess would take a worker from the fuzzing.
         return needed, 0 if self.job.part_of else speculative
@@ -235,7 +239,8 @@ class JobRun(ABC):
     def note_lost_worker(self, began_s: float, now_s: float) -> bool:
         """False if it does not count."""
         counts = self._is_new_setback(began_s, now_s)
-        self._losses += counts
+        if counts:
+            self._losses, self._has_lost_all = self._losses + 1, self.are_workers_silent
         return counts
 
     def _is_new_setback(self, began_s: float, now_s: float) -> bool:
