@@ -213,9 +213,15 @@ class MinimizeRun(LoggedRun):
     def _is_in_batch(self, replay: Replay) -> bool:
         return replay.number in self._in_batches
 
-    def _take_attempt(self, replay: Replay, replayed: Replayed) -> bool:
-        if self._makers[replay.number].worker in self._audits.shunned:
+    def _discards(self, replay: Replay) -> bool:
+        """If its worker has been found out meanwhile, even though its log may pass."""
+        is_shunned = self._makers[replay.number].worker in self._audits.shunned
+        if is_shunned:
             self._give_back(replay, "its worker was found to be faulty", was_tried=False)
+        return is_shunned
+
+    def _take_attempt(self, replay: Replay, replayed: Replayed) -> bool:
+        if self._discards(replay):
             return True
         if self._is_in_batch(replay):
             replayed = replace(replayed, attempt=for_a_batch(replayed.attempt))
@@ -250,7 +256,7 @@ class MinimizeRun(LoggedRun):
             case Replay() as replay, Replayed() as replayed if not checked.has_counted:
                 if objection:
                     self._give_back(replay, reason, was_tried=False)
-                else:
+                elif not self._discards(replay):
                     self._count_attempt(replay, replayed)
             case Assemble(certificate), Assembled(blob, shape, explanation, timing, form):
                 self._chore = None
