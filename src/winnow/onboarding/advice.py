@@ -129,8 +129,10 @@ def _channel(report: ChannelReport, name: str, place: str) -> Remark:
         advice = f"If it should have been, its callers must use {{{report.port}_address}}."
         return Remark("note", "channels", f"{name} was not used. {advice}")
     text = f"{name} carried {report.messages:,} messages"
-    if report.framing != "opaque":
+    if report.is_framed:
         return Remark("ok", "channels", f'{text}, as "{report.framing}"')
+    if report.framing != "opaque":
+        text += f', which are not "{report.framing}"'
     if report.is_encrypted:
         advice = f"It is TLS. To see through it, give the keys as `tls` in {place}."
     elif report.suggestion:
@@ -154,6 +156,8 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
     names = (*target.check.invariants, *(each.name for each in target.check.declared))
     if checkup.violation:
         remedy = _REMEDIES.get(checkup.violation.invariant, "")
+        if checkup.violation.invariant == "one-master" and "ROLE_REQUEST" in checkup.messages:
+            remedy = "It does ask for roles, so look in the logs above for why it stopped short."
         text = f"with no faults, {_described(checkup.violation)}\n{remedy}"
         yield Remark("FAIL", "invariants", text.strip())
         return

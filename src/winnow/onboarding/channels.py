@@ -7,7 +7,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from winnow.onboarding.sniffing import as_toml, is_tls, suggest_framing
+from winnow.onboarding.sniffing import as_toml, fits, is_tls, suggest_framing
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Message, Trace
 from winnow.trace.targets.layout import Layout
@@ -20,7 +20,8 @@ class ChannelReport(Struct, frozen=True):
     framing: str
     messages: int
     is_encrypted: bool  # to Winnow, which was given no keys
-    suggestion: str  # keys of the target file, if it has no framing and one would fit
+    is_framed: bool  # it has a framing, and its traffic fits that
+    suggestion: str  # keys of the target file, if it is not framed and could be
 
 
 def channel_reports(trace: Trace) -> list[ChannelReport]:
@@ -29,9 +30,12 @@ def channel_reports(trace: Trace) -> list[ChannelReport]:
     for port, spec in Layout(trace.header.target).channels.items():
         reads = [each for each in messages if each.route and each.route.channel == port]
         is_encrypted = not spec.tls and is_tls(reads)
-        fitting = suggest_framing(reads) if spec.framing == "opaque" and not is_encrypted else None
+        is_framed = spec.framing != "opaque" and fits(spec, reads)
+        fitting = None if is_framed or is_encrypted else suggest_framing(reads)
         suggestion = as_toml(fitting) if fitting else ""
-        reports.append(ChannelReport(port, spec.framing, len(reads), is_encrypted, suggestion))
+        reports.append(
+            ChannelReport(port, spec.framing, len(reads), is_encrypted, is_framed, suggestion)
+        )
     return reports
 
 

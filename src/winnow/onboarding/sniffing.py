@@ -36,7 +36,7 @@ def is_tls(reads: Sequence[Message]) -> bool:
 def suggest_framing(reads: Sequence[Message]) -> ChannelSpec | None:
     """`reads` are all that went to and from one port, from the start of the run."""
     sample = reads[:_READS_SAMPLED]
-    return next((spec for spec in _candidates(sample) if _fits(spec, sample)), None)
+    return next((spec for spec in _candidates(sample) if fits(spec, sample)), None)
 
 
 def as_toml(spec: ChannelSpec) -> str:
@@ -65,7 +65,7 @@ def _candidates(reads: Sequence[Message]) -> Iterator[ChannelSpec]:
             yield ChannelSpec("length", offset, width, "big" if is_big else "little", uncounted)
 
 
-def _fits(spec: ChannelSpec, reads: Sequence[Message]) -> bool:
+def fits(spec: ChannelSpec, reads: Sequence[Message]) -> bool:
     return _count(spec, reads) > 0
 
 

@@ -22,6 +22,9 @@ from winnow.trace.errors import BadInputError
 
 if TYPE_CHECKING:
     from winnow.onboarding.advice import Remark
+    from winnow.onboarding.checkup import Checkup
+    from winnow.trace.targets.target import Target
+    from winnow.trace.topologies.topology import Topology
 
 app = typer.Typer()
 
@@ -96,7 +99,6 @@ def check(
     never finishes its work.
     """
     from winnow.onboarding.advice import logs_in_words, remarks_on
-    from winnow.onboarding.checkup import check_up
     from winnow.trace.topologies.topology_file import NO_TOPOLOGY, load_topology
 
     try:
@@ -106,7 +108,7 @@ def check(
         topology = load_topology(topology_spec)
         install_aloud(target)
         note(f"Checking {target.name} on {topology_spec}.")
-        checkup = check_up(target, topology)
+        checkup = _check_up_or_explain(target, topology, target_path)
     except BadInputError as error:
         note(str(error))
         finish("", {"ok": False, "error": printable(str(error))}, as_json, Status.BAD_INPUT)
@@ -121,6 +123,19 @@ def check(
     logs = logs_in_words(checkup)  # first, so that the verdict is what stays on the screen
     result = {"ok": checkup.is_ok, **asdict(checkup), "remarks": remarks}
     finish("\n".join([*logs, *map(_laid_out, remarks), verdict]), result, as_json, status)
+
+
+def _check_up_or_explain(target: "Target", topology: "Topology", path: Path) -> "Checkup":
+    from winnow.onboarding.checkup import check_up
+    from winnow.onboarding.omissions import omissions
+    from winnow.testbed.errors import StartError
+
+    try:
+        return check_up(target, topology)
+    except StartError as error:
+        folder = path if path.is_dir() else path.parent
+        hints = [f"Hint: {each}" for each in omissions(target, folder, str(error))]
+        raise StartError("\n".join([str(error), *hints])) from error
 
 
 def _laid_out(remark: "Remark") -> str:

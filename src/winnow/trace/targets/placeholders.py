@@ -57,5 +57,14 @@ def check_placeholders(text: str, keys: Keys, own: Collection[str] = ()) -> None
         if name and name not in names and not is_shell_variable:
             remedy = suggestion(found[0], [f"{{{known}}}" for known in names])
             raise FlawError(
-                keys, f"unknown placeholder {found[0]} ({remedy}); {{{found[0]}}} is a literal one"
+                keys,
+                f"unknown placeholder {found[0]} ({remedy}); {{{found[0]}}} is a literal one. "
+                + _how_to_define(name),
             )
+
+
+def _how_to_define(name: str) -> str:
+    port, _, ending = name.rpartition("_")
+    if port and ending in {"port", "address", "addresses"}:
+        return f'For a port of your own, list "{port}" under the `ports` of a [[process]]'
+    return "One of your own is defined under [lists]"

@@ -126,7 +126,7 @@ def check_target(target: Target) -> None:
         raise FlawError(("replicas",), f"choose between 1 and {MAX_REPLICAS} replicas")
     check_processes(target)
     own = own_placeholders(target)
-    for keys, text in _texts_with_placeholders(target):
+    for keys, text in texts_with_placeholders(target):
         check_placeholders(text, keys, own)
         if "{installed}" in text and not target.install:
             raise FlawError(keys, "nothing fills {installed} (add an `install` command)")
@@ -157,7 +157,7 @@ def files_named_in(text: str) -> list[str]:
 def uses_own_keys(target: Target) -> bool:
     """Whether Winnow has to make the keys behind {tls_cert}, {tls_key} and {tls_ca}."""
     settings = (target.openflow.tls, *(each.tls for each in Layout(target).channels.values()))
-    texts = (text for _, text in _texts_with_placeholders(target))
+    texts = (text for _, text in texts_with_placeholders(target))
     return True in settings or any("{tls_" in text for text in texts)
 
 
@@ -240,7 +240,7 @@ def _text_at(table: object, keys: Keys) -> str:
     return table if isinstance(table, str) else ""
 
 
-def _texts_with_placeholders(target: Target) -> Iterator[tuple[Keys, str]]:
+def texts_with_placeholders(target: Target) -> Iterator[tuple[Keys, str]]:
     yield from ((("command", index), word) for index, word in enumerate(target.command))
     yield from ((("prepare", index), word) for index, word in enumerate(target.prepare))
     yield from ((("install", index), word) for index, word in enumerate(target.install))
@@ -361,7 +361,7 @@ def _invariant_files(check: Check, folder: Path) -> Iterator[Path]:
 
 def _mentioned_files(target: Target, folder: Path) -> Iterator[Path]:
     """A file that is named as `{here}/...` is plainly needed, whether or not it is listed."""
-    for _, text in _texts_with_placeholders(target):
+    for _, text in texts_with_placeholders(target):
         for relative in files_named_in(text):
             if ".." not in PurePosixPath(relative).parts and (folder / relative).is_file():
                 yield folder / relative
