@@ -25,6 +25,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 ## Fuzzing and nights
 
 - [A fuzzer that learns](a-fuzzer-that-learns.md)
+- [A night that goes on](a-night-that-goes-on.md)
 - [A rare bug behind 1,000 duplicates](floods.md)
 
 ## The testbed
