@@ -111,3 +111,10 @@ def test_it_makes_no_difference_where_in_its_burst_a_drop_was_laid() -> None:
     cause = cause_of(early, Subsequence((0, 1, 2)))
     assert cause is not None and cause == cause_of(late, Subsequence((0, 1, 2)))
     assert [each.inputs for each in Matcher(late).matches(cause)] == [(0, 1, 2)]
+
+
+def test_it_makes_no_difference_whether_a_drop_named_its_switch() -> None:
+    named = cause_made_of("switch-down switch 4", "drop switch 4", "switch-up switch 4")
+    anywhere = ("switch-down switch 7", "drop ROLE_REQUEST", "switch-up switch 7")
+    assert named.identity() == cause_made_of(*anywhere).identity()
+    assert _best(named, *anywhere) == (0, 1, 2)

@@ -103,9 +103,13 @@ def _named_by_witnesses(outline: Outline) -> set[str]:
 def _deed_of(done: OutlinedInput, later: tuple[OutlinedInput, ...], named: set[str]) -> Deed:
     touched, switches = set(done.touched), set(done.switches)
     following = list(enumerate(later))
+    # A trap may name its switch or wait at any, and catch the same message either way.
+    tied = [
+        (at, each) for at, each in following if not (_is_trap(done.kind) or _is_trap(each.kind))
+    ]
     return Deed(
         kind=done.kind,
-        same_thing_as=tuple(at for at, each in following if touched.intersection(each.touched)),
+        same_thing_as=tuple(at for at, each in tied if touched.intersection(each.touched)),
         near=tuple(at for at, each in following if switches.intersection(each.switches)),
         undone_by=next((at for at, each in following if each.failure == done.number), None),
         ends_burst=not later or later[0].burst != done.burst,
