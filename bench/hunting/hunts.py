@@ -5,11 +5,12 @@ here tells the fuzzer which bugs there are.
 """
 
 import json
+import multiprocessing
 import os
 import subprocess
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
@@ -38,6 +39,7 @@ class Failure(Struct, kw_only=True):
     name: str
     found_core_s: float  # all cores, since the hunt began
     noted: str  # the bug, by the notes of the run that failed
+    settling_core_s: float = 0.0  # the part of that time which went to probes and searches
     symptom: str = ""
     settlement: str = ""  # empty if it was still waiting at the end
     settled_core_s: float | None = None
@@ -111,6 +113,7 @@ class Hunt:
                     core_s = self.cores * (time.monotonic() - began_s)
                     noted = self.culprit(violation["invariant"], notes)
                     failures.append(Failure(name=str(seed), found_core_s=core_s, noted=noted))
+                    print(f"{core_s:6.0f} {seed} {noted} found", flush=True)
                 notes.unlink(missing_ok=True)
 
         with ThreadPoolExecutor(self.cores) as pool:
@@ -119,11 +122,17 @@ class Hunt:
         return Outcome(self.name, "old", self.seed, self.cores, core_s, self.bugs, failures)
 
     def as_a_night(self) -> Outcome:
-        """With its probes and searches on the same cores. It stops once every bug is certified."""
+        """With its probes and searches on the same cores. It stops once every bug is certified.
+
+        A file named `stop` in its folder ends it sooner, with the figures so far.
+        """
         target = load_target(self.target_file(self.bugs))
         topologies = {spec: load_topology(spec) for spec in with_smaller([self.subject.topology])}
         failures: dict[str, Failure] = {}
-        began_s = time.monotonic()
+        namer = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+        names: dict[str, Future[str]] = {}  # of the results' bugs, by job
+        began_s = looked_s = time.monotonic()
+        settling_s = 0.0
 
         def take(job: Job) -> None:
             core_s = self.cores * (time.monotonic() - began_s)
@@ -131,7 +140,11 @@ class Hunt:
                 notes = (self.folder / job.submitted_by).with_suffix(".notes")
                 noted = self.culprit(job.invariant or "", notes)
                 failures[job.job] = Failure(
-                    name=job.job, found_core_s=core_s, noted=noted, symptom=job.symptom
+                    name=job.job,
+                    found_core_s=core_s,
+                    noted=noted,
+                    settling_core_s=settling_s,
+                    symptom=job.symptom,
                 )
             failure = failures[job.job]
             if not job.is_open:
@@ -140,29 +153,35 @@ class Hunt:
                     core_s,
                 )
                 failure.duplicate_of, failure.shape = job.duplicate_of, job.shape or ""
+            if failure.shape:
+                names[job.job] = namer.submit(self._bug_of, night.result_of(job.job))
             print(
                 f"{core_s:6.0f} {job.job[:8]} {failure.noted} {failure.settlement or 'found'}",
                 f"{job.worker_s:.0f} s {job.ranking.line if job.ranking else ''} {failure.shape}",
                 flush=True,
             )
 
-        def has_all() -> bool:
-            certified = {each.noted for each in failures.values() if each.shape}
-            return bool(self.bugs) and certified >= set(self.bugs)
+        def is_over() -> bool:
+            nonlocal looked_s, settling_s
+            before_s, looked_s = looked_s, time.monotonic()
+            settling_s += (looked_s - before_s) * sum(bool(j.owner) for j in night.jobs.values())
+            for job in [job for job, name in names.items() if name.done()]:
+                failures[job].certified = names.pop(job).result()
+                print(f"{'':6} {job[:8]} is a result of {failures[job].certified}", flush=True)
+            certified = {each.certified for each in failures.values()}
+            has_all = bool(self.bugs) and certified >= set(self.bugs)
+            return has_all or (self.folder / "stop").exists()
 
         plan = SoloPlan(target, topologies, self.seed, 200_000, self.folder, self._noting)
         night = SoloNight(plan, take)
         night.book.uses_feedback = self.fuzzer != "no-feedback"
         if self.fuzzer == "one-run-a-core":
             night.book.most_side_by_side = 1
-        night.run(3600 * self.core_hours / self.cores, self.cores, has_all)
+        night.run(3600 * self.core_hours / self.cores, self.cores, is_over)
         core_s = self.cores * (time.monotonic() - began_s)
 
-        results = [each for each in failures.values() if each.shape]
-        with ProcessPoolExecutor(self.cores) as pool:
-            paths = [night.result_of(each.name) for each in results]
-            for failure, bug in zip(results, pool.map(self._bug_of, paths), strict=True):
-                failure.certified = bug
+        namer.shutdown()
+        is_over()
         for failure in failures.values():
             failure.worker_s = night.jobs[failure.name].worker_s
             failure.listed_as = night.sorter.bug_of(failure.name) or ""
