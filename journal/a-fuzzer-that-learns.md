@@ -68,4 +68,4 @@ controller's bug. So that stays for controllers which say that they find silent 
 
 ## The figures
 
-FIGURES
+Not yet taken.
