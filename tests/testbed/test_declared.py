@@ -1,5 +1,6 @@
 """Inputs and invariants that a target declares for itself."""
 
+from itertools import permutations
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ from winnow.trace.targets.reach import ReachRule
 from winnow.trace.targets.target import StatePattern, Target
 from winnow.trace.violation import Violation
 
+LETTERS = "abcdefgh"
 MARK = {"do": "apply", "name": "mark", "with": {"colour": "red"}}
 MARKING = DeclaredInput(
     "mark",
@@ -50,6 +52,17 @@ def test_an_input_breaks_a_command_and_its_undo_mends_it(tmp_path: Path) -> None
     violation = verdict(tmp_path, target, MARK)
     assert violation and (violation.invariant, violation.after_input) == ("tidy", 0)
     assert violation.witnesses[0].text.startswith("Its command exited with status 1: /")
+
+
+def test_the_folder_of_a_run_is_no_part_of_what_tells_faults_apart(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(
+        "tempfile._get_candidate_names", lambda: map("".join, permutations(LETTERS))
+    )
+    complaining = in_shell("! ls {topology}")
+    violation = verdict(tmp_path, declaring(complaining))
+    assert violation and violation.witnesses[0].place == "#/topology.json"
 
 
 def test_a_command_runs_where_it_is_declared_to(tmp_path: Path) -> None:

@@ -16,6 +16,8 @@ from winnow.trace.violation import Violation, Witness
 
 _TRIES_PER_GRACE = 8
 _CANNOT_BE_RUN = (126, 127)  # as a shell has it
+# Another run may well meet the same fault with other numbers, and in another folder.
+_NUMBERED = re.compile(r"[\w./-]*\d[\w-]*")
 
 
 def check_commands(
@@ -54,7 +56,6 @@ def _try_everywhere(
             raise BadInputError(f'invariant "{invariant.name}": `{words}` cannot be run: {said}')
         where = "" if invariant.on == ONCE else f" at replica {machine}"
         text = f"Its command {process.ending}{where}: {said or 'no output'}"
-        # Another run may well meet the same fault with other names and numbers.
-        place = "no answer" if process.exit_status is None else re.sub(r"[\w-]*\d[\w-]*", "#", said)
+        place = "no answer" if process.exit_status is None else _NUMBERED.sub("#", said)
         return Witness("command", place, text)
     return None

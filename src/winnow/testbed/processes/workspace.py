@@ -27,7 +27,9 @@ class Workspace:
     def __init__(self, target: Target, topology: Topology) -> None:
         _remove_abandoned()
         self._target = target
-        self.folder = Path(tempfile.mkdtemp(prefix=_PREFIX))
+        # An error may quote this path. Words with a digit are masked when errors are compared, so
+        # the process id keeps the random name from making one fault look like many.
+        self.folder = Path(tempfile.mkdtemp(prefix=f"{_PREFIX}{os.getpid()}_"))
         self._lock = os.open(self.folder, os.O_RDONLY)
         fcntl.flock(self._lock, fcntl.LOCK_EX)
         self.here = self.folder / "target"
