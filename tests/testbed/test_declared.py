@@ -60,8 +60,8 @@ def test_the_folder_of_a_run_is_no_part_of_what_tells_faults_apart(
     monkeypatch.setattr(
         "tempfile._get_candidate_names", lambda: map("".join, permutations(LETTERS))
     )
-    complaining = in_shell("! ls {topology}")
-    violation = verdict(tmp_path, declaring(complaining))
+    complaining = in_shell("! (test -e {state_dir}/red && ls {topology})")
+    violation = verdict(tmp_path, declaring(MARKING, complaining), MARK)
     assert violation and violation.witnesses[0].place == "#/topology.json"
 
 
