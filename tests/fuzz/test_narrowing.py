@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from tests.fuzz.test_fuzzer import TARGET, lines_of, run
 from winnow.fuzz.signs import selector_for, sign_of
 from winnow.trace.events import NO_CAUSE, Fate, Message, MessageRoute
-from winnow.trace.scenarios.kinds import KINDS, undo_of
+from winnow.trace.scenarios.kinds import FAULT_KINDS, KINDS, undo_of
+from winnow.trace.scenarios.lines import Line
 from winnow.trace.scenarios.scenario import format_line, load_scenario
 from winnow.trace.scenarios.selecting import selects
 from winnow.trace.targets.processes import ChannelSpec, ProcessSpec
@@ -80,3 +81,16 @@ def test_a_call_is_aimed_at_by_its_label_and_its_port() -> None:
         aim, call("PUT /v3/lease/*", "raft")
     )
     assert sign_of(call("PING")) is None
+
+
+def test_a_chassis_that_is_down_does_not_use_up_the_replicas_allowance() -> None:
+    weights = dict.fromkeys(FAULT_KINDS, 0.0) | {"controller-pause": 1.0}
+    paused: list[Line] = []
+    most = 0
+    for burst in run(1, RING, replace(STACK, fuzz_weights=weights)):
+        paused += [line for line in burst if line.do == "controller-pause"]
+        resumed = {line.replica for line in burst if line.do == "controller-resume"}
+        paused = [line for line in paused if line.alias not in resumed]
+        assert sum(line.replica not in (3, 4) for line in paused) <= 1
+        most = max(most, len(paused))
+    assert most > 1

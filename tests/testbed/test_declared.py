@@ -11,6 +11,7 @@ from tests.testbed.toys import LINK_DOWN, SETTLE, run, toy
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.declared.states import StateInvariant
 from winnow.trace.errors import BadInputError
+from winnow.trace.output import output_of
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
 from winnow.trace.targets.reach import ReachRule
 from winnow.trace.targets.target import StatePattern, Target
@@ -84,6 +85,15 @@ def test_one_that_needs_all_is_not_judged_while_a_replica_is_paused(tmp_path: Pa
 def test_a_command_that_fails_is_tried_again_within_its_grace(tmp_path: Path) -> None:
     mends_itself = in_shell("! rm {state_dir}/red")
     assert verdict(tmp_path, declaring(MARKING, mends_itself), MARK) is None
+
+
+def test_a_command_that_mends_what_it_finds_can_ask_for_one_try(tmp_path: Path) -> None:
+    once = replace(in_shell("! rm -v {state_dir}/red && exit; echo stale; exit 1"), retry=False)
+    trace = run(tmp_path, declaring(MARKING, once), MARK)
+    violation = trace.summary.violation
+    assert violation and violation.witnesses[0].place == "stale"
+    said = [line.text for line in output_of(trace)]
+    assert any(text.startswith("tidy: removed") for text in said)
 
 
 def test_a_command_that_hangs_is_a_violation(tmp_path: Path) -> None:

@@ -194,7 +194,8 @@ class SketchPlayer:
         return self.announcements.free_ports({each.failure.switch for each in self._outages})
 
     def _replica_for(self, role: Role) -> ReplicaName:
-        if role == "any" or self._target.replicas == 1:
+        # A target's own switches do not show who is master, and replica 0 would get most faults.
+        if role == "any" or self._target.replicas == 1 or self._target.openflow.own_switches:
             return self._chance.randrange(self._target.replicas)
         return role
 
@@ -204,13 +205,18 @@ class SketchPlayer:
         wipes = [each for each in (*self._burst.lines, failure) if each.do == "controller-wipe"]
         if wipes and KINDS[failure.do].cuts_off:
             return bool(self._cut_off()) or wipes != [failure]
-        if KINDS[failure.do].cuts_off:  # one more than the majority can spare, but for one burst
+        if self._costs_a_replica(failure):  # one more than the majority can spare, but for one burst
             return len(self._cut_off()) > (self._target.replicas - 1) // 2
         is_repeated = subject_of(failure) in map(subject_of, alike)
         return is_repeated or len(alike) >= self._most_down.get(failure.do, _HOLDS_PER_BURST)
 
     def _cut_off(self) -> list[_Outage]:
-        return [each for each in self._outages if KINDS[each.failure.do].cuts_off]
+        return [each for each in self._outages if self._costs_a_replica(each.failure)]
+
+    def _costs_a_replica(self, failure: Line) -> bool:
+        """A machine that is no replica, such as a chassis, counts towards no majority."""
+        is_other = isinstance(failure.replica, int) and failure.replica >= self._target.replicas
+        return KINDS[failure.do].cuts_off and not is_other
 
     def _add_step(self, lines: list[Line], timing: Line, step: SketchStep | None = None) -> bool:
         """`lines` are an input's traps, and then the input. False if they had to be left out."""

@@ -36,7 +36,7 @@ def check_commands(
             witness = _try_everywhere(testbed, invariant, elapsed_s, limit_s)
             if witness is None:
                 break
-            if began_s >= deadline_s or elapsed_s() >= limit_s:
+            if not invariant.retry or began_s >= deadline_s or elapsed_s() >= limit_s:
                 return testbed.crash or Violation(invariant.name, (witness,))
             testbed.run_until(lambda: False, own_grace_s / _TRIES_PER_GRACE)
     return testbed.crash
@@ -54,6 +54,9 @@ def _try_everywhere(
         if process.exit_status in _CANNOT_BE_RUN:
             words = shlex.join(invariant.command)
             raise BadInputError(f'invariant "{invariant.name}": `{words}` cannot be run: {said}')
+        for line in process.tail:  # its last line says what is wrong, and the others may say more
+            output = f"{invariant.name}: {line}"
+            testbed.recording.add_output(testbed.exchange.now_us, machine, output)
         where = "" if invariant.on == ONCE else f" at replica {machine}"
         text = f"Its command {process.ending}{where}: {said or 'no output'}"
         place = "no answer" if process.exit_status is None else _NUMBERED.sub("#", said)

@@ -82,6 +82,7 @@ class DeclaredInvariant(Struct, frozen=True, forbid_unknown_fields=True, omit_de
     must: Literal["agree", "differ"] = "agree"
     per: tuple[str, ...] = ()  # the pattern's groups that say what a value is about
     where: dict[str, str] = {}  # only values with these groups count
+    retry: bool = True  # False for a command that mends what it finds, and would pass next time
 
 
 def _values(line: Line) -> dict[str, str]:

@@ -1,0 +1,161 @@
+"""OVN's invariants. Usage: check.py FUNCTION [ARGUMENT]. If one fails, it says why."""
+
+import os
+import re
+import sys
+import time
+from pathlib import Path
+
+from sockets import NoAnswerError, call, leader_of, members_of, select
+
+_SYNC_S = 1.0  # Winnow tries again for as long as `grace` lasts
+_SHOWN = 18
+# By their first OpenFlow tables; see ovn-architecture(7).
+_STAGES = {
+    0: "input",
+    8: "ingress",
+    37: "delivery",
+    42: "egress",
+    64: "output",
+    66: "the helper tables",
+}
+_STATISTICS = re.compile(r"(duration|n_packets|n_bytes)=\S+ ")
+
+
+def leader():
+    """Prints where to send a change. An election takes a moment."""
+    print(leader_of("nb", patience_s=1.0))
+
+
+def first_use():
+    while not select(leader_of("sb", patience_s=_SYNC_S), "OVN_Southbound", "SB_Global"):
+        time.sleep(0.02)
+
+
+def members(db):
+    if sum(status["connected"] for _, status in members_of(db)) < 3:
+        return "a member is not connected"
+    return None
+
+
+def leaders():
+    leader_of("sb")
+    return None if _catches_up("sb_cfg") else "no ovn-northd passes a change on"
+
+
+def sync():
+    return None if _catches_up("hv_cfg") else "a change does not reach every chassis"
+
+
+def _catches_up(counter):
+    """What `ovn-nbctl --wait=sb sync` and `--wait=hv sync` do."""
+    address = leader_of("nb")
+    raising = {
+        "op": "mutate",
+        "table": "NB_Global",
+        "where": [],
+        "mutations": [["nb_cfg", "+=", 1]],
+    }
+    call(address, "transact", "OVN_Northbound", raising, timeout_s=_SYNC_S)
+    deadline_s = time.monotonic() + _SYNC_S
+    while time.monotonic() < deadline_s:
+        for row in select(address, "OVN_Northbound", "NB_Global").values():
+            if row[counter] >= row["nb_cfg"] > 0 and (counter == "sb_cfg" or _all_have_joined()):
+                return True
+        time.sleep(0.01)
+    return False
+
+
+def _all_have_joined():
+    """OVN does not wait for a chassis that it has never heard of."""
+    return len(select(leader_of("sb"), "OVN_Southbound", "Chassis_Private")) == len(_chassis())
+
+
+def _chassis():
+    return sorted(link.name for link in Path().glob("hv*"))
+
+
+def reach():
+    from reach import first_wrong_pair
+
+    return first_wrong_pair()
+
+
+def recompute():
+    """ovn-controller updates its flows step by step. From scratch it must come to the same."""
+    try:
+        before = _steady_flows()
+        for chassis in _chassis():
+            pid = int(Path(chassis, "ovn-controller.pid").read_text())
+            call(f"{chassis}/ovn-controller.{pid}.ctl", "inc-engine/recompute")
+        after = _steady_flows()
+        datapaths = select(leader_of("sb"), "OVN_Southbound", "Datapath_Binding").values()
+    except NoAnswerError:
+        return None  # an election got in the way. If that lasts, the next `sync` shows it
+    # By design, a chassis keeps a switch or router that it no longer needs until it recomputes.
+    # Its other flows refer to that one's conntrack zones, so this time it is not judged at all.
+    keys = {hex(row["tunnel_key"]) for row in datapaths}
+    dropped = set(map(_datapath_of, before)) - set(map(_datapath_of, after))
+    excused = {chassis for chassis, key in dropped if key in keys}
+    removed = sorted(flow for flow in before - after if flow.split()[0] not in excused)
+    added = sorted(flow for flow in after - before if flow.split()[0] not in excused)
+    if not (removed or added):
+        return None
+    for sign, flows in (("-", removed), ("+", added)):
+        for flow in flows[:_SHOWN]:
+            print(sign, flow)
+    verb = "replaces" if removed and added else "removes" if removed else "adds"
+    stage = _stage_of(min(map(_table_of, removed + added)))
+    return f"a recompute {verb} flows, from {stage} on ({len(removed)} go, {len(added)} come)"
+
+
+def _datapath_of(flow):
+    found = re.search(r"\bmetadata=(\w+)", flow)
+    return flow.split()[0], found and found[1]
+
+
+def _table_of(flow):
+    found = re.search(r"table_id=(\d+)", flow)
+    return int(found[1]) if found else 0
+
+
+def _stage_of(table):
+    """In words, because Winnow tells violations apart by their words and not by their numbers."""
+    return [name for first, name in _STAGES.items() if table >= first][-1]
+
+
+def _steady_flows():
+    """One change leads to another: a chassis claims a port, and ovn-northd adds flows for it."""
+    flows, earlier = _flows(), None
+    while flows != earlier:
+        if problem := sync():
+            raise NoAnswerError(problem)
+        flows, earlier = _flows(), flows
+    return flows
+
+
+def _flows():
+    return {
+        f"{chassis} {_in_order(line)}"
+        for chassis in _chassis()
+        for line in _STATISTICS.sub(
+            "", call(f"{chassis}/vswitchd.ctl", "bridge/dump-flows", "br-int")
+        ).splitlines()
+        if not line.startswith("table_id=254")  # Open vSwitch's own
+    }
+
+
+def _in_order(flow):
+    """The order of a flow's conjunctions means nothing."""
+    match, *conjunctions = flow.split("conjunction")
+    return "conjunction".join([match, *sorted(each.rstrip(",") for each in conjunctions)])
+
+
+if __name__ == "__main__":
+    functions = (leader, first_use, members, leaders, sync, reach, recompute)
+    if sys.argv[1] in os.environ["UNCHECKED"].split(","):
+        sys.exit(0)
+    try:
+        sys.exit({each.__name__: each for each in functions}[sys.argv[1]](*sys.argv[2:]))
+    except NoAnswerError as error:
+        sys.exit(str(error))

@@ -1,0 +1,50 @@
+#!/bin/sh
+# One member of the northbound or the southbound cluster. Usage: database.sh FUNCTION nb|sb ...
+set -eu
+action=$1 db=$2
+shift 2
+case $db in nb) name=OVN_Northbound ;; sb) name=OVN_Southbound ;; esac
+settings=$OVN_RUNDIR/$db.settings
+
+control() { ovs-appctl --timeout=1 --target="$OVN_RUNDIR/$db.ctl" "$@"; }
+has_left() { ovsdb-tool show-log "$file" 2>/dev/null | grep -q 'note: "left"'; }
+
+join() {
+    rm -f "$file"
+    others=$(echo "$members" | tr , '\n' | grep -vxF "$address" | sed 's/^/tcp:/')
+    ovsdb-tool join-cluster "$file" $name "tcp:$address" $others
+}
+
+serve() { # FOLDER RAFT_ADDRESS RAFT_ADDRESSES PORT
+    echo "file=$1/$db.db address=$2 members=$3 port=$4" > "$settings"
+    . "$settings"
+    # The first member founds the cluster, and only once: with an empty disk it joins like any other.
+    if [ "$address" = "${members%%,*}" ] && [ ! -e "$db.founded" ]; then
+        ovsdb-tool create-cluster "$file" "/usr/share/ovn/ovn-$db.ovsschema" "tcp:$address"
+        touch "$db.founded"
+    elif [ ! -e "$file" ] || has_left; then
+        join
+    fi
+    exec /usr/sbin/ovsdb-server --unixctl="$OVN_RUNDIR/$db.ctl" --remote="ptcp:$port:127.0.0.1" "$file"
+}
+
+await_first_use() {
+    [ -e "$db.used" ] || "$PYTHON" -S check.py first_use
+    touch "$db.used"
+}
+
+compact() { control ovsdb-server/compact $name; }
+
+# As ovsdb(7) says to replace a member. A careful operator does so only while all three are well.
+leave_and_join() {
+    . "$settings"
+    "$PYTHON" -S check.py members "$db" || exit 0
+    control cluster/leave $name
+    until has_left; do sleep 0.05; done
+    control ovsdb-server/remove-db $name || true
+    join
+    control ovsdb-server/add-db "$file"
+    until "$PYTHON" -S check.py members "$db"; do sleep 0.05; done
+}
+
+"$action" "$@"
