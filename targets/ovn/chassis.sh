@@ -1,9 +1,10 @@
 #!/bin/sh
 # The Open vSwitch of one chassis. Usage: chassis.sh FUNCTION [ARGUMENT...]
 set -eu
+prefix=$(dirname "$(command -v ovn-northd)")/..
 
 configure() { # NUMBER SOUTHBOUND
-    ovsdb-tool create "$OVS_RUNDIR/conf.db" /usr/share/openvswitch/vswitch.ovsschema
+    ovsdb-tool create "$OVS_RUNDIR/conf.db" "$prefix/share/openvswitch/vswitch.ovsschema"
     ovsdb-tool transact "$OVS_RUNDIR/conf.db" '["Open_vSwitch",
       {"op": "insert", "table": "Interface", "uuid-name": "interface",
        "row": {"name": "br-int", "type": "internal"}},
@@ -24,10 +25,13 @@ configure() { # NUMBER SOUTHBOUND
 serve() {
     cd "$OVS_RUNDIR"
     rm -f db.sock
-    /usr/sbin/ovsdb-server --remote=punix:db.sock --unixctl=conf.ctl ./conf.db &
+    "$prefix/sbin/ovsdb-server" --remote=punix:db.sock --unixctl=conf.ctl ./conf.db &
     until [ -S db.sock ]; do sleep 0.02; done
-    exec /usr/sbin/ovs-vswitchd --enable-dummy=system --disable-system --disable-system-route \
+    exec "$prefix/sbin/ovs-vswitchd" --enable-dummy=system --disable-system --disable-system-route \
         --unixctl=vswitchd.ctl
 }
+
+# With `true`, ovn-controller asks for the whole southbound database, and not just what it needs.
+monitor_all() { ovs-vsctl --timeout=1 --no-wait set Open_vSwitch . "external_ids:ovn-monitor-all=$1"; }
 
 "$@"

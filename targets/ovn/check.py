@@ -82,9 +82,11 @@ def reach():
 
 
 def recompute():
-    """ovn-controller updates its flows step by step. From scratch it must come to the same."""
+    """Both daemons update their flows step by step. From scratch they must come to the same."""
     try:
         before = _steady_flows()
+        for northd in Path().glob("central*/northd.ctl"):
+            call(str(northd), "inc-engine/recompute")
         for chassis in _chassis():
             pid = int(Path(chassis, "ovn-controller.pid").read_text())
             call(f"{chassis}/ovn-controller.{pid}.ctl", "inc-engine/recompute")

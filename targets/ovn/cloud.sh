@@ -30,6 +30,17 @@ no_vm() {
     ovs-vsctl --timeout=1 --no-wait --if-exists del-port "net$1-vm$2"
 }
 
+# The VM is switched off, and its port stays.
+power_off() { ovs-vsctl --timeout=1 --no-wait --if-exists del-port "net$1-vm$2"; }
+
+# A container inside the VM has a port of its own, on the other network, behind a VLAN tag.
+container() { # NET VM
+    other=$((3 - $1))
+    nbctl --may-exist lsp-add "net$other" "net$1-vm$2-container" "net$1-vm$2" 7 \
+        -- lsp-set-addresses "net$1-vm$2-container" "02:00:00:00:0$other:2$2 10.0.$other.2$2"
+}
+no_container() { nbctl --if-exists lsp-del "net$1-vm$2-container"; }
+
 attach() { # SWITCH MAC ADDRESS
     nbctl --may-exist ls-add "$1" -- --may-exist lr-add router \
         -- --may-exist lrp-add router "router-$1" "$2" "$3" -- --may-exist lsp-add "$1" "$1-router" \
@@ -60,6 +71,12 @@ load_balancer() { # NET VM
         -- --may-exist ls-lb-add "net$1" "balancer$1"
 }
 no_load_balancer() { nbctl --if-exists lb-del "balancer$1"; }
+
+routed_balancer() { nbctl --may-exist lr-lb-add router "balancer$1"; }
+no_routed_balancer() { nbctl --if-exists lr-lb-del router "balancer$1"; }
+
+static_route() { nbctl --may-exist --ecmp lr-route-add router 10.9.0.0/16 "10.0.$1.1$2"; }
+no_static_route() { nbctl --if-exists lr-route-del router 10.9.0.0/16 "10.0.$1.1$2"; }
 
 gateway() { # CHASSIS
     attach public 02:00:00:00:ff:ff 172.16.0.1/24

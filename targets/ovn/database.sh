@@ -1,6 +1,7 @@
 #!/bin/sh
 # One member of the northbound or the southbound cluster. Usage: database.sh FUNCTION nb|sb ...
 set -eu
+prefix=$(dirname "$(command -v ovn-northd)")/..
 action=$1 db=$2
 shift 2
 case $db in nb) name=OVN_Northbound ;; sb) name=OVN_Southbound ;; esac
@@ -20,12 +21,12 @@ serve() { # FOLDER RAFT_ADDRESS RAFT_ADDRESSES PORT
     . "$settings"
     # The first member founds the cluster, and only once: with an empty disk it joins like any other.
     if [ "$address" = "${members%%,*}" ] && [ ! -e "$db.founded" ]; then
-        ovsdb-tool create-cluster "$file" "/usr/share/ovn/ovn-$db.ovsschema" "tcp:$address"
+        ovsdb-tool create-cluster "$file" "$prefix/share/ovn/ovn-$db.ovsschema" "tcp:$address"
         touch "$db.founded"
     elif [ ! -e "$file" ] || has_left; then
         join
     fi
-    exec /usr/sbin/ovsdb-server --unixctl="$OVN_RUNDIR/$db.ctl" --remote="ptcp:$port:127.0.0.1" "$file"
+    exec "$prefix/sbin/ovsdb-server" --unixctl="$OVN_RUNDIR/$db.ctl" --remote="ptcp:$port:127.0.0.1" "$file"
 }
 
 await_first_use() {
