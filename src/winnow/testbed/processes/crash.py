@@ -19,7 +19,9 @@ def crash_violation(
 ) -> Violation:
     """`process` is its name, in a target with several: their crashes are never one bug."""
     kind = f"signal {-exit_status}" if exit_status < 0 else f"status {exit_status}"
-    error, function = _last_error(log_tail)
+    # A handler's "terminating with signal 11" adds nothing, and is not always out before the end.
+    repeats_it = re.compile(rf"\bsignal {-exit_status}\b")
+    error, function = _last_error([line for line in log_tail if not repeats_it.search(line)])
     place = _VALUE.sub("#", error)[:_MAX_PLACE_CHARS] + (f" in {function}" if function else "")
     who = f"replica {replica}"
     if process:
