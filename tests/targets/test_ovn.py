@@ -1,5 +1,6 @@
 """OVN from Debian's packages: its invariants hold and can fail, and a real crash shrinks."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -45,7 +46,9 @@ def test_a_new_tunnel_key_leaves_flows_that_a_recompute_removes(tmp_path: Path) 
 
 def test_the_crash_on_a_freed_datapath_is_dug_out_of_other_inputs(tmp_path: Path) -> None:
     cause = (OVN / "scenarios" / "freed-datapath.jsonl").read_text().splitlines()
-    said = violation_of(tmp_path, [*EVERY_INPUT[1:11], *cause], "--env", "UNCHECKED=recompute")
+    # Not a router: to take a switch off one makes the chassis recompute, which mends the damage.
+    noise = [line for line in EVERY_INPUT[1:15] if not re.search("route|gateway|container", line)]
+    said = violation_of(tmp_path, [*noise, *cause], "--env", "UNCHECKED=recompute")
     assert said.startswith("crash: process ovn-controller") and "signal 11" in said
     out = tmp_path / "minimal.trace"
     winnow("minimize", tmp_path / "run.trace", "-o", out)
