@@ -6,7 +6,7 @@ import sys
 import time
 from pathlib import Path
 
-from sockets import NoAnswerError, call, leader_of, members_of, select
+from sockets import DATABASES, NoAnswerError, call, leader_of, members_of, select
 
 _SYNC_S = 1.0  # Winnow tries again for as long as `grace` lasts
 _SHOWN = 18
@@ -32,15 +32,32 @@ def first_use():
         time.sleep(0.02)
 
 
-def members(db):
+def members_of_one(db):
     if sum(status["connected"] for _, status in members_of(db)) < 3:
-        return "a member is not connected"
+        return f"a member of {DATABASES[db]} is not connected"
     return None
 
 
+def members():
+    for db in _being_replaced():
+        os.system(f"sh database.sh finish_replacing {db}")
+    return members_of_one("nb") or members_of_one("sb")
+
+
+def _being_replaced():
+    """Such a database may be down to two members, and can then spare neither."""
+    return [db for db in DATABASES if Path(f"{db}.replacing").exists()]
+
+
 def leaders():
-    leader_of("sb")
-    return None if _catches_up("sb_cfg") else "no ovn-northd passes a change on"
+    for db in DATABASES.keys() - _being_replaced():
+        leader_of(db)
+
+
+def northd():
+    if _being_replaced() or _catches_up("sb_cfg"):
+        return None
+    return "no ovn-northd passes a change on"
 
 
 def sync():
@@ -85,8 +102,8 @@ def recompute():
     """Both daemons update their flows step by step. From scratch they must come to the same."""
     try:
         before = _steady_flows()
-        for northd in Path().glob("central*/northd.ctl"):
-            call(str(northd), "inc-engine/recompute")
+        for socket in Path().glob("central*/northd.ctl"):
+            call(str(socket), "inc-engine/recompute")
         for chassis in _chassis():
             pid = int(Path(chassis, "ovn-controller.pid").read_text())
             call(f"{chassis}/ovn-controller.{pid}.ctl", "inc-engine/recompute")
@@ -154,7 +171,17 @@ def _in_order(flow):
 
 
 if __name__ == "__main__":
-    functions = (leader, first_use, members, leaders, sync, reach, recompute)
+    functions = (
+        leader,
+        first_use,
+        members_of_one,
+        leaders,
+        northd,
+        members,
+        sync,
+        reach,
+        recompute,
+    )
     if sys.argv[1] in os.environ["UNCHECKED"].split(","):
         sys.exit(0)
     try:

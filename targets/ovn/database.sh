@@ -7,7 +7,7 @@ shift 2
 case $db in nb) name=OVN_Northbound ;; sb) name=OVN_Southbound ;; esac
 settings=$OVN_RUNDIR/$db.settings
 
-control() { ovs-appctl --timeout=1 --target="$OVN_RUNDIR/$db.ctl" "$@"; }
+control() { ovs-appctl --timeout=3 --target="$OVN_RUNDIR/$db.ctl" "$@"; }
 has_left() { ovsdb-tool show-log "$file" 2>/dev/null | grep -q 'note: "left"'; }
 
 join() {
@@ -37,15 +37,26 @@ await_first_use() {
 compact() { control ovsdb-server/compact $name; }
 
 # As ovsdb(7) says to replace a member. A careful operator does so only while all three are well.
+# A fault may hold it up. It is then finished by check.py, once all is up again.
 leave_and_join() {
-    . "$settings"
-    "$PYTHON" -S check.py members "$db" || exit 0
+    "$PYTHON" -S check.py members_of_one "$db" || exit 0
+    echo "$OVN_RUNDIR" > "$db.replacing"
     control cluster/leave $name
-    until has_left; do sleep 0.05; done
-    control ovsdb-server/remove-db $name || true
-    join
-    control ovsdb-server/add-db "$file"
-    until "$PYTHON" -S check.py members "$db"; do sleep 0.05; done
+    for _ in $(seq 20); do
+        finish_replacing && return
+        sleep 0.05
+    done
+}
+
+finish_replacing() {
+    OVN_RUNDIR=$(cat "$db.replacing")
+    . "$OVN_RUNDIR/$db.settings"
+    if has_left; then
+        control ovsdb-server/remove-db $name || true
+        join
+        control ovsdb-server/add-db "$file"
+    fi
+    "$PYTHON" -S check.py members_of_one "$db" && rm "$db.replacing"
 }
 
 "$action" "$@"

@@ -82,6 +82,17 @@ def test_one_that_needs_all_is_not_judged_while_a_replica_is_paused(tmp_path: Pa
     assert violation and violation.after_input == 2
 
 
+def test_one_that_needs_an_uncut_majority_is_judged_under_a_pause_but_not_a_partition(
+    tmp_path: Path,
+) -> None:
+    target = declaring(MARKING, replace(NO_RED, needs="uncut-majority"), replicas=3)
+    cut, heal, pause = (
+        {"do": do, "replica": 1} for do in ("partition", "heal", "controller-pause")
+    )
+    violation = verdict(tmp_path, target, cut, MARK, SETTLE, heal, pause, SETTLE, MARK)
+    assert violation and violation.after_input == 3
+
+
 def test_a_command_that_fails_is_tried_again_within_its_grace(tmp_path: Path) -> None:
     mends_itself = in_shell("! rm {state_dir}/red")
     assert verdict(tmp_path, declaring(MARKING, mends_itself), MARK) is None

@@ -205,7 +205,7 @@ class SketchPlayer:
         wipes = [each for each in (*self._burst.lines, failure) if each.do == "controller-wipe"]
         if wipes and KINDS[failure.do].cuts_off:
             return bool(self._cut_off()) or wipes != [failure]
-        if self._costs_a_replica(failure):  # one more than the majority can spare, but for one burst
+        if self._costs_a_replica(failure):  # one more than the majority can spare, for one burst
             return len(self._cut_off()) > (self._target.replicas - 1) // 2
         is_repeated = subject_of(failure) in map(subject_of, alike)
         return is_repeated or len(alike) >= self._most_down.get(failure.do, _HOLDS_PER_BURST)

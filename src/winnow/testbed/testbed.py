@@ -360,6 +360,8 @@ class Testbed:
     def may_judge(self, invariant: DeclaredInvariant) -> bool:
         if invariant.needs == "majority":
             return self.has_majority()
+        if invariant.needs == "uncut-majority":
+            return self.has_majority() and not self.exchange.conditions.are_any
         return self.is_whole() and all(map(self.is_in_service, range(len(self.machines))))
 
     def is_in_service(self, machine: int) -> bool:

@@ -74,7 +74,8 @@ class DeclaredInvariant(Struct, frozen=True, forbid_unknown_fields=True, omit_de
     """Has either a `command` or a `state`."""
 
     name: str
-    needs: Literal["majority", "all"] = "majority"  # what must be healthy for it to be judged
+    # What must be healthy for it to be judged.
+    needs: Literal["majority", "uncut-majority", "all"] = "majority"
     command: tuple[str, ...] = ()  # must exit with 0
     on: str = ONCE
     # The latest values of this state must be the same at all replicas, or differ between any two.
