@@ -57,6 +57,9 @@ def test_a_bug_is_bisected_found_gone_kept_out_and_found_back(
     assert as_json("regress", builds["v4"])["back"] == 0
     assert as_json("regress", builds["v5"], status=1)["back"] == 1
     assert as_json("regress", builds["v5"], "--here", status=1)["back"] == 1
+    renamed = toy_build(tmp_path / "renamed", "crash") / "target.toml"
+    renamed.write_text(renamed.read_text().replace('"toy"\nreplicas = 1', '"toy-2"\nreplicas = 2'))
+    assert as_json("regress", renamed, status=4)["bugs"][0]["verdict"] == "inconclusive"
     assert bug_now()["state"] == "fixed", "a pull request changes nothing"
 
     assert [each["finding"] for each in night("v5", status=1)["known"]] == ["back"]

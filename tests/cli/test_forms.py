@@ -8,6 +8,8 @@ import pytest
 from bench.corpus import kestrel
 from bench.farm.rig import local_farm
 from tests.cli.test_commands import as_json
+from tests.fixes.toy_builds import toy_build
+from winnow import api
 from winnow.testbed.recorder import record
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.topologies.topology_file import load_topology
@@ -46,3 +48,21 @@ def test_two_roads_to_one_harm_end_in_one_form_and_so_in_one_bug(tmp_path: Path)
     (bug,) = as_json("bugs")["bugs"]
     assert (bug["failures"], bug["shapes"]) == (2, 1)
     assert bug["shape"].startswith("channel of switch A to master down")
+
+
+@pytest.mark.usefixtures("farm")
+def test_a_fix_is_checked_on_every_shape_of_a_bug(tmp_path: Path) -> None:
+    old, jobs = toy_build(tmp_path / "old", "crash"), set()
+    for fault in ({"do": "link-down", "a": 1, "b": 2}, {"do": "port-down", "switch": 1, "port": 3}):
+        assert api.record(old, "ring:4", [fault], tmp_path / "trace").summary.violation
+        job = as_json("submit", tmp_path / "trace")["job"]
+        assert as_json("status", job, "--wait")["state"] == "done"
+        jobs.add(job)
+    as_json("merge", *(bug["bug"] for bug in as_json("bugs")["bugs"]))
+    (bug,) = as_json("bugs")["bugs"]
+
+    mended = toy_build(tmp_path / "mended")
+    check = as_json("fixed", bug["bug"], "--target", mended, "--times", "5", "-j", "2")
+    (other,) = jobs - {bug["job"]}
+    assert check["comparisons"][-1]["trace"] == f"result of job {other}"
+    assert check["comparisons"][-1]["new"]["clean"] > 0

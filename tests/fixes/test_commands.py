@@ -10,7 +10,7 @@ from xml.etree import ElementTree
 import pytest
 
 from tests.cli.test_commands import KESTREL, WINNOW, as_json
-from tests.fixes.toy_builds import toy_build
+from tests.fixes.toy_builds import crash_trace, toy_build
 from tests.testbed.toys import all_of
 from winnow import api
 from winnow.trace.events import Input, Message, Settle
@@ -102,7 +102,7 @@ def test_another_controller_is_refused(trace: Path) -> None:
 
 def test_a_build_that_has_lost_an_inputs_script_is_not_fixed(tmp_path: Path) -> None:
     old, new = toy_build(tmp_path / "old"), toy_build(tmp_path / "new")
-    (old / "reload.sh").write_text('kill -SEGV "$1"')
+    (old / "reload.sh").write_text('kill -SEGV "$1"; sleep 5')  # so the crash cuts it short
     target = old / "target.toml"
     target.write_text(target.read_text().replace('["toy.py"]', '["toy.py", "reload.sh"]'))
     reload = {"do": "run", "replica": 0, "command": ["sh", "{here}/reload.sh", "{pid}"]}
@@ -111,3 +111,12 @@ def test_a_build_that_has_lost_an_inputs_script_is_not_fixed(tmp_path: Path) -> 
     assert api.record(old, "ring:4", [always_fails, reload], trace).summary.violation
     (attempt,) = as_json("replay", trace, "--target", new, status=4)["attempts"]
     assert "the command of input 1 failed" in attempt["reason"]
+
+
+def test_a_longer_warm_up_does_not_fix_a_bug_of_the_first_moments(tmp_path: Path) -> None:
+    old, new = toy_build(tmp_path / "old", "young"), toy_build(tmp_path / "new", "young")
+    target = new / "target.toml"
+    target.write_text(target.read_text().replace("[env]", "warmup = 1.1\n[env]"))
+    trace = crash_trace(old, tmp_path / "young.trace")
+    check = as_json("fixed", trace, "--target", new, "--times", "5", "-j", "4", status=4)
+    assert "the old build reproduced it in only 0" in check["reason"]

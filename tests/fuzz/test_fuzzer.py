@@ -10,7 +10,6 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from winnow.fuzz.drawing import DRAWERS
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.fuzz.knowledge import Knowledge
 from winnow.fuzz.steering import Trigger, TriggerInput
@@ -150,10 +149,7 @@ def test_every_kind_of_fault_comes_and_most_overlap_with_another() -> None:
     bursts = run(
         1, generate("fat-tree:100"), replace(DECLARING, fuzz_weights={"controller-wipe": 1})
     )
-    assert {line.do for line in lines_of(bursts)} >= {
-        *("hold", "drop", "release", *DRAWERS),
-        *(RECOVERY_OF.get(kind, kind) for kind in DRAWERS),
-    }
+    assert {line.do for line in lines_of(bursts)} >= {*FAULT_KINDS, *RECOVERY_OF.values()}
     overlaps = [bool(outages) for line, outages in with_outages(bursts) if line.do in FAULT_KINDS]
     assert sum(overlaps) > len(overlaps) / 2
 
@@ -209,11 +205,7 @@ class Lock:
             self.opened, self._depth = self.opened + 1, 0
 
 
-# The lock is as hard as its alphabet is large, so the alphabet stays fixed as kinds are added.
-_LEFT_OUT = ("hold", "drop", "port-down", "channel-reset", "channel-slow")
-SIMPLE = replace(
-    TARGET, fuzz_weights=dict.fromkeys(_LEFT_OUT, 0), fuzz_lasting_partial_partitions=True
-)
+SIMPLE = replace(TARGET, fuzz_weights={"hold": 0, "drop": 0})
 
 
 def test_feedback_climbs_a_series_that_chance_does_not_and_a_lesson_passes_it_on() -> None:
@@ -282,9 +274,7 @@ def test_it_swaps_messages_that_usually_come_in_one_order() -> None:
 def test_a_missed_aim_costs_little_more_than_the_reaction_takes() -> None:
     aimed = [line for line in lines_of(usual_run("ring:8")) if line.after and line.after.type]
     assert all(line.within_s for line in aimed)
-    patiences_s = sorted(line.within_s or 0 for line in aimed if line.within_s != TIME_TO_HEAR_S)
-    assert patiences_s[len(patiences_s) // 2] < 0.01  # the reaction takes 1 ms
-    assert patiences_s[-1] < 0.1
+    assert max(line.within_s or 0 for line in aimed if line.within_s != TIME_TO_HEAR_S) < 0.01
 
 
 def test_no_packet_in_and_no_piece_of_an_unframed_stream_is_dropped() -> None:

@@ -1,11 +1,18 @@
+import random
+
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from tests.minimize.planted import Bug
+from tests.report.examples import trace_of
+from winnow.fuzz.steering import Steering
 from winnow.minimize.causes import MOST_DEEDS, Cause, Matcher, cause_of
-from winnow.minimize.outline import Outline, OutlinedInput
+from winnow.minimize.outline import Outline, OutlinedInput, outline_of
+from winnow.night.book import Book
 from winnow.replay.attempt import Gap, Subsequence
 from winnow.replay.graph import END
+from winnow.trace.scenarios.lines import Line
 
 
 def outline_with(*inputs: str) -> Outline:
@@ -118,3 +125,25 @@ def test_it_makes_no_difference_whether_a_drop_named_its_switch() -> None:
     anywhere = ("switch-down switch 7", "drop ROLE_REQUEST", "switch-up switch 7")
     assert named.identity() == cause_made_of(*anywhere).identity()
     assert _best(named, *anywhere) == (0, 1, 2)
+
+
+@pytest.mark.parametrize(
+    ("known", "other"),
+    [
+        (Line("apply", name="deny"), Line("apply", name="mirror")),
+        [Line("controller-crash", replica=0, process=name) for name in ("database", "agent")],
+        [Line("run", replica=0, command=(word,)) for word in ("reload", "compact")],
+    ],
+)
+def test_a_cause_is_known_again_and_steered_round_only_in_the_same_input(
+    known: Line, other: Line
+) -> None:
+    cause = cause_of(outline_of(trace_of(known)), Subsequence((0,)))
+    assert cause is not None
+    book = Book.opened(["ring:4"])
+    book.steer_round([(cause, 0)])
+    for line in (known, other):
+        steering = Steering(random.Random(1), [replace(book.triggers[0], share_let_through=0)])
+        steering.master = 0
+        assert bool(Matcher(outline_of(trace_of(line))).matches(cause)) is (line is known)
+        assert steering.admit([line]) is (line is other)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tests.minimize.logs import log_of
 from tests.minimize.test_driver import BUG, CAUSE, minimize, result_inputs
 from winnow.minimize.local.crowding import Crowding
-from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.attempt import Attempt, Subsequence, for_a_batch
 from winnow.trace.file import encode_trace
 
 STARVED = Attempt("inconclusive", "", reason="the machine is overloaded", was_starved=True)
@@ -59,3 +59,9 @@ def test_starved_replays_cost_slots_and_sound_ones_bring_them_back() -> None:
     for _ in range(120):
         crowding.learn(False, crowding.slots(8))
     assert crowding.slots(8) == 8
+
+
+def test_a_starved_hit_takes_no_place_in_a_batch() -> None:
+    hit = Attempt("reproduced", "", was_starved=True)
+    assert for_a_batch(hit).outcome == "inconclusive"
+    assert for_a_batch(replace(hit, was_starved=False)).outcome == "reproduced"

@@ -96,11 +96,13 @@ def test_a_dependable_bug_shrinks_to_its_cause_on_any_number_of_slots(
         assert best.orderings == 0
 
 
-@pytest.mark.parametrize(("rate", "exact"), [(0.9, 19), (0.7, 17), (0.5, 15)])
+@pytest.mark.parametrize(("rate", "exact"), [(0.9, 38), (0.7, 36), (0.5, 30)])
 def test_a_flaky_bug_is_nearly_always_exact_and_its_rate_is_stated(rate: float, exact: int) -> None:
-    runs = [Run(replace(planted(seed, 3, inputs=60), rate=rate), seed) for seed in range(20)]
+    runs = [Run(replace(planted(seed), rate=rate), seed) for seed in range(40)]
     results = [result_of(run) for run in runs if run.until().ledger.best]
-    assert sum(best.inputs == 3 for best in results) >= exact
+    assert sum(best.inputs == 4 for best in results) >= exact
+    # At 50% a batch fails every other time, and the same inputs get no second go.
+    assert len(results) >= (36 if rate == 0.5 else 40)
     hits, replays = (
         sum(getattr(best.rate, name) for best in results) for name in ("hits", "replays")
     )

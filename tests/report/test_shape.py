@@ -51,3 +51,10 @@ def test_repetition_is_folded() -> None:
     assert shape_of(trace_of(*flap(1, 3, 5))) == "(link A down, link A up) x5, link A down"
     moves = (Line("host-move", host="h1", switch=3, port=port) for port in range(90, 100))
     assert shape_of(trace_of(*moves)) == "host A moves x10"
+
+
+def test_a_fault_of_one_process_is_told_from_the_same_fault_of_another() -> None:
+    def killing(process: str | None) -> str:
+        return shape_of(trace_of(Line("controller-crash", replica=0, process=process)))
+
+    assert [*map(killing, (None, "agent"))] == ["master killed", "master killed [agent]"]

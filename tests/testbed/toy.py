@@ -21,6 +21,7 @@ replica, port, peer_port = map(int, sys.argv[1:4])
 peers = sys.argv[4].split(",")
 mode = os.environ.get("MODE", "")
 peer_writers: list[asyncio.StreamWriter] = []
+greeted_s: list[float] = []
 
 
 def message(kind: int, body: bytes = b"") -> bytes:
@@ -40,6 +41,7 @@ async def serve_switch(reader: asyncio.StreamReader, writer: asyncio.StreamWrite
         await reader.read()
         return
     writer.write(message(HELLO))
+    greeted_s.append(time.monotonic())
     if mode == "garbage":
         writer.write(os.urandom(64) + bytes(1 << 17))
     while mode == "flood":
@@ -61,7 +63,7 @@ async def serve_switch(reader: asyncio.StreamReader, writer: asyncio.StreamWrite
 
 
 async def react(writer: asyncio.StreamWriter, changes: int) -> None:
-    if mode == "crash":
+    if mode == "crash" or (mode == "young" and time.monotonic() < greeted_s[0] + 1):
         print(f"ValueError: no port {changes}", file=sys.stderr)
         os._exit(3)
     if mode == "hang":

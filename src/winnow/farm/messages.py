@@ -111,6 +111,7 @@ class Audit(_Tagged, frozen=True):
     is_whole: bool = False  # these two are as in the Replay that made a log
     build: str | None = None
     clean: CleanRun | None = None
+    form: str | None = None  # that a result is said to have, and by which it joins a bug
 
 
 class Fuzz(_Tagged, frozen=True):

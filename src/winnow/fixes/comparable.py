@@ -62,6 +62,18 @@ def comparable_build(recorded: Target, build: Target) -> Target:
     )
 
 
+def control_for(recorded: Target, build: Target) -> Target | None:
+    """The old build, with the start and the clock that `build` gets. None if those are its own.
+
+    A longer `warmup` or a slower clock can hide a bug by itself. Then the control misses too.
+    """
+    judged = comparable_build(recorded, build)
+    new = judged.check
+    check = replace(recorded.check, startup_s=new.startup_s, warmup_s=new.warmup_s)
+    control = replace(recorded, check=replace(check, quiet_s=new.quiet_s), speed=judged.speed)
+    return None if control == recorded else control
+
+
 def _declared_invariants(recorded: Target, build: Target) -> tuple[DeclaredInvariant, ...]:
     """Those of the recording, which run its own scripts, and then any that the build adds."""
     theirs = {"here": f"{{here}}/{RECORDED_FILES}"}
@@ -73,7 +85,7 @@ def _declared_invariants(recorded: Target, build: Target) -> tuple[DeclaredInvar
 
 
 def _obstacle(recorded: Target, build: Target) -> str:
-    if not _is_one_controller(recorded, build):
+    if not is_one_controller(recorded, build):
         return (
             f'"{build.name}" is not a build of "{recorded.name}", to judge by its name and its '
             "files (to try the same inputs on another controller, use `winnow export` and "
@@ -113,7 +125,7 @@ def _groups_of(state: str, target: Target) -> set[frozenset[str]]:
     return {frozenset(re.compile(pattern).groupindex) for pattern in patterns}
 
 
-def _is_one_controller(recorded: Target, build: Target) -> bool:
+def is_one_controller(recorded: Target, build: Target) -> bool:
     names = [re.findall(r"[^\W\d_]+", each.name.lower()) for each in (recorded, build)]
     # "faucet-1.9.51", "faucet-1.10.12" and "faucet-mended" are kindred; "faucet-a" and "-b" too.
     is_kindred = names[0][:1] == names[1][:1]

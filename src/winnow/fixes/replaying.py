@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from winnow.fixes.checking import FixReport, Side, check_fix
-from winnow.fixes.comparable import comparable_build
+from winnow.fixes.comparable import comparable_build, control_for
 from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
@@ -40,9 +40,10 @@ class FailingTrace:
 class ReplayOrder(NamedTuple):
     trace: FailingTrace
     build: Target | None  # None for the one that the trace carries
+    is_control: bool = False
 
     def __str__(self) -> str:
-        return f"{self.trace.name}, {'old' if self.build is None else 'new'} build"
+        return f"{self.trace.name}, {'old' if self.is_control else 'new'} build"
 
 
 class ReplaySite(Protocol):
@@ -111,12 +112,15 @@ def check_build(
 
     Raises BadInputError, before any replay, if the build cannot be compared with the old one.
     """
-    for trace in traces:
-        comparable_build(trace.cover.header.target, build)
+    controls = [control_for(trace.cover.header.target, build) for trace in traces]
 
     def replay(wanted: Sequence[tuple[int, Side]]) -> list[Attempt]:
-        builds = {"old": None, "new": build}
-        return site.run([ReplayOrder(traces[index], builds[side]) for index, side in wanted])
+        return site.run(
+            [
+                ReplayOrder(traces[at], build if side == "new" else controls[at], side == "old")
+                for at, side in wanted
+            ]
+        )
 
     rounds = {trace.name: times if trace is traces[0] else times // 3 for trace in traces}
     return check_fix(rounds, replay)

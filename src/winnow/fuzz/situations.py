@@ -26,7 +26,14 @@ from winnow.fuzz.knowledge import ALL_INPUTS, Knowledge, Reaction
 from winnow.fuzz.signs import Sign, sign_of, sign_of_output
 from winnow.trace.events import Caught, Input, Message, Outcome, Record, StateChange
 from winnow.trace.output import OutputLine
-from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of, touched_by
+from winnow.trace.scenarios.kinds import (
+    FAILURE_OF,
+    KINDS,
+    RECOVERY_OF,
+    kind_of,
+    subject_of,
+    touched_by,
+)
 from winnow.trace.scenarios.lines import Line
 
 JOINT = " | "
@@ -36,17 +43,6 @@ LATE_REPAIR = "a late repair"
 _AT_ONCE_US = 2000
 _MOST_OUTPUT_LINES = 500  # of one burst, since the controller waits while we read
 _COUNTED_REPEATS = (4, 8, 16, 32)
-
-
-def kind_of(line: Line, is_at_master: bool) -> str:
-    """What an input did, whichever thing it did it to: "link-down", "partition master"."""
-    if line.selector is not None:
-        return f"{line.do} {line.selector.type or 'message'}"
-    if line.name is not None:
-        return f"{line.do} {line.name}"
-    if line.replica is not None and line.do not in FAILURE_OF:
-        return f"{line.do} {'master' if is_at_master else 'backup'}"
-    return line.do
 
 
 def trapped(do: str, sign: Sign) -> str:

@@ -54,7 +54,7 @@ class SketchStep(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def kind(self) -> str:
-        """As situations.kind_of will most likely name the input."""
+        """As `kind_of` will most likely name the input."""
         if "replica" in KINDS[self.do].required and self.do not in FAILURE_OF:
             return f"{self.do} {'master' if self.role == 'master' else 'backup'}"
         return self.do

@@ -17,11 +17,12 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from winnow.fuzz.drawing import TRAP_KINDS
-from winnow.fuzz.situations import kind_of, switches_of
+from winnow.fuzz.situations import switches_of
 from winnow.trace.scenarios.kinds import (
     FAILURE_OF,
     RECOVERY_OF,
     REPLICAS,
+    exact_kind_of,
     subject_of,
     touched_by,
     undo_of,
@@ -38,7 +39,7 @@ _MOST_TRIES = 400
 class TriggerInput(Struct, frozen=True, omit_defaults=True):
     """One input of a trigger. Positions count the inputs that follow it, from 0."""
 
-    kind: str  # as situations.kind_of gives it
+    kind: str  # as `exact_kind_of` gives it
     same_thing_as: tuple[int, ...] = ()
     near: tuple[int, ...] = ()  # those that have a switch in common with it
     ends_burst: bool = False
@@ -95,7 +96,7 @@ class Steering:
 
     def _add(self, line: Line) -> _Done:
         self._count += 1
-        kind = kind_of(line, line.replica in ("master", self.master))
+        kind = exact_kind_of(line, line.replica in ("master", self.master))
         is_outage = line.do in RECOVERY_OF and line.selector is None
         touched = set(touched_by(line))
         done = _Done(self._count, self._burst, kind, touched, switches_of(line), is_outage)

@@ -74,9 +74,12 @@ class _Letterer:
         if line.replica is not None:
             names["replica"] = self._replica(line.replica, record.master)
         message = message_of(line.selector or Selector())
-        return template.format(
+        words = template.format(
             **names, message=message, name=line.name, command=" ".join(line.command)
         )
+        # The search takes away any of these that the bug does not need.
+        narrowed = ", ".join(filter(None, (line.process, line.channel, line.way)))
+        return f"{words} [{narrowed}]" if narrowed else words
 
     def _name(self, kind: str, thing: object) -> str:
         names = self._names[kind]

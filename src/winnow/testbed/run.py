@@ -130,7 +130,8 @@ class Run:
         failed_before = testbed.failed_commands
         inputs.finish(testbed, line)
         self._declared_inputs.finish(line)
-        if testbed.failed_commands > failed_before:
+        # One that the crash cut short has done its part, and must not be excused on another build.
+        if testbed.failed_commands > failed_before and not testbed.crash:
             self._note_failed_command(number)
 
     def _note_failed_command(self, number: int) -> None:

@@ -6,18 +6,34 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from bench.corpus import make_case
 from tests.farm.store.memory import MemoryStorage
+from tests.minimize.test_certificate import CLAIM, LOGS
 from winnow.farm.jobs import Campaign, CampaignPlan
-from winnow.farm.messages import Failed, Fuzz, Outcome, Replay, Replayed, Survey, Surveyed, Task
+from winnow.farm.messages import (
+    Audit,
+    Audited,
+    Failed,
+    Fuzz,
+    Outcome,
+    Replay,
+    Replayed,
+    Survey,
+    Surveyed,
+    Task,
+)
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
+from winnow.minimize.certificate import build_result
 from winnow.replay.attempt import Subsequence
+from winnow.report.form import form_of
+from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
 
@@ -96,3 +112,23 @@ def test_a_disk_that_was_full_for_a_while_is_not_blamed_on_the_job(
     command = f"touch {full}; until [ -e {seen} ]; do sleep 0.1; done; rm {full}; exit 1"
     with pytest.raises(OSError, match="nearly full"):
         asyncio.run(_fuzz(command, tmp_path))
+
+
+def test_a_sound_result_is_rejected_if_it_would_join_the_wrong_bug(tmp_path: Path) -> None:
+    result = build_result(CLAIM, LOGS)
+    shown = parse_trace(result)
+    original = replace(shown, header=replace(shown.header, run_id=CLAIM.original.run_id))
+
+    async def objection_to(form: str) -> str:
+        blobs = MemoryStorage().blobs
+        performer, trace = _performer(blobs, tmp_path), await blobs.put(encode_trace(original))
+        audit = Audit(trace, await blobs.put(result), certificate=CLAIM, form=form)
+        try:
+            outcome = await performer.perform(Task("task", "job", audit, 120), _permit)
+        finally:
+            await performer.close()
+        assert isinstance(outcome, Audited)
+        return outcome.objection
+
+    assert not asyncio.run(objection_to(form_of(shown)))
+    assert "another form" in asyncio.run(objection_to("0" * 12))

@@ -126,21 +126,19 @@ def _traces_of(
 ) -> dict[str, list["FailingTrace"]]:
     """Of this controller's bugs. Its name may have changed, as "faucet-1.9" to "faucet-1.10"."""
     from winnow.farm.rechecks.bug_traces import traces_of_bug
-    from winnow.fixes.comparable import comparable_build
+    from winnow.fixes.comparable import is_one_controller
     from winnow.fixes.replaying import FailingTrace
 
     own, others = {}, set()
     for name, bug in bugs.items():
         traces = traces_of_bug(client, bug, with_original=False, other_shapes=1)
-        try:
-            if bug.target != target.name:
-                comparable_build(traces[0].cover.header.target, target)
-        except BadInputError:
-            others.add(bug.target)
-        else:
+        # A build of it that cannot be compared is not left out: that bug is inconclusive.
+        if bug.target == target.name or is_one_controller(traces[0].cover.header.target, target):
             own[name] = [
                 FailingTrace(f"{name}, {each.name}", each.data, each.blob) for each in traces
             ]
+        else:
+            others.add(bug.target)
     if others:
         note(f"Leaving out the fixed bugs of other controllers: {', '.join(sorted(others))}.")
     return own

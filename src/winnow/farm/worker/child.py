@@ -107,6 +107,8 @@ class Child:
                 audit_log(parse_cover(original), *audit.replayed, file)
             case child_requests.CheckFile(audit, original, file):
                 audit_result(parse_cover(original), audit.certificate, file)
+                if audit.form and audit.form != form_of(parse_trace(file)):
+                    raise BadInputError("it has another form, and so would join the wrong bug")
             case child_requests.RunFuzzer(plan, seed, events):
                 _expect_a_burst(0)
                 target, topology = plan.target, plan.topology

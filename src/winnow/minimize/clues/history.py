@@ -4,7 +4,13 @@ from collections.abc import Hashable
 from dataclasses import dataclass
 
 from winnow.trace.events import Caught, Input, Settle, Trace
-from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF, REPLICAS, subject_of
+from winnow.trace.scenarios.kinds import (
+    FAILURE_OF,
+    RECOVERY_OF,
+    REPLICAS,
+    exact_kind_of,
+    subject_of,
+)
 from winnow.trace.scenarios.lines import Line, Selector
 
 
@@ -53,7 +59,8 @@ def read_steps(trace: Trace) -> list[TracedInput]:
         at_s = max(0.0, record.time_us / 1e6 - trace.summary.startup_s)
         switches = _switches_of(line, home_of)
         things = _things_of(line, port_of)
-        facts = (had_effect, failure, switches, *things, _kind_of(record), record.master)
+        kind = exact_kind_of(line, line.replica == record.master)
+        facts = (had_effect, failure, switches, *things, kind, record.master)
         steps.append(TracedInput(record.number, line, burst, at_s, *facts))
         if line.do == "host-move" and line.host and line.switch and line.port and record.changed:
             port_of[line.host] = line.switch, line.port
@@ -62,15 +69,6 @@ def read_steps(trace: Trace) -> list[TracedInput]:
 
 def link_name(one: int, other: int) -> str:
     return f"link {min(one, other)}-{max(one, other)}"
-
-
-def _kind_of(record: Input) -> str:
-    line = record.line
-    if line.selector is not None:
-        return f"{line.do} {line.selector.type or 'message'}"
-    if line.replica is not None and line.do not in FAILURE_OF:
-        return f"{line.do} {'master' if line.replica == record.master else 'backup'}"
-    return line.do
 
 
 def _things_of(

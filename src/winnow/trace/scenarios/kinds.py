@@ -49,6 +49,7 @@ class InputKind(Struct, frozen=True, kw_only=True):
     delays: bool = False
 
 
+_LONGEST_KIND = 300  # a job's record holds a dozen
 _PROCESS = ("process",)
 _BETWEEN_REPLICAS = ("process", "peer", "way", "channel")
 # Which of these a line has is for the target's declaration to say.
@@ -282,6 +283,23 @@ def subject_of(line: Line) -> Hashable:
     if "a" in fields:  # a link has no direction
         return failure, frozenset((line.a, line.b))
     return failure, *fields.values(), line.selector
+
+
+def kind_of(line: Line, is_at_master: bool) -> str:
+    """What an input did, whichever thing it did it to: "link-down", "partition master"."""
+    if line.selector is not None:
+        return f"{line.do} {line.selector.type or 'message'}"
+    if line.name is not None:
+        return f"{line.do} {line.name}"
+    if line.replica is not None and line.do not in FAILURE_OF:
+        return f"{line.do} {'master' if is_at_master else 'backup'}"
+    return line.do
+
+
+def exact_kind_of(line: Line, is_at_master: bool) -> str:
+    """With its process or command: a killed database is another cause than a killed agent."""
+    words = kind_of(line, is_at_master), line.process, *line.command
+    return " ".join(filter(None, words))[:_LONGEST_KIND]
 
 
 def touched_by(line: Line) -> tuple[str, ...]:

@@ -198,9 +198,9 @@ class MinimizeRun(LoggedRun):
                 self._chore = None
                 if self._search is None:
                     self._record(Outlined(outline, timing, study))
-            case Assemble(certificate), Assembled(blob):
+            case Assemble(certificate), Assembled(blob, form=form):
                 assert self._assembler is not None
-                audit = Audit(self._trace, blob, certificate=certificate)
+                audit = Audit(self._trace, blob, certificate=certificate, form=form)
                 self._audits.add((work, outcome), audit, self._assembler)
             case Audit(), Audited(objection):
                 self._take_audit(work, objection)
