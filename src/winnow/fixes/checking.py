@@ -7,7 +7,8 @@ needs all of these:
    bad would have been this clean less than once in a hundred checks.
 2. The new build breaks nothing else on the first trace, since that may be the bug in a new guise.
 3. The replays on the new build could set the race up, if there is one.
-4. Every other trace that still works on the old build runs clean on the new one.
+4. Every other trace that still works on the old build runs clean on the new one, but for any
+   second bug in which it had ended too.
 """
 
 import math

@@ -8,13 +8,17 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
+from msgspec.structs import replace
+
 from winnow.fixes.checking import FixReport, Side, check_fix
 from winnow.fixes.comparable import comparable_build, control_for
+from winnow.minimize.certificate import read_certificate
 from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.errors import BadInputError
-from winnow.trace.file import Cover, parse_cover, parse_trace
+from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
+from winnow.trace.sameness import has_only_other_causes
 from winnow.trace.targets.target import Target
 
 _WHOLE = Subsequence(())
@@ -105,6 +109,29 @@ def _replay(replayer: Replayer, subsequence: Subsequence, log: Path, *_: object)
     return replayer.attempt()
 
 
+def _less_other_causes(trace: FailingTrace, attempt: Attempt) -> Attempt:
+    """An original may end in two bugs at once. That the second remains is no doubt of this fix."""
+    recorded, seen = trace.cover.summary.violation, attempt.violation
+    if recorded and seen and has_only_other_causes(recorded, seen):
+        return replace(attempt, violation=None)
+    return attempt
+
+
+def original_of(result: FailingTrace, data: bytes) -> FailingTrace:
+    """The original, which follows the same one of its causes as the search did."""
+    original, certificate = (
+        FailingTrace("original", data),
+        read_certificate(result.cover.attachments),
+    )
+    if certificate is None or certificate.original.run_id != original.cover.header.run_id:
+        return original
+    if certificate.original.violation == original.cover.summary.violation:
+        return original
+    trace = parse_trace(data)
+    summary = replace(trace.summary, violation=certificate.original.violation)
+    return FailingTrace("original", encode_trace(replace(trace, summary=summary)))
+
+
 def check_build(
     traces: Sequence[FailingTrace], build: Target, times: int, site: ReplaySite
 ) -> FixReport:
@@ -115,12 +142,14 @@ def check_build(
     controls = [control_for(trace.cover.header.target, build) for trace in traces]
 
     def replay(wanted: Sequence[tuple[int, Side]]) -> list[Attempt]:
-        return site.run(
-            [
-                ReplayOrder(traces[at], build if side == "new" else controls[at], side == "old")
-                for at, side in wanted
-            ]
-        )
+        orders = [
+            ReplayOrder(traces[at], build if side == "new" else controls[at], side == "old")
+            for at, side in wanted
+        ]
+        return [
+            attempt if order.trace is traces[0] else _less_other_causes(order.trace, attempt)
+            for order, attempt in zip(orders, site.run(orders), strict=True)
+        ]
 
     rounds = {trace.name: times if trace is traces[0] else times // 3 for trace in traces}
     return check_fix(rounds, replay)

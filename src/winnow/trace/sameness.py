@@ -58,6 +58,16 @@ def causes_of(violation: Violation) -> list[Violation]:
     ]
 
 
+def has_only_other_causes(recorded: Violation, seen: Violation) -> bool:
+    """`seen` comes after the same input, and is what is left of `recorded` less its first cause."""
+    others = causes_of(recorded)[1:]
+    return (
+        seen.after_input == recorded.after_input
+        and not same_violation(recorded, seen)
+        and all(any(_is_followed(each, other, seen) for other in others) for each in seen.witnesses)
+    )
+
+
 def _is_followed(witness: Witness, recorded: Violation, seen: Violation) -> bool:
     if recorded.invariant != seen.invariant:
         return False

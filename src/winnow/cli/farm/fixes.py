@@ -82,7 +82,7 @@ def fixed(
     """
     from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES
     from winnow.fixes.comparable import comparable_build
-    from winnow.fixes.replaying import FailingTrace, check_build
+    from winnow.fixes.replaying import check_build, original_of
     from winnow.trace.file import read_trace_bytes
 
     began_s = time.monotonic()
@@ -91,7 +91,7 @@ def fixed(
         bug, as_json, with_original=not original, other_shapes=MOST_OTHER_SHAPES
     )
     if original is not None:
-        traces.insert(1, FailingTrace("original", read_trace_bytes(original)))
+        traces.insert(1, original_of(traces[0], read_trace_bytes(original)))
     if on_farm:
         from winnow.farm.rechecks.farm_replays import FarmReplays
 
