@@ -34,12 +34,11 @@ lint: dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# The tests that start no controller and no farm: under a minute, on two cores too.
+# Fast tests of every package: under a minute, on two cores too.
 quick: dev
-	$(BIN)/pytest --quiet --numprocesses 2 tests/trace tests/farm/coordinator tests/farm/triage \
-		tests/chaos/test_checks.py tests/chaos/test_edits.py
+	$(BIN)/pytest --quiet --numprocesses 2 $$(grep -v '^#' tests/quick.txt)
 
-test: lint
+test: lint site
 	$(BIN)/pytest --numprocesses $(TEST_JOBS) $(PYTEST_FLAGS)
 
 # The documents as a site, in build/site. It needs no network, and fails on a broken link.

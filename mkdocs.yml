@@ -27,26 +27,29 @@ nav:
       - docs/builds.md
       - docs/python.md
       - docs/operations.md
-  - The method:
-      - docs/replay.md
-      - docs/minimization.md
-      - docs/fuzzing.md
-      - docs/testbed.md
-      - docs/blobs.md
-      - docs/guarantees.md
-      - docs/performance.md
-  - Case studies:
-      - docs/case-studies/README.md
-      - docs/case-studies/an-hour-of-faucet.md
-      - docs/case-studies/faucet-reports.md
+      - docs/changing.md
   - Reference:
       - docs/reference.md
       - docs/invariants.md
       - docs/faults.md
       - docs/switch.md
       - docs/trace-format.md
-  - The project:
+      - docs/glossary.md
+  - Explanation:
+      - docs/method.md
+      - docs/fuzzing.md
+      - docs/replay.md
+      - docs/minimization.md
+      - docs/testbed.md
+      - docs/blobs.md
+      - docs/guarantees.md
+      - docs/performance.md
       - docs/architecture.md
+  - Case studies:
+      - docs/case-studies/README.md
+      - docs/case-studies/an-hour-of-faucet.md
+      - docs/case-studies/faucet-reports.md
+  - The project:
       - CONTRIBUTING.md
       - docs/corpus.md
       - The journal: journal/README.md

@@ -9,7 +9,7 @@ new bytes behind it, and gives back the whole messages and what is left now:
 It never changes, drops or reorders a byte. If the stream is not what it expects, it raises
 FramingError, and the rest of that connection is passed on as it comes.
 
-To add a framing, give it a name in trace/targets/processes.py and a row in FRAMINGS.
+docs/changing.md says how to add a framing.
 """
 
 import json
