@@ -164,7 +164,7 @@ class Hunt:
         def is_over() -> bool:
             nonlocal looked_s, settling_s
             before_s, looked_s = looked_s, time.monotonic()
-            settling_s += (looked_s - before_s) * sum(bool(j.owner) for j in night.jobs.values())
+            settling_s += (looked_s - before_s) * night.cores_settling
             for job in [job for job, name in names.items() if name.done()]:
                 failures[job].certified = names.pop(job).result()
                 print(f"{'':6} {job[:8]} is a result of {failures[job].certified}", flush=True)

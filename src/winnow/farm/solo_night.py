@@ -1,7 +1,8 @@
 """A night on one machine, with no farm: what `winnow fuzz --keep-going` does.
 
 It decides as a coordinator does, with the same book, screening and sorting. But its jobs are rows
-in a file, and each of its tasks (a shift, a probe, a whole search) is one process on one core.
+in a file. A shift or a whole search takes one core, and a probe a part of one, since replays mostly
+wait, as runs do: several fit on a core.
 
     DIR/book                what the fuzzer has learned. The next night starts from it
     DIR/jobs.jsonl          each failure's job, again after every change
@@ -18,9 +19,10 @@ from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from fractions import Fraction
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -53,6 +55,10 @@ from winnow.trace.topologies.topology import Topology
 
 _LOOK_EVERY_S = 0.25
 _COMPLAINTS_TO_GIVE_UP = 3
+# Fewer than runs, since more of a replay is the controller's start, which does use the CPU.
+_MOST_REPLAYS_A_CORE = 3
+# A topology's first shift has one run to its core, and tells how many would fit. So it is short.
+_FIRST_SHIFT_S = 4.0
 
 
 @dataclass(frozen=True)
@@ -76,6 +82,12 @@ class _NightIsOverError(Exception):
     pass
 
 
+class _Task(NamedTuple):
+    on_end: Callable[[Any], None]
+    cores: Fraction
+    is_shift: bool = False
+
+
 class SoloNight:
     def __init__(self, plan: SoloPlan, on_news: Callable[[Job], None] = lambda _job: None) -> None:
         """`on_news` is told of each failure when it is found, and again when it is settled."""
@@ -87,14 +99,19 @@ class SoloNight:
         self._on_news = on_news
         self._screening = Screening()
         self._chance = random.Random(plan.seed)
-        self._tasks: dict[Future[Any], Callable[[Any], None]] = {}
-        self._shifts: set[Future[Any]] = set()
+        self._tasks: dict[Future[Any], _Task] = {}
+        self._found_on: dict[str, str] = {}  # a topology, by job
         try:
             for name in ("failures", "results"):
                 (plan.folder / name).mkdir(parents=True, exist_ok=True)
             self.book = Book.opened(list(plan.topologies), self._read_earlier_nights())
         except OSError as error:
             raise BadInputError(f"{plan.folder}: cannot keep a night there: {error}") from error
+
+    @property
+    def cores_settling(self) -> Fraction:
+        """Those that probes and searches have just now."""
+        return sum((task.cores for task in self._tasks.values() if not task.is_shift), Fraction())
 
     def trace_of(self, job: str) -> Path:
         return self._plan.folder / "failures" / f"{job}.trace"
@@ -116,7 +133,9 @@ class SoloNight:
         processes = multiprocessing.get_context("fork")
         _plan, _stop, _suspicions = self._plan, processes.Event(), processes.SimpleQueue()
         began_s = time.monotonic()
-        with ProcessPoolExecutor(cores, processes, _ignore_interrupts) as pool:
+        with ProcessPoolExecutor(
+            cores * _MOST_REPLAYS_A_CORE, processes, _ignore_interrupts
+        ) as pool:
             while True:
                 elapsed_s = time.monotonic() - began_s
                 is_hopeless = len(self.complaints) >= _COMPLAINTS_TO_GIVE_UP and not self.book.runs
@@ -126,7 +145,8 @@ class SoloNight:
                     shift_s = min(
                         shift_length_s(elapsed_s, cores), fuzzing_seconds(seconds) - elapsed_s
                     )
-                    self._start_tasks(pool, cores, shift_s)
+                    self._start_settling(pool, cores, shift_s)
+                    self._start_shifts(pool, cores, shift_s)
                 if not self._tasks:
                     break
                 ended = wait(self._tasks, _LOOK_EVERY_S, FIRST_COMPLETED).done
@@ -134,34 +154,46 @@ class SoloNight:
                     job, cause = _suspicions.get()
                     self._take(replace(self.jobs[job], suspected=cause))
                 for task in ended:
-                    self._shifts.discard(task)
-                    self._tasks.pop(task)(task.result())
+                    self._tasks.pop(task).on_end(task.result())
         if self.complaints and not self.book.runs:
             raise BadInputError(self.complaints[-1])
 
-    def _start_tasks(self, pool: ProcessPoolExecutor, cores: int, shift_s: float) -> None:
-        held = [job for job in self.jobs.values() if job.owner]
-        admitted = self._screening.admit(held, cores, most_searches=max(cores // 3, 2))
+    def _start_settling(self, pool: ProcessPoolExecutor, cores: int, shift_s: float) -> None:
+        shifts = sum(task.is_shift for task in self._tasks.values())
         # Some cores go on fuzzing whatever there is to settle, as part of a farm does.
-        kept = max((cores + 1) // 4 - len(self._shifts), 0) if shift_s > 0 else 0
-        for job_id, lane in list(admitted.items())[: max(cores - len(self._tasks) - kept, 0)]:
+        kept = max((cores + 1) // 3, shifts) if shift_s > 0 else shifts
+        held = [job for job in self.jobs.values() if job.owner]
+        admitted = self._screening.admit(
+            held, cores * _MOST_REPLAYS_A_CORE, most_searches=max(cores // 3, 2)
+        )
+        for job_id, lane in admitted.items():
+            slots = self.book.side_by_side(self._found_on.get(job_id, ""))
+            slots = min(slots, _MOST_REPLAYS_A_CORE)
+            needed = Fraction(1, slots if lane == "probing" else 1)
+            if self.cores_settling + needed > cores - kept:
+                break
             job = replace(self.jobs[job_id], owner="this machine", lane=lane)
             self._take(job)
-            known = self._screening.known(job.group)
-            paths = self.trace_of(job_id), self.result_of(job_id)
-            work = (_probe, paths[0], known) if lane == "probing" else (_search, *paths)
-            self._tasks[pool.submit(_timed, job, *work)] = self._settle
+            trace, known = self.trace_of(job_id), self._screening.known(job.group)
+            search = _search, trace, self.result_of(job_id), slots
+            work = (_probe, trace, known) if lane == "probing" else search
+            self._tasks[pool.submit(_timed, job, needed, *work)] = _Task(self._settle, needed)
+
+    def _start_shifts(self, pool: ProcessPoolExecutor, cores: int, shift_s: float) -> None:
         self.book.steer_round(
             (each.cause, waiting)
             for each, waiting in self._screening.to_steer_round(self._plan.target.name)
         )
         allowed = fuzzers_allowed(cores, sum(job.is_open for job in self.jobs.values()))
-        while shift_s > 0 and len(self._tasks) < cores and len(self._shifts) < allowed:
+        wanted = min(allowed, int(cores - self.cores_settling)) if shift_s > 0 else 0
+        for _ in range(wanted - sum(task.is_shift for task in self._tasks.values())):
             topology, seed = self.book.pick_topology(self._chance), self._chance.getrandbits(48)
-            briefing = self.book.briefing(topology, shift_s)
+            is_measured = self.book.topologies[topology].runs > 0
+            briefing = self.book.briefing(
+                topology, shift_s if is_measured else min(shift_s, _FIRST_SHIFT_S)
+            )
             task = pool.submit(_work_shift, topology, seed, briefing, self._save_book())
-            self._tasks[task] = partial(self._take_shift, topology)
-            self._shifts.add(task)
+            self._tasks[task] = _Task(partial(self._take_shift, topology), Fraction(1), True)
 
     def _take_shift(self, topology: str, outcome: tuple[Lesson, list[Path]] | str) -> None:
         if isinstance(outcome, str):
@@ -188,6 +220,7 @@ class SoloNight:
                 submitted_unix_s=time.time(),
             )
             path.replace(self.trace_of(job.job))
+            self._found_on[job.job] = topology
             self._record(job)
             self._on_news(job)
 
@@ -246,13 +279,14 @@ def _work_shift(
         return str(error)
 
 
-def _timed(job: Job, work: Callable[..., Job], *arguments: object) -> Job:
+def _timed(job: Job, cores: Fraction, work: Callable[..., Job], *arguments: object) -> Job:
     began_s = time.monotonic()
     try:
         job = work(job, *arguments)
     except BadInputError as error:
         job = replace(job, state="failed", reason=str(error))
-    return replace(job, owner=None, worker_s=round(job.worker_s + time.monotonic() - began_s, 1))
+    spent_s = cores * (time.monotonic() - began_s)
+    return replace(job, owner=None, worker_s=round(job.worker_s + spent_s, 1))
 
 
 def _probe(job: Job, path: Path, known: list[Known]) -> Job:
@@ -277,7 +311,7 @@ def _probe(job: Job, path: Path, known: list[Known]) -> Job:
     return replace(job, state="duplicate", duplicate_of=ranking.like) if ranking.like else job
 
 
-def _search(job: Job, path: Path, result: Path) -> Job:
+def _search(job: Job, path: Path, result: Path, slots: int) -> Job:
     """If the night ends first, the next one carries on from the search's folder."""
     trace, suspicion = read_trace(path), Suspicion()
     search = Search(outline_of(trace), Limits())
@@ -290,7 +324,7 @@ def _search(job: Job, path: Path, result: Path) -> Job:
 
     with closing(WorkFolder(result.with_suffix(".work"), trace.header.run_id)) as folder:
         try:
-            Driver(search, folder, Replayer(trace).attempt, result).run(1, None, watch)
+            Driver(search, folder, Replayer(trace).attempt, result).run(slots, None, watch)
         except _NightIsOverError:
             return replace(job, suspected=suspicion.cause)
         folder.remove()

@@ -76,8 +76,8 @@ class Fuzzer:
                 continue
             if self._burst.lines:
                 return self._burst.lines
-        self._burst = Burst()
-        return [Line("settle", wait_s=self._grace_s / 10)]
+        self._burst = self._player.play()  # some recoveries may be waiting for a settle
+        return self._burst.lines or [Line("settle", wait_s=self._grace_s / 10)]
 
     def _begin_sketch(self) -> None:
         is_calm = not self._player.announcements.calm_in_s

@@ -16,7 +16,7 @@ from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.layout import Layout, machine_count
 from winnow.trace.targets.target import Target
 
-_FIELD_SHARES = {"process": 0.5, "peer": 0.25, "way": 0.25, "channel": 0.3}
+_FIELD_SHARES = {"process": 0.5, "peer": 0.15, "way": 0.15, "channel": 0.3}
 _SWITCH_SHARE = 0.3
 _OTHER_MACHINE_SHARE = 0.4
 # As parts of `grace`: from a delay that only reorders, to one that makes a timeout fire.

@@ -43,6 +43,9 @@ _LEFT_BROKEN_SHARES = (0.15, 0.5, 0.85)
 _LEFT_APPLIED_SHARE = 0.8  # and of the changes to the configuration, which has to build up
 _MOST_APPLIED = 32
 _SAME_SCENE_SHARES = (0.1, 0.3, 0.7)
+# The recoveries between two sketches get a settle of their own this often. Otherwise they open the
+# next sketch's burst, which saves the wait and lets them race with its faults.
+_TIDY_SETTLE_SHARE = 0.25
 
 
 @dataclass
@@ -107,7 +110,7 @@ class SketchPlayer:
             self._scene = Scene(self._terrain)
 
     def tidy_up(self) -> Burst:
-        """Mends some of what is broken, between two sketches."""
+        """Mends some of what is broken, between two sketches. With no lines, the burst goes on."""
         self._sketch, self._played = (), 0
         for outage in self._chance.sample(self._outages, len(self._outages)):
             outage.spot = None
@@ -116,7 +119,7 @@ class SketchPlayer:
                 share = min(share, 0.5)
             if self._chance.random() > share:
                 self._add_step([outage.recovery], SETTLE)
-        return self._end_burst(SETTLE)
+        return self._end_burst(SETTLE) if self._chance.random() < _TIDY_SETTLE_SHARE else Burst()
 
     def play(self) -> Burst:
         """The sketch's next burst. It has no lines if every step of it had to be left out."""

@@ -33,6 +33,7 @@ _CONTESTANTS = 8  # the rarest of so many is taken up
 # Faults hide each other: an election rewrites the routes that a lost message had left wrong. So
 # most sketches have only one or two kinds.
 _KINDS_IN_SKETCH = (1, 1, 2, 2, 2, 3, 3, 8)
+_SAME_KINDS_SHARE = 0.8  # and so do several sketches in a row, so that what they leave builds up
 _STEPS_IN_SKETCH = (2, 2, 3, 3, 4, 4, 5, 6, 8)
 _SPOT_WEIGHTS = (8, 3, 3, 2, 2, 2)
 _TRAPS_IN_STEP = (0, 0.2, 0.5, 1.0)  # on average, with the default weights
@@ -66,6 +67,7 @@ class SketchWriter:
         self._uses_feedback = uses_feedback
         self._fresh_share = chance.choice(_FRESH_SHARES)
         self._repeat_share = chance.choice(_REPEAT_SHARES)
+        self._kinds: list[Action] = []
         self._names: list[str] = []  # of the situations, as a list to draw from
         self._by_behaviour: dict[str, list[str]] = {}  # those in which the controller did a thing
         self._begin_sketch()
@@ -97,7 +99,8 @@ class SketchWriter:
 
         # Each kind draws a time at the rate of its weight, and the earliest few are kept.
         in_order = sorted(alone, key=lambda kind: self._chance.expovariate(weight_of(kind)))
-        self._kinds = in_order[: self._chance.choice(_KINDS_IN_SKETCH)]
+        if not self._kinds or self._chance.random() > _SAME_KINDS_SHARE:
+            self._kinds = in_order[: self._chance.choice(_KINDS_IN_SKETCH)]
         self._mean_traps = self._chance.choice(_TRAPS_IN_STEP)
 
     def _rare_situation(self) -> str | None:
@@ -329,7 +332,7 @@ class SketchWriter:
             if share >= _LEAST_AWAITED_SHARE
         }
         draw = chance.random()
-        if draw < (0.06 if step.traps else 0.01):  # long enough for a timeout
+        if draw < (0.02 if step.traps else 0.005):  # long enough for a timeout
             return replace(step, pause_s=self._seconds(self._grace_s / 20, self._grace_s * 1.5))
         if step.traps and step.traps[-1].sign in odds and draw < 0.75:
             return replace(step, awaits=step.traps[-1].sign)

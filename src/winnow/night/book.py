@@ -101,10 +101,13 @@ class Book(Struct):
     def briefing(self, topology: str, seconds: float) -> Briefing:
         if self.has_one_run_a_shift:
             return Briefing(seconds, self.triggers, 1, self.uses_feedback, is_one_run=True)
+        return Briefing(seconds, self.triggers, self.side_by_side(topology), self.uses_feedback)
+
+    def side_by_side(self, topology: str) -> int:
+        """How many runs on it fit on one core, by the CPU time that they have taken so far."""
         log = self.topologies.get(topology, TopologyLog())
-        side_by_side = int(_CORE_SHARE * log.run_seconds / log.cpu_s) if log.cpu_s else 1
-        side_by_side = min(max(side_by_side, 1), self.most_side_by_side)
-        return Briefing(seconds, self.triggers, side_by_side, self.uses_feedback)
+        count = int(_CORE_SHARE * log.run_seconds / log.cpu_s) if log.cpu_s else 1
+        return min(max(count, 1), self.most_side_by_side)
 
     def take_lesson(self, topology: str, lesson: Lesson) -> None:
         self.knowledge.absorb(lesson.knowledge)

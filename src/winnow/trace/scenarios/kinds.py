@@ -79,7 +79,7 @@ KINDS: dict[Action, InputKind] = {
         brief="an edge port of {switch} down",
         required=("switch", "port"),
         undone_by="port-up",
-        weight=2,
+        weight=1,
     ),
     "port-up": InputKind(
         words="edge port {switch}:{port} comes up",
@@ -169,7 +169,7 @@ KINDS: dict[Action, InputKind] = {
         brief="connections of {replica} reset",
         required=("replica",),
         optional=("process", "peer", "channel", "switch"),
-        weight=1,
+        weight=0.5,
         upsets=True,
     ),
     "channel-slow": InputKind(
@@ -179,7 +179,7 @@ KINDS: dict[Action, InputKind] = {
         optional=(*_BETWEEN_REPLICAS, "switch"),
         undone_by="channel-restore",
         simpler=("partition", "channel-down"),
-        weight=1,
+        weight=0.5,
         lasts="burst",
         upsets=True,
         delays=True,
