@@ -10,13 +10,13 @@ from bench.hunting.hunts import Failure, Outcome
 Firsts = dict[str, float]
 
 
-def first_found(outcome: Outcome) -> Firsts:
+def first_found(outcome: Outcome, fuzzing_alone: bool = False) -> Firsts:
     """Core-seconds, by bug. Heron keeps no notes, so its failures count only with a result."""
     firsts: Firsts = {}
     for failure in sorted(outcome.failures, key=lambda each: each.found_core_s):
         bug = failure.noted if failure.noted in outcome.bugs else failure.certified
         if bug in outcome.bugs:
-            firsts.setdefault(bug, failure.found_core_s)
+            firsts.setdefault(bug, failure.found_core_s - fuzzing_alone * failure.settling_core_s)
     return firsts
 
 
@@ -28,7 +28,8 @@ def print_tables(outcomes: list[Outcome]) -> None:
         "Core-hours",
         "Found",
         "Certified",
-        "Listed as",
+        "Listed",
+        "Entries",
         "Failures",
     ]
     heads += ["Duplicates (wrongly)", "Repeats", "Not certified", "Waiting", "Time on duplicates"]
@@ -46,13 +47,29 @@ def print_tables(outcomes: list[Outcome]) -> None:
             ]
             for bug in bugs
         ]
-        # A bug that was not found counts as found at the end, which flatters whoever finds less.
-        means = [
-            geometric_mean(first_found(each).get(bug, each.core_s) for each in some for bug in bugs)
-            for some in by_fuzzer.values()
-        ]
+        for name, alone in (("geometric mean", False), ("the same, of fuzzing alone", True)):
+            rows.append([name, *(_rounded(_mean(some, alone)) for some in by_fuzzer.values())])
         print(f"Core-seconds until first found, {subject}:\n")
-        _print_table(["Bug", *by_fuzzer], [*rows, ["geometric mean", *map(_rounded, means)]])
+        _print_table(["Bug", *by_fuzzer], rows)
+
+
+def _mean(outcomes: list[Outcome], fuzzing_alone: bool) -> float:
+    """A bug that was not found counts as found at the end, which flatters whoever finds less."""
+    times_s = []
+    for outcome in outcomes:
+        firsts, coverage = first_found(outcome, fuzzing_alone), outcome.coverage
+        end_s = coverage.fuzzing_s if coverage and fuzzing_alone else outcome.core_s
+        times_s += [firsts.get(bug, end_s) for bug in outcome.bugs]
+    return geometric_mean(times_s)
+
+
+def _listed(outcome: Outcome) -> set[str]:
+    """The bugs that have an entry in the list to themselves, and so cannot be overlooked."""
+    by_entry = defaultdict(set)
+    for failure in outcome.failures:
+        if failure.certified in outcome.bugs:
+            by_entry[failure.listed_as].add(failure.certified)
+    return {bug for bugs in by_entry.values() if len(bugs) == 1 for bug in bugs}
 
 
 def _row_of(outcome: Outcome) -> list[str]:
@@ -60,7 +77,7 @@ def _row_of(outcome: Outcome) -> list[str]:
     row = [outcome.subject, outcome.fuzzer, outcome.seed, f"{outcome.core_s / 3600:.1f}"]
     row += [f"{len(first_found(outcome))} of {len(outcome.bugs)}"]
     if coverage is None:
-        return [*map(str, row), "", "", str(len(failures)), *[""] * 7]
+        return [*map(str, row), "", "", "", str(len(failures)), *[""] * 7]
     by_name, ways = (
         {each.name: each for each in failures},
         Counter(each.settlement for each in failures),
@@ -82,6 +99,7 @@ def _row_of(outcome: Outcome) -> list[str]:
         seen |= {bug}.intersection(outcome.bugs) if failure.shape else set()
     row += [
         len({each.certified for each in failures}.intersection(outcome.bugs)),
+        len(_listed(outcome)),
         len({each.listed_as for each in failures if each.shape}),
         len(failures),
         f"{ways['duplicate']} ({sum(map(is_misfiled, failures))})",
@@ -104,9 +122,10 @@ def plot(outcomes: list[Outcome], path: Path) -> None:
     for number, (fuzzer, some) in enumerate(_by_fuzzer(outcomes).items()):
         end_h = max(each.core_s for each in some) / 3600
         firsts_h = [sorted(at_s / 3600 for at_s in first_found(each).values()) for each in some]
-        for hours in firsts_h:
+        for outcome, hours in zip(some, firsts_h, strict=True):
             counts = [*range(len(hours) + 1), len(hours)]
-            axes.step([0, *hours, end_h], counts, f"C{number}", where="post", alpha=0.25, lw=1)
+            steps_h = [0, *hours, outcome.core_s / 3600]
+            axes.step(steps_h, counts, f"C{number}", where="post", alpha=0.25, lw=1)
         hours = sorted(hour for each in firsts_h for hour in each)
         means = [count / len(some) for count in [*range(len(hours) + 1), len(hours)]]
         axes.step([0, *hours, end_h], means, f"C{number}", where="post", lw=2.5, label=fuzzer)

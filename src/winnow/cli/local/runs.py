@@ -176,7 +176,9 @@ def fuzz(
             )
     if events is None:
         events = _USUAL_EVENTS if seconds is None else sys.maxsize
-    end_s = began_s + (math.inf if seconds is None else seconds)
+    # The last settle watches for the whole of `grace`, and that has to fit in too.
+    burst_s = math.inf if seconds is None else max(seconds - target.check.grace_s, seconds / 2)
+    end_s = began_s + burst_s
     note(f"Fuzzing {target.name} on {topology_spec} with seed {seed}.")
     with _noting_interrupts() as is_interrupted, _progress() as show:
 
