@@ -19,6 +19,8 @@ from winnow.trace.topologies.topology_file import load_topology
 
 _TRIPWIRE = Path(__file__).with_name("tripwire.py")
 _CAMPAIGN_TOPOLOGY = "mesh:4"
+# Longer runs pile up behind the minimizations, and a night then hardly gets its turn.
+_RUN_EVENTS = 40
 _LONGEST_NIGHT_S = 30 * 86_400  # more than any two clocks differ by
 
 # Neither is a race, so a busy machine does not change what causes them.
@@ -103,7 +105,7 @@ def campaign_request(label: str, rng: random.Random) -> tuple[bytes, int]:
         "target": target,
         "topology": topology,
         "seed": rng.randrange(2**32),
-        "events": 100,
+        "events": _RUN_EVENTS,
         "count": count,
     }
     return msgspec.json.encode(request), count
@@ -117,7 +119,7 @@ def night_request(label: str, runs: int | None, rng: random.Random) -> bytes:
         "topologies": {_CAMPAIGN_TOPOLOGY: topology},
         "seconds": _LONGEST_NIGHT_S,
         "seed": rng.randrange(2**32),
-        "events": 100,
+        "events": _RUN_EVENTS,
         "count": runs,
     }
     return msgspec.json.encode(request)
