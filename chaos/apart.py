@@ -46,7 +46,10 @@ def serve(role: str, name: str, config: Path, disk: Disk, notes: Path) -> None:
         _STARTS.touch()
         _STARTS.chmod(0o666)
         settings = json.loads((config / "worker.json").read_text()) | {"writable": [str(_STARTS)]}
-        (config / "worker.json").write_text(json.dumps(settings))
+        # Another worker of this machine may be reading it.
+        (config / name).touch(0o600)
+        (config / name).write_text(json.dumps(settings))
+        (config / name).replace(config / "worker.json")
         for followed in (disk.folder / "replays.jsonl", _STARTS):
             _follow(followed, notes / f"{name}.{followed.name}")
     with (notes / f"{name}.log").open("ab") as log:
