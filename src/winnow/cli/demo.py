@@ -13,7 +13,8 @@ from typing import Annotated, Any
 
 import typer
 
-from winnow.cli.output import CommandError, JsonFlag, Status, counted, example, finish, note
+from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, note
+from winnow.trace.words import counted
 
 # Where pyproject.toml has the sample controller installed, with its planted bugs switched on.
 SAMPLE = Path("share", "winnow", "sample", "buggy.toml")

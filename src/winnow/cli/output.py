@@ -98,9 +98,5 @@ def write_file(path: Path, content: bytes) -> None:
         raise BadInputError(f"{path}: cannot be written: {error.strerror}") from error
 
 
-def counted(count: int, noun: str, plural: str = "") -> str:
-    return f"{count:,} {noun if count == 1 else plural or noun + 's'}"
-
-
 def _print(text: str, stream: TextIO) -> None:
     print(printable(text), file=stream, flush=True)

@@ -7,18 +7,24 @@ from msgspec.structs import replace
 from winnow.minimize.entries import Certificate
 from winnow.report.orderings import has_a_burst, orderings_in_words
 from winnow.trace.events import Input, Settle, Trace
-from winnow.trace.words import describe_evidence, describe_line, describe_speed, describe_violation
+from winnow.trace.words import (
+    counted,
+    describe_evidence,
+    describe_line,
+    describe_speed,
+    describe_violation,
+)
 
 
 def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[str]:
     """The lines of the story. Inputs keep the numbers that they have in the original trace."""
     original = certificate.original
-    switches = len(result.header.topology.switches)
+    switches = counted(len(result.header.topology.switches), "switch", "switches")
     orderings = orderings_in_words(result)
     violation = result.summary.violation or original.violation
     path = shlex.quote(file_name)
     return [
-        f"Inputs ({certificate.inputs} of {original.inputs:,}, on {switches:,} switches):",
+        f"Inputs ({certificate.inputs} of {original.inputs:,}, on {switches}):",
         *(_input_lines(result) or ["  none: it happens at start-up"]),
         "",
         "Order and timing:" if orderings else _without_orderings(result),

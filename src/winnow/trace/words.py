@@ -8,6 +8,10 @@ from winnow.trace.scenarios.lines import Line, ReplicaName, Selector
 from winnow.trace.violation import Violation, Witness
 
 
+def counted(count: int, noun: str, plural: str = "") -> str:
+    return f"{count:,} {noun if count == 1 else plural or noun + 's'}"
+
+
 def describe_line(line: Line) -> str:
     """As in "link 7-9 goes down, after a FLOW_MOD to switch 7"."""
     replica = describe_replica(line.replica) if line.replica is not None else ""

@@ -8,9 +8,10 @@ import msgspec
 import typer
 
 from winnow.cli.farm.jobs import LISTED, KeyOption, at_the_farm
-from winnow.cli.output import JsonFlag, counted, example, finish
+from winnow.cli.output import JsonFlag, example, finish
 from winnow.farm.triage.records import Bug, BugDetail, BugEdit, BugFilter, BugState
 from winnow.trace.errors import BadInputError
+from winnow.trace.words import counted
 
 app = typer.Typer()
 

@@ -21,9 +21,10 @@ from winnow.cli.local.runs import (
     load_target_with,
     with_weights,
 )
-from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
+from winnow.cli.output import JsonFlag, Status, example, finish, note
 from winnow.farm.jobs import OPEN_STATES, Job, State
 from winnow.trace.errors import BadInputError
+from winnow.trace.words import counted
 
 if TYPE_CHECKING:
     from winnow.farm.client import Client

@@ -26,10 +26,11 @@ from winnow.cli.local.runs import (
     with_weights,
 )
 from winnow.cli.local.topology import TOPOLOGY_HELP
-from winnow.cli.output import JsonFlag, Status, counted, example, finish, note, write_file
+from winnow.cli.output import JsonFlag, Status, example, finish, note, write_file
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import Bug
 from winnow.trace.targets.build import build_of
+from winnow.trace.words import counted
 
 if TYPE_CHECKING:
     from winnow.farm.api.shapes import NightReport

@@ -16,9 +16,10 @@ from winnow.cli.local.runs import (
     install_aloud,
     load_target_with,
 )
-from winnow.cli.output import JsonFlag, Status, counted, example, finish, note, write_file
+from winnow.cli.output import JsonFlag, Status, example, finish, note, write_file
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Target
+from winnow.trace.words import counted
 
 if TYPE_CHECKING:
     from winnow.farm.client import Client

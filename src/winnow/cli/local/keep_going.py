@@ -10,7 +10,7 @@ from typing import NoReturn
 import msgspec
 
 from winnow.cli.farm.bugs import describe_bug
-from winnow.cli.output import Status, counted, finish, note
+from winnow.cli.output import Status, finish, note
 from winnow.farm.jobs import Job
 from winnow.farm.solo_night import SoloNight, SoloPlan
 from winnow.fuzz.drawing import usable_weights
@@ -18,6 +18,7 @@ from winnow.night.coverage import coverage_of
 from winnow.night.topologies import with_smaller
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
+from winnow.trace.words import counted
 
 _PROGRESS_EVERY_S = 60.0
 

@@ -10,10 +10,10 @@ import typer
 from msgspec.structs import replace
 
 from winnow.cli.local.runs import install_aloud
-from winnow.cli.output import CommandError, JsonFlag, Status, counted, example, finish, note
+from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
-from winnow.trace.words import describe_speed, describe_violation
+from winnow.trace.words import counted, describe_speed, describe_violation
 
 if TYPE_CHECKING:
     from winnow.minimize.entries import Certificate

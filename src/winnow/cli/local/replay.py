@@ -13,12 +13,12 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from winnow.cli.local.runs import install_aloud
-from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
+from winnow.cli.output import JsonFlag, Status, example, finish, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
-from winnow.trace.words import describe_doubt, describe_violation
+from winnow.trace.words import counted, describe_doubt, describe_violation
 
 if TYPE_CHECKING:
     from winnow.replay.driver import Replayer

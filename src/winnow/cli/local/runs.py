@@ -15,10 +15,11 @@ from msgspec.structs import replace
 
 from winnow.cli.local.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
 from winnow.cli.local.topology import TOPOLOGY_HELP
-from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
+from winnow.cli.output import JsonFlag, Status, example, finish, note
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.targets.target import Target
+from winnow.trace.words import counted
 
 app = typer.Typer()
 

@@ -9,9 +9,9 @@ from rich.live import Live
 from rich.spinner import Spinner
 from rich.text import Text
 
-from winnow.cli.output import counted
 from winnow.minimize.entries import Certificate
 from winnow.minimize.search import Search, SearchProgress
+from winnow.trace.words import counted
 
 _REDRAW_EVERY_S = 0.1
 _PLAIN_LINE_AT_MOST_EVERY_S, _PLAIN_LINE_AT_LEAST_EVERY_S = 2.0, 15.0

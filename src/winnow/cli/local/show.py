@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from winnow.cli.local.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
-from winnow.cli.output import JsonFlag, counted, example, finish, say
+from winnow.cli.output import JsonFlag, example, finish, say
 from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, StateChange, Trace
@@ -20,7 +20,7 @@ from winnow.trace.scenarios.lines import ACTIONS
 from winnow.trace.scenarios.openflow_types import TYPE_NAMES
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.layout import machine_count
-from winnow.trace.words import describe_speed
+from winnow.trace.words import counted, describe_speed
 
 if TYPE_CHECKING:
     from winnow.report.listing import Filter, ListedRecord

@@ -4,7 +4,8 @@ from typing import Annotated
 
 import typer
 
-from winnow.cli.output import JsonFlag, counted, example, note
+from winnow.cli.output import JsonFlag, example, note
+from winnow.trace.words import counted
 
 app = typer.Typer()
 

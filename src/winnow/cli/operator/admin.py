@@ -8,7 +8,8 @@ from typing import Annotated, Literal
 import typer
 
 from winnow.cli.farm.jobs import at_the_farm
-from winnow.cli.output import JsonFlag, Status, counted, example, finish, note
+from winnow.cli.output import JsonFlag, Status, example, finish, note
+from winnow.trace.words import counted
 
 app = typer.Typer()
 tokens = typer.Typer(

@@ -8,8 +8,9 @@ import msgspec
 import typer
 
 from winnow.cli.operator.operate import WhichConfig, WhichFolder, access_to_stores
-from winnow.cli.output import CommandError, JsonFlag, Status, counted, example, finish
+from winnow.cli.output import CommandError, JsonFlag, Status, example, finish
 from winnow.trace.errors import BadInputError
+from winnow.trace.words import counted
 
 if TYPE_CHECKING:
     from winnow.farm.operate.backup import Transfer

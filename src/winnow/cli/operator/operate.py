@@ -12,7 +12,6 @@ from winnow.cli.output import (
     CommandError,
     JsonFlag,
     Status,
-    counted,
     example,
     finish,
     note,
@@ -20,6 +19,7 @@ from winnow.cli.output import (
     say,
 )
 from winnow.trace.errors import BadInputError
+from winnow.trace.words import counted
 
 if TYPE_CHECKING:
     from winnow.farm.config import Access, BucketConfig

@@ -12,6 +12,7 @@ from jinja2 import BaseLoader, ChoiceLoader, Environment, PackageLoader, StrictU
 from winnow.report.page.explanation import Explanation
 from winnow.report.page.sketch import WIDTH, Point
 from winnow.report.page.timeline import Timeline
+from winnow.trace.words import counted
 
 
 @cache
@@ -48,10 +49,6 @@ def page_of(explanation: Explanation, file_name: str) -> str:
     return template.render(
         told=explanation, file_name=file_name, style=stylesheet(), style_hash=style_hash
     )
-
-
-def counted(count: int, noun: str, plural: str = "") -> str:
-    return f"{count:,} {noun if count == 1 else plural or noun + 's'}"
 
 
 def duration(seconds: float) -> str:
