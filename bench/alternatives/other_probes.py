@@ -15,7 +15,7 @@ from functools import partial
 from pathlib import Path
 
 from bench.corpus import BUGS, Case, make_case
-from winnow.minimize.causes import Cause, Matcher, cause_of
+from winnow.minimize.causes import Cause, CauseMatcher, cause_of
 from winnow.minimize.entries import Ended, Started
 from winnow.minimize.outline import Outline, outline_of
 from winnow.minimize.probe import Probe
@@ -32,12 +32,12 @@ Replay = Callable[[Subsequence], Attempt]
 
 def by_inputs_alone(outline: Outline, cause: Cause, replay: Replay) -> bool:
     """No replay: the trace has a match."""
-    return bool(Matcher(outline).matches(cause))
+    return bool(CauseMatcher(outline).matches(cause))
 
 
 def by_kinds(outline: Outline, cause: Cause, replay: Replay) -> bool:
     """No matching: the most suspect inputs of the cause's kinds fail."""
-    kinds = {deed.kind for deed in cause.deeds}
+    kinds = {step.kind for step in cause.inputs}
     ranked = sorted(outline.inputs, key=lambda each: -each.suspicion)
     kept = [each.number for each in ranked if each.kind in kinds][:SUSPECTS]
     candidate = Subsequence(tuple(sorted(kept)), gaps=(Gap(END, cause.last_gap_s),))
@@ -46,7 +46,7 @@ def by_kinds(outline: Outline, cause: Cause, replay: Replay) -> bool:
 
 def by_taking_away(outline: Outline, cause: Cause, replay: Replay) -> bool:
     """The whole trace no longer fails without its best match."""
-    for match in Matcher(outline).matches(cause)[:1]:
+    for match in CauseMatcher(outline).matches(cause)[:1]:
         rest = tuple(each.number for each in outline.inputs if each.number not in match.inputs)
         return replay(Subsequence(rest)).outcome != "reproduced"
     return False

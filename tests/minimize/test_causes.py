@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from tests.minimize.planted import Bug
 from tests.report.examples import trace_of
 from winnow.fuzz.steering import Steering
-from winnow.minimize.causes import MOST_DEEDS, Cause, Matcher, cause_of
+from winnow.minimize.causes import MOST_CAUSE_INPUTS, Cause, CauseMatcher, cause_of
 from winnow.minimize.outline import Outline, OutlinedInput, outline_of
 from winnow.night.book import Book
 from winnow.replay.attempt import Gap, Subsequence
@@ -31,7 +31,7 @@ def cause_made_of(*inputs: str, gaps: tuple[Gap, ...] = ()) -> Cause:
 
 
 def _best(cause: Cause, *inputs: str) -> tuple[int, ...] | None:
-    return next((each.inputs for each in Matcher(outline_with(*inputs)).matches(cause)), None)
+    return next((each.inputs for each in CauseMatcher(outline_with(*inputs)).matches(cause)), None)
 
 
 FLAP = cause_made_of("link-down link 7-8", "link-up link 7-8")
@@ -57,7 +57,7 @@ def test_an_input_at_the_witness_is_matched_with_one_at_the_witness() -> None:
 
 def test_a_match_gets_the_time_that_its_cause_needed() -> None:
     cause = cause_made_of("switch-down switch 9", gaps=(Gap(END, 2.0), Gap(0, 0.5)))
-    (match,) = Matcher(outline_with("link-up link 3-4", "switch-down switch 4")).matches(cause)
+    (match,) = CauseMatcher(outline_with("link-up link 3-4", "switch-down switch 4")).matches(cause)
     assert match == Subsequence((1,), gaps=(Gap(END, 2.0), Gap(1, 0.5)))
 
 
@@ -69,7 +69,7 @@ def test_a_cause_is_the_same_wherever_it_happened_and_after_the_ledger() -> None
 
 
 def test_a_result_that_is_mostly_noise_has_no_cause() -> None:
-    count = MOST_DEEDS + 1
+    count = MOST_CAUSE_INPUTS + 1
     outline = outline_with(*["host-move host h1"] * count)
     assert cause_of(outline, Subsequence(tuple(range(count)))) is None
 
@@ -84,7 +84,7 @@ def _in_bursts(*bursts: list[str]) -> Outline:
 def _ends_like(cause: Outline, *bursts: list[str]) -> bool:
     known = cause_of(cause, Subsequence(tuple(range(len(cause.inputs)))))
     assert known is not None
-    return Matcher(_in_bursts(*bursts)).ends_like(known)
+    return CauseMatcher(_in_bursts(*bursts)).ends_like(known)
 
 
 DOWN, UP, KILL = "link-down link 1-2", "link-up link 1-2", "controller-crash replicas"
@@ -117,7 +117,7 @@ def test_it_makes_no_difference_where_in_its_burst_a_drop_was_laid() -> None:
     early, late = in_one_burst(inputs[1], inputs[0], inputs[2]), in_one_burst(*inputs)
     cause = cause_of(early, Subsequence((0, 1, 2)))
     assert cause is not None and cause == cause_of(late, Subsequence((0, 1, 2)))
-    assert [each.inputs for each in Matcher(late).matches(cause)] == [(0, 1, 2)]
+    assert [each.inputs for each in CauseMatcher(late).matches(cause)] == [(0, 1, 2)]
 
 
 def test_it_makes_no_difference_whether_a_drop_named_its_switch() -> None:
@@ -145,5 +145,5 @@ def test_a_cause_is_known_again_and_steered_round_only_in_the_same_input(
     for line in (known, other):
         steering = Steering(random.Random(1), [replace(book.triggers[0], share_let_through=0)])
         steering.master = 0
-        assert bool(Matcher(outline_of(trace_of(line))).matches(cause)) is (line is known)
+        assert bool(CauseMatcher(outline_of(trace_of(line))).matches(cause)) is (line is known)
         assert steering.admit([line]) is (line is other)

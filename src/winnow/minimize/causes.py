@@ -1,5 +1,14 @@
 """Describes a result's inputs apart from its trace, and finds their like in another trace.
 
+Say that a result is "link 5-7 comes up, link 5-7 goes down", and its witness names that link. Its
+cause leaves out which link it was:
+
+    CauseInput("link-up", same_thing_as=(0,), is_at_witness=True)
+    CauseInput("link-down", is_at_witness=True, ends_burst=True)
+
+In another trace, "link 2-9 comes up" and a later "link 2-9 goes down" match that, whatever lies
+between them. Only a replay can tell whether they are why that trace fails: see probe.py.
+
 A match has the same kinds of input in the same order, and those that touched one thing still do.
 Among such, the best are the most suspect, and stand to each other and to the witness as before.
 """
@@ -10,7 +19,7 @@ from collections import defaultdict
 from collections.abc import Collection
 from itertools import islice
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from winnow.minimize.outline import Outline, OutlinedInput
@@ -18,7 +27,7 @@ from winnow.replay.attempt import Gap, Subsequence
 from winnow.replay.graph import END
 
 # A larger result has most likely kept noise, and no other trace will have its like.
-MOST_DEEDS = 16
+MOST_CAUSE_INPUTS = 16
 _BEAM = 6
 _LATEST = 2
 _SUSPECTS = 10
@@ -27,8 +36,8 @@ _MOST_KINDS = 4
 _LIKENESS = 4.0
 
 
-class Deed(Struct, frozen=True, omit_defaults=True):
-    """One input of a cause. Positions count the deeds that follow it, from 0."""
+class CauseInput(Struct, frozen=True, omit_defaults=True):
+    """One input of a cause. Positions count the inputs that follow it, from 0."""
 
     kind: str
     same_thing_as: tuple[int, ...] = ()
@@ -40,16 +49,16 @@ class Deed(Struct, frozen=True, omit_defaults=True):
 
 
 class Cause(Struct, frozen=True, omit_defaults=True):
-    deeds: tuple[Deed, ...]
+    inputs: tuple[CauseInput, ...] = field(name="deeds")  # as the ledger has always had it
     last_gap_s: float = 0.0
 
     def identity(self) -> str:
         """Leaves out what differs between two runs of one bug."""
-        essence = [(deed.kind, deed.same_thing_as) for deed in self.deeds]
+        essence = [(step.kind, step.same_thing_as) for step in self.inputs]
         return hashlib.sha256(ascii(essence).encode()).hexdigest()[:12]
 
     def needed_kinds(self) -> list[str]:
-        kinds = dict.fromkeys(deed.kind for deed in self.deeds)
+        kinds = dict.fromkeys(step.kind for step in self.inputs)
         return [kind for kind in kinds if not _only_times(kind)][-_MOST_KINDS:]
 
 
@@ -67,15 +76,15 @@ def cause_of(outline: Outline, result: Subsequence) -> Cause | None:
     numbers = set(result.inputs)
     inputs = (each for each in outline.inputs if each.number in numbers)
     kept = tuple(sorted(inputs, key=lambda each: (each.burst, not _is_trap(each.kind))))
-    if not 0 < len(kept) <= MOST_DEEDS or not all(each.kind for each in kept):
+    if not 0 < len(kept) <= MOST_CAUSE_INPUTS or not all(each.kind for each in kept):
         return None
     gaps_s = {gap.before: gap.seconds for gap in result.gaps}
     named = _named_by_witnesses(outline)
-    deeds = (
-        replace(_deed_of(each, kept[position + 1 :], named), gap_s=gaps_s.get(each.number, 0.0))
+    described = (
+        replace(_described(each, kept[position + 1 :], named), gap_s=gaps_s.get(each.number, 0.0))
         for position, each in enumerate(kept)
     )
-    return Cause(tuple(deeds), gaps_s.get(END, 0.0))
+    return Cause(tuple(described), gaps_s.get(END, 0.0))
 
 
 class Suspicion:
@@ -88,7 +97,7 @@ class Suspicion:
 
     def follow(self, outline: Outline, hit: Subsequence | None) -> bool:
         """True if the cause has changed."""
-        if hit is None or hit is self._hit or len(hit.inputs) > MOST_DEEDS:
+        if hit is None or hit is self._hit or len(hit.inputs) > MOST_CAUSE_INPUTS:
             return False
         self._hit, self.cause = hit, cause_of(outline, hit)
         return True
@@ -100,14 +109,16 @@ def _named_by_witnesses(outline: Outline) -> set[str]:
     return hosts | {witness.place for witness in witnesses}
 
 
-def _deed_of(done: OutlinedInput, later: tuple[OutlinedInput, ...], named: set[str]) -> Deed:
+def _described(
+    done: OutlinedInput, later: tuple[OutlinedInput, ...], named: set[str]
+) -> CauseInput:
     touched, switches = set(done.touched), set(done.switches)
     following = list(enumerate(later))
     # A trap may name its switch or wait at any, and catch the same message either way.
     tied = [
         (at, each) for at, each in following if not (_is_trap(done.kind) or _is_trap(each.kind))
     ]
-    return Deed(
+    return CauseInput(
         kind=done.kind,
         same_thing_as=tuple(at for at, each in tied if touched.intersection(each.touched)),
         near=tuple(at for at, each in following if switches.intersection(each.switches)),
@@ -117,7 +128,7 @@ def _deed_of(done: OutlinedInput, later: tuple[OutlinedInput, ...], named: set[s
     )
 
 
-class Matcher:
+class CauseMatcher:
     """Works back from the end of a cause, and keeps the few likeliest matches at each step."""
 
     def __init__(self, outline: Outline) -> None:
@@ -136,15 +147,15 @@ class Matcher:
     def likelihood(self, cause: Cause) -> float:
         """Of the best match, for each of its inputs, so that long and short causes compare."""
         beam = self._search(cause)
-        return beam[0][0] ** (1 / len(cause.deeds)) if beam and cause.deeds else 0.0
+        return beam[0][0] ** (1 / len(cause.inputs)) if beam and cause.inputs else 0.0
 
     def _search(self, cause: Cause) -> list[tuple[float, tuple[OutlinedInput, ...]]]:
         beam: list[tuple[float, tuple[OutlinedInput, ...]]] = [(1.0, ())]
-        for deed in reversed(cause.deeds):
+        for step in reversed(cause.inputs):
             longer = [
-                (score * self._fit(deed, each, later), (each, *later))
+                (score * self._fit(step, each, later), (each, *later))
                 for score, later in beam
-                for each in self._candidates(deed, later)
+                for each in self._candidates(step, later)
             ]
             beam = heapq.nlargest(_BEAM, longer, key=lambda match: match[0])
             # The likeliest may have skipped an input that a long cause cannot spare.
@@ -152,7 +163,7 @@ class Matcher:
             beam += [match for match in tightest if match not in beam]
         return beam
 
-    def in_its_scenery(self, match: Subsequence) -> Subsequence:
+    def with_host_moves(self, match: Subsequence) -> Subsequence:
         """With the hosts of the violation where they were, if they had moved long before.
 
         Elsewhere, their traffic may not meet the match at all. No other input is added, since a bug
@@ -181,7 +192,7 @@ class Matcher:
         If this still fails, then the match is not why the trace does.
         """
         left_out, last_burst = self._by_number[number], self._effective[-1].burst
-        kept = {*self.in_its_scenery(match).inputs, *self.suspects_without(()).inputs}
+        kept = {*self.with_host_moves(match).inputs, *self.suspects_without(()).inputs}
         kept.update(each.number for each in self._effective if each.burst == last_burst)
         kept -= {
             each.number
@@ -202,22 +213,22 @@ class Matcher:
 
         It needs no replay, so it also knows a race that seldom comes back without its noise.
         """
-        deeds = cause.deeds
+        steps = cause.inputs
         positions = [
-            at for at, deed in enumerate(deeds) if deed.is_at_witness and not _only_times(deed.kind)
+            at for at, step in enumerate(steps) if step.is_at_witness and not _only_times(step.kind)
         ]
-        kinds = [deeds[at].kind for at in positions]
+        kinds = [steps[at].kind for at in positions]
         at_witness = (each for each in self._effective if not self._named.isdisjoint(each.touched))
         last = [each for each in at_witness if each.kind in kinds][-len(kinds) :]
         if not kinds or [each.kind for each in last] != kinds:
             return False
         # The burst in which the cause last touches the witness.
         end = positions[-1]
-        start = max((at + 1 for at in range(end) if deeds[at].ends_burst), default=0)
+        start = max((at + 1 for at in range(end) if steps[at].ends_burst), default=0)
         if len(last) > 1 and (last[-2].burst == last[-1].burst) != (positions[-2] >= start):
             return False
         beside = {each.kind for each in self._effective if each.burst == last[-1].burst}
-        return all(deed.kind in beside or _only_times(deed.kind) for deed in deeds[start:end])
+        return all(step.kind in beside or _only_times(step.kind) for step in steps[start:end])
 
     def suspects_without(self, kinds: Collection[str]) -> Subsequence:
         """The most suspect inputs of all other kinds, each failure with its recovery."""
@@ -228,24 +239,28 @@ class Matcher:
         kept.update(*(pair for pair in pairs if pair & kept))
         return Subsequence(tuple(sorted(kept & numbers)))
 
-    def _candidates(self, deed: Deed, later: tuple[OutlinedInput, ...]) -> list[OutlinedInput]:
-        found = self._by_kind.get(deed.kind, [])
+    def _candidates(
+        self, step: CauseInput, later: tuple[OutlinedInput, ...]
+    ) -> list[OutlinedInput]:
+        found = self._by_kind.get(step.kind, [])
         earlier = (each for each in found if not later or _may_precede(each, later))
-        if not deed.same_thing_as:
+        if not step.same_thing_as:
             return list(islice(earlier, _BEAM))
-        things = [set(later[at].touched) for at in deed.same_thing_as]
+        things = [set(later[at].touched) for at in step.same_thing_as]
         alike = (each for each in earlier if all(map(set(each.touched).intersection, things)))
         # Only the latest, or a long cause would skip so many that it ran out of inputs.
         return heapq.nlargest(_LATEST, alike, key=lambda each: each.number)
 
-    def _fit(self, deed: Deed, candidate: OutlinedInput, later: tuple[OutlinedInput, ...]) -> float:
-        seen = _deed_of(candidate, later, self._named)
+    def _fit(
+        self, step: CauseInput, candidate: OutlinedInput, later: tuple[OutlinedInput, ...]
+    ) -> float:
+        seen = _described(candidate, later, self._named)
         likenesses = (
-            seen.same_thing_as == deed.same_thing_as,
-            seen.near == deed.near,
-            seen.undone_by == deed.undone_by,
-            seen.is_at_witness == deed.is_at_witness,
-            seen.ends_burst == deed.ends_burst,
+            seen.same_thing_as == step.same_thing_as,
+            seen.near == step.near,
+            seen.undone_by == step.undone_by,
+            seen.is_at_witness == step.is_at_witness,
+            seen.ends_burst == step.ends_burst,
         )
         return candidate.suspicion * _LIKENESS ** sum(likenesses)
 
@@ -258,6 +273,6 @@ def _may_precede(candidate: OutlinedInput, later: tuple[OutlinedInput, ...]) -> 
 
 def _at_its_pace(cause: Cause, match: tuple[OutlinedInput, ...]) -> Subsequence:
     numbers = tuple(each.number for each in match)
-    gaps_s = (cause.last_gap_s, *(deed.gap_s for deed in cause.deeds))
+    gaps_s = (cause.last_gap_s, *(step.gap_s for step in cause.inputs))
     gaps = (Gap(*each) for each in zip((END, *numbers), gaps_s, strict=True) if each[1])
     return Subsequence(tuple(sorted(numbers)), gaps=tuple(sorted(gaps, key=lambda gap: gap.before)))

@@ -20,7 +20,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from winnow.minimize.causes import Cause, Matcher
+from winnow.minimize.causes import Cause, CauseMatcher
 from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.entries import Ended, Entry
 from winnow.minimize.ledger import SearchLedger
@@ -30,8 +30,8 @@ from winnow.replay.attempt import Subsequence
 # Only the causes that fit the trace best are replayed, however many its group has.
 _MOST_CAUSES_TRIED = 4
 # Which candidate is replayed after the first try of the best match, and for which time. 0 is the
-# best match, 1 the same in its scenery, and 2 the next best. The best is seldom wrong, and a bug
-# that misses three times in ten should still be known again.
+# best match, 1 the same with earlier host moves, and 2 the next best. The best is seldom wrong, and
+# a bug that misses three times in ten should still be known again.
 _LATER_TRIES = ((0, 2), (1, 1), (2, 1), (0, 3))
 _MOST_CAUSES_TRIED_AGAIN = 2
 _MOST_TRIES_WITHOUT = 4
@@ -48,7 +48,7 @@ class Conclusion(Struct, frozen=True):
 class Probe:
     def __init__(self, outline: Outline) -> None:
         self.ledger = SearchLedger()
-        self._matcher = Matcher(outline)
+        self._matcher = CauseMatcher(outline)
         self._timeline = Pacing(outline)
         self._without: dict[frozenset[str], Subsequence] = {}
         self._matches: dict[Cause, list[Subsequence]] = {}
@@ -65,7 +65,7 @@ class Probe:
         """One replay at a time: a second worker would have to load the trace first."""
         positions = self._likeliest(causes)
         matches = {at: self._matches_of(causes[at]) for at in positions}
-        staged = {at: self._matcher.in_its_scenery(found[0]) for at, found in matches.items()}
+        staged = {at: self._matcher.with_host_moves(found[0]) for at, found in matches.items()}
         for at, found in matches.items():
             if self._has_hit(staged[at]):
                 return self._confirm(found[0], at)

@@ -160,12 +160,12 @@ class Book(Struct):
 
 def _pattern_of(cause: Cause) -> tuple[TriggerInput, ...]:
     """A bug that takes one kind of input many times is counting, and cares for no burst."""
-    times = Counter(deed.kind for deed in cause.deeds)
+    times = Counter(step.kind for step in cause.inputs)
     return tuple(
         TriggerInput(
-            deed.kind, deed.same_thing_as, deed.near, deed.ends_burst or times[deed.kind] >= _MANY
+            step.kind, step.same_thing_as, step.near, step.ends_burst or times[step.kind] >= _MANY
         )
-        for deed in cause.deeds
+        for step in cause.inputs
     )
 
 

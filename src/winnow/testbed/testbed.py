@@ -1,4 +1,14 @@
-"""A controller on an emulated network: the loop that moves their messages, and the inputs."""
+"""A controller on an emulated network: the loop that moves their messages.
+
+There is one thread, and nothing happens unless a driver calls `run_once`. Say that a link fails:
+
+1. `inputs.act` tells the network, and two switches each have a PORT_STATUS to send.
+2. The exchange records them, and the gate lets them through to the replicas' sockets.
+3. A later `run_once` finds the master's FLOW_MODs on a socket. They pass the exchange and the gate
+   too, and change the switches' tables.
+4. One finds nothing to read, and every thread of the controller asleep. The testbed `is_still`,
+   and the idle clock runs. The gate's time limits, and the end of a settle, go by that clock.
+"""
 
 import resource
 from collections.abc import Callable

@@ -4,7 +4,7 @@ from typing import Any
 
 from winnow.farm.coordinator.backlog import Backlog
 from winnow.farm.jobs import Job, Ranking
-from winnow.minimize.causes import Cause, Deed
+from winnow.minimize.causes import Cause, CauseInput
 
 
 def job_in(group: str, job: str, **fields: Any) -> Job:
@@ -13,7 +13,7 @@ def job_in(group: str, job: str, **fields: Any) -> Job:
 
 
 def cause(kind: str = "link-down") -> Cause:
-    return Cause((Deed(kind),))
+    return Cause((CauseInput(kind),))
 
 
 def results(group: str, kind: str = "link-down", count: int = 2) -> list[Job]:

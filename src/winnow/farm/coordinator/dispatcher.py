@@ -1,4 +1,15 @@
-"""Matches the workers that call this coordinator with the tasks of its runs.
+"""Matches the workers that call this coordinator with the tasks of its runs. No I/O.
+
+The scheduler says which job a free worker serves, and that job's run says with which task. This
+module follows the task from then on, as an `Assignment`. One replay goes like this:
+
+    hear(call)     a worker is free. It is assigned attempt 17, and the run records that
+    saved(run, n)  that record is in the ledger, so the order may carry the permit to start
+    hear(call)     the worker holds the task. It calls again and again while it works
+    hear(call)     it has an outcome. The run takes that, and the worker gets its next task
+
+Calls and orders may be lost, so each says the whole state (see farm/messages.py). `tick` does what
+no call brings about: it writes off silent workers, and pre-empts for jobs that cannot wait.
 
 A task is given back to its run only once it is written off: its worker has said that it does not
 hold it, or has been silent for longer than any permit lasts. So no replay starts after a verdict.
@@ -66,7 +77,7 @@ class Dispatcher:
         self._idle: dict[str, KnownWorker] = {}
         self._stopping: set[Assignment] = set()
         self._written_off: dict[str, tuple[JobRun, float]] = {}
-        self._planner = PlanThrottle(stopwatch)
+        self._throttle = PlanThrottle(stopwatch)
         self._recovering_until_s = -math.inf
         self._has_new_tasks = False  # since the idle workers were last looked at
 
@@ -91,7 +102,7 @@ class Dispatcher:
         for assignment in list(held_job.assignments.values()):
             self._stop(assignment, "its job has ended")
         del self._held_jobs[run.job.job]
-        self._planner.late.pop(run, None)
+        self._throttle.late.pop(run, None)
         held_job.claim.waiting -= held_job.counted[0]
         if held_job.claim.key != self._campaigns_key:
             self.scheduler.close_claim(held_job.claim.key)
@@ -307,7 +318,7 @@ class Dispatcher:
         if isinstance(run, MinimizeRun):
             slots = self.scheduler.slots_for(held_job.claim)
             with run.taking_the_blame:
-                if unwanted := self._planner.review(run, slots, now_s, held_job.claim.urgent > 0):
+                if unwanted := self._throttle.review(run, slots, now_s, held_job.claim.urgent > 0):
                     self._stop_unwanted(held_job, unwanted)
             held_job.claim.cost_s = run.cost_s
         self._count_wants(held_job)
@@ -315,9 +326,9 @@ class Dispatcher:
             self.changed.add(run.job.job)
 
     def _plan_the_late(self, now_s: float) -> None:
-        self._planner.earn(now_s)
-        while self._planner.late and self._planner.has_time:
-            self._review(self._held_jobs[next(iter(self._planner.late)).job.job], now_s)
+        self._throttle.earn(now_s)
+        while self._throttle.late and self._throttle.has_time:
+            self._review(self._held_jobs[next(iter(self._throttle.late)).job.job], now_s)
 
     def _stop_unwanted(self, held_job: HeldJob, numbers: list[int]) -> None:
         for assignment in held_job.assignments.values():
@@ -383,9 +394,8 @@ class Dispatcher:
         reason = f"nothing more was heard from its worker, {name}"
         held_job = self._held_job_of(assignment.run)
         if held_job is not None and not assignment.speculative:
-            held_job.interrupt(
-                now_s
-            )  # even if the task was pre-empted since: it may never have run
+            # Even if the task was pre-empted since: it may never have run.
+            held_job.interrupt(now_s)
             # To pre-empt a worker that was dead already freed none, and its job still waits.
             held_job.claim.urgent += assignment.is_sent and (
                 assignment.stop_reason is None or not assignment.has_started

@@ -1,4 +1,15 @@
-"""One tenure of one job: takes it, saves what its run records, and keeps its status up to date."""
+"""One tenure of one job: takes it, saves what its run records, and keeps its status up to date.
+
+Say that coordinator 1 has gone silent in the middle of a search, with attempt 17 under way.
+Coordinator 2 then
+
+1. claims the job's record by compare-and-set, which makes this the job's second tenure;
+2. reads the job's log and appends to it. That is the lease: every later write of coordinator 1
+   fails, so it can give no more permits;
+3. gives the log's entries to a new run, which is then where the old one was;
+4. waits until any permit for attempt 17 must have run out, and writes that attempt off;
+5. from then on saves the run's new entries, and only afterwards shows what follows from them.
+"""
 
 import asyncio
 import logging

@@ -11,7 +11,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 Indices = NDArray[np.intp]
-Flags = NDArray[np.bool_]
 
 # Up to this many, a loop is quicker than NumPy.
 _FEW = 24

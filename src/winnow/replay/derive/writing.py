@@ -1,4 +1,16 @@
-"""Writes the kept inputs and the edges among them as a scenario."""
+"""Writes the kept inputs and the edges among them as a scenario.
+
+An edge names inputs by their numbers in the original trace, and a scenario counts lines backwards.
+With inputs 5 and 9 of one burst kept:
+
+    Edge("after", line=9, since=5, first=UPDATE, seconds=0.04)
+
+becomes, on the line of input 9,
+
+    "order": [{"first": UPDATE, "since": 1, "within": 0.04}]
+
+If an edge counts events from an input that is gone, it counts from the kept one before that.
+"""
 
 from bisect import bisect_right
 from collections.abc import Container, Iterable, Mapping

@@ -67,10 +67,6 @@ class Process:
     def pids(self) -> list[int]:
         return reaper.descendants(self._reaper.pid) if self._is_watched else []
 
-    def first_pid(self) -> int | None:
-        """Of the command itself, while it lives."""
-        return next(iter(self.pids()), None)
-
     def is_idle(self, heard: int) -> bool:
         return not self._is_watched or self._probe.is_idle(heard)
 

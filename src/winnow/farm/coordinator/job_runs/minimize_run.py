@@ -1,4 +1,17 @@
-"""The run of a minimization job: one search, with the farm's workers as its executor."""
+"""The run of a minimization job: one search, with the farm's workers as its executor.
+
+The search (minimize/search.py) only asks for replays. A job needs three other kinds of task, since
+a coordinator never parses a trace, and takes no worker at its word. They come in this order:
+
+    Survey     a worker reads the trace. Its outline starts the search
+    Replay     as many as the search asks for
+    Audit      another worker checks a replay's log: each one of a batch, and a few others
+    Assemble   a worker makes the result's file from the certificate and its logs
+    Audit      another checks that file. Only then do clients see the result
+
+What must outlast this coordinator goes through `_record` into the job's log. `_apply` builds the
+state from those entries, in the same way after a takeover as the first time.
+"""
 
 import logging
 import math
