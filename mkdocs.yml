@@ -30,6 +30,7 @@ nav:
       - docs/changing.md
   - Reference:
       - docs/reference.md
+      - docs/farm-api.md
       - docs/invariants.md
       - docs/faults.md
       - docs/switch.md
@@ -41,6 +42,7 @@ nav:
       - docs/replay.md
       - docs/minimization.md
       - docs/testbed.md
+      - docs/farm-design.md
       - docs/blobs.md
       - docs/guarantees.md
       - docs/performance.md

@@ -67,6 +67,10 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [Gaps between a worker's tasks](gaps-between-tasks.md)
 - [Tokens, names and secrets on a running farm](operating.md)
 
+## The repository
+
+- [One word, one meaning](one-word-one-meaning.md)
+
 ## Designs that have been replaced
 
 Their code is in commit 4488833.

@@ -115,7 +115,7 @@ recordings are of ten bugs, and each copy has bytes of its own. Unlike those abo
 | 600 | 240 | 235 | 74 s | 106 s | 200 |
 
 All were certified. The nine that were not exact are of the bug that is flaky by design: the cause failed its one batch, and
-the result has one harmless input more. On 600 workers, 40 jobs found no room at first, and were [probed](../docs/farm.md#a-flood-of-duplicates).
+the result has one harmless input more. On 600 workers, 40 jobs found no room at first, and were [probed](../docs/farm-design.md#a-flood-of-duplicates).
 
 An earlier build did worse on 100 workers, with 13 of its 40 traces of the flaky bug (`--seed 7000`, `5b1d30f`): 172 s, and
 five needless inputs in that result. [It can still happen](wide-rounds.md#the-flaky-bug-is-the-tail).
@@ -149,7 +149,7 @@ Every one was exact, as were 40 duplicates drawn at random. One run on each farm
 | breaks another invariant | 22; 28 s | 22; 31 s | 19; 26 s | 23; 32 s |
 | breaks the same one, and looks the same | 30; 24 s | 72; 56 s | 30; 22 s | 204; 237 s |
 
-The second row rests on [probes](../docs/farm.md#a-flood-of-duplicates), which work when duplicates have the same cause as a known result.
+The second row rests on [probes](../docs/farm-design.md#a-flood-of-duplicates), which work when duplicates have the same cause as a known result.
 Duplicates that the fuzzer finds often have not: a planted cause explained 2 of 19, and 11 more were put back for ending like it. The rest, about a third of such a flood,
 still wait ahead of a rare bug that came later. That wait was not measured ([the journal](floods.md#that-test-is-too-kind)).
 
@@ -200,6 +200,57 @@ about 215 active jobs of 2,000 inputs, 5,000 queued, and 50 readers. The first f
 
 So the aim takes five coordinators. With three, which is what a farm has unless told otherwise, an attempt costs 1.2 ms, where the aim allows 1.05. Planning is about 40% of it, and a second try at it gained nothing beyond the noise ([the journal](what-an-attempt-costs.md)).
 With real replays, 600 workers made about 125 attempts a second.
+
+## The farm on one machine
+
+All nodes were on one machine, with one disk. The replays are stand-ins that only take time.
+"Quiet" is an 8-core VM with nothing else on it; "busy" is a 32-core machine that other
+work held at a load of 25 to 100.
+
+| `python -m bench.` | What | Quiet | Busy |
+|---|---|---|---|
+| `farm.fairness` | 40 jobs on 64 workers, replays of 0.5 to 15 s: part of an equal share, in any 2 minutes | 92 to 107% | 90 to 108% |
+| | campaigns' part of the workers | 10.1% | 10.4% |
+| | a new group's first replay, behind 1,000 look-alikes; worst of 10 | 0.6 s | 2.4 s |
+| `farm.recovery` | a third of the workers frozen: until their jobs start other replays | 6.1 s | 6.2 s |
+| | a coordinator and a store killed, or frozen: until every job has resumed | 13.0, 13.6 s | 13.5, 16.3 s |
+| | the same, for a job with 4,700 recorded attempts | 13.7 s | 15.0 s |
+| `farm.ingest` | 2 GB a minute: acknowledgement at the 99th percentile | 0.31 s (for 100 s) | 1.75 s (for 180 s) |
+| | 6 GB a minute offered, 5.6 to 5.8 reached | 1.21 s (for 35 s) | 4.8 and 5.5 s (for 60 s) |
+| | a coordinator's peak memory meanwhile | 327 MiB | 567 MiB |
+| `farm.scale` | 1,000 workers, 5,800 jobs of 2,000 inputs: attempts a second, of 2,222 on offer | 1,912 to 1,970 | 930 |
+| | each of three coordinators: part of a core; memory | 75 to 81%; 302 MiB | 55 to 75%; 260 MiB |
+| | status for 50 readers meanwhile, at the 99th percentile | 0.5 s | 4.6 s |
+| | with `--replay-s 0.4`: attempts a second, of 2,500; part of a core | 2,081 and 2,128; 78 to 82% | |
+| `farm.delays` | from submission to the first replay, less the trace's load: median | 0.28 s | 0.46 s |
+| | between two replays of one job on a worker | 16 ms | 115 ms |
+
+The quiet machine's disk was too small for the whole of either ingest run. A later run of 6 GB a minute for 60 s, on the
+busy one, was worse: 4.7 GB a minute, and 17.9 s at the 99th percentile. All five stores write to one disk there;
+[Performance](../docs/performance.md) has the burst on five. One trace of 250 MiB took 8.5 s to
+save, and 900 MiB of a coordinator's memory. For `farm.scale` and `farm.delays`, the quiet machine had 32 cores and
+the busy one a load of 90 (and, for `farm.scale`, 1,200 jobs). [The journal](what-an-attempt-costs.md) says where an attempt's time goes.
+
+`python -m bench.main --traces 8 --workers 16` is the main benchmark; without `--workers` it uses the farm
+at `WINNOW_URL`. `python -m bench.farm.simulate` runs coordinators and workers through seeded crash schedules.
+`python -m bench.flood` times a rare bug behind 1,000 duplicates ([the journal](floods.md)), and
+`python -m bench.night` runs 500 campaigns and minimizes what they find. Both find their farm as `bench.main` does.
+
+## The testbed
+
+`python -m bench.recording`: the sample controller fuzzed for 200,000 events on `fat-tree:400`.
+
+| | Ten idle 8-core VMs, a seed each | Three seeds on 32 cores at a load of 40 |
+|---|---|---|
+| Winnow's own CPU, an event | 32 µs in the median; 27 to 45 | 56 to 72 µs |
+| Its memory | 61 MB at most | 57 MB |
+| Added to the controller's start-up, at most | 0.48 s in the median; 0.40 to 0.66 | 0.9 to 1.1 s |
+| The trace | 2.8 to 3.0 MB | 2.8 to 3.1 MB |
+| Opening it | 0.12 to 0.20 s | 0.28 to 0.48 s |
+
+The start-up figure is a bound: all of Winnow's CPU until the first input, as if none of it overlapped
+with the controller's, and the wait to be sure of quiet. On the loaded machine it included compiling
+Winnow's modules, which `make install` now does.
 
 ## Beside STS
 
