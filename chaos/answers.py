@@ -1,4 +1,4 @@
-"""The farm's answers, as docs/farm-api.md describes them, and what a result file was found to hold."""
+"""The farm's answers, as docs/farm-api.md describes them, and what a result file held."""
 
 from msgspec import Struct
 

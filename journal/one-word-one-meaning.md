@@ -1,6 +1,6 @@
 # One word, one meaning
 
-**The problem.** The code spoke a private language. After the redesigns, 35 class names were each used two to four times, so a search for `Step`, `Run` or `Plan`
+**The problem.** The code spoke a private language. After the redesigns, 34 class names were each used two to four times, so a search for `Step`, `Run` or `Plan`
 found unrelated things. "Turn" was a pass of the testbed's loop, a job's share of the farm, a worker's change of activity and a slot in a queue. "Fence" and "set aside" had three
 meanings each. `trace/` had 34 modules, `cli/` 25 and `fabric/` 24.
 
@@ -25,8 +25,8 @@ Older entries of this journal keep the words of their day.
 `ledger/set-aside-*.sqlite`. Words with no match in the field, such as a night's *book* and *shift*, are in [the glossary](../docs/glossary.md). A test keeps class names
 apart, and another checks that each source file that a guide names exists.
 
-**Dead code.** We expected the redesigns to have left much. Vulture, run on `src/` alone so that tests would not count as users, found one method and one type alias.
+**Dead code.** We expected the redesigns to have left much. Vulture, run on `src/` alone so that tests would not count as users, found one method, one type alias, and two stored fields, which stay.
 The in-memory storage, which only tests and benchmarks use, moved to `tests/`.
 
-**`make quick`.** The tests that need no farm and no sample controller took over four minutes on two cores, nearly all of it in six files of seeded simulations and fault runs. Marking each slow
+**`make quick`.** The tests that need no farm and no sample controller took over four minutes on two cores, most of it in six files of seeded simulations and fault runs. Marking each slow
 test would let an unmarked one make the selection slower unnoticed. So `tests/quick.txt` lists what is in, with a few cases from those files: some 1,000 tests in 38 s.

@@ -34,7 +34,7 @@ class _Worker:
 
 
 @dataclass(frozen=True)
-class _Task:
+class _PooledReplay:
     worker: _Worker
     subsequence: Subsequence
     deadline_s: float
@@ -45,7 +45,7 @@ class Pool:
         self._replay = replay
         self._idle: list[_Worker] = []
         self._dismissed: list[_Worker] = []
-        self._tasks: dict[int, _Task] = {}
+        self._tasks: dict[int, _PooledReplay] = {}
 
     def start(
         self,
@@ -55,7 +55,7 @@ class Pool:
         patience_s: float,
     ) -> None:
         worker = self._idle.pop() if self._idle else _Worker(self._replay)
-        self._tasks[number] = _Task(worker, subsequence, time.monotonic() + patience_s)
+        self._tasks[number] = _PooledReplay(worker, subsequence, time.monotonic() + patience_s)
         try:
             worker.connection.send((subsequence, log))
         except OSError:
