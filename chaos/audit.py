@@ -84,7 +84,10 @@ class Audit:
         due = {(bug, "new-bug") for bug in listed if bug not in split}
 
         def follow(bug: str) -> None:
-            if "check" in self._insist(lambda: self._client().follow(bug)).notes:
+            notes = self._insist(lambda: self._client().follow(bug)).notes
+            if "muted" in notes:
+                due.discard((bug, "new-bug"))
+            elif "check" in notes:
                 due.add((bug, "fixed"))
 
         self._for_each({*listed, *merged, *split}, follow)

@@ -88,7 +88,7 @@ class Load:
 
     def start(self) -> None:
         mix = self.mix
-        nightly = Nightly(self._rhythm, self._recorder, self.jobs, self._starts)
+        nightly = Nightly(self._rhythm, self._recorder, self.traces, self.jobs, self._starts)
         roles: list[tuple[str, Callable[[Client], None], int]] = [
             ("author", self._submit_jobs, mix.jobs - 1),
             ("script", self._submit_jobs_by_command, 1),
@@ -263,12 +263,14 @@ class Load:
             client.list_bugs()
 
     def _edit_bugs(self, client: Client) -> None:
+        """Only one bug in four is ever muted, since the webhook then owes no news of it."""
         for key in self._rhythm.keys(client):
             if bugs := client.list_bugs().bugs:
                 bug = client.rng.choice(sorted(bugs)[:8])
+                notes = [note for note in NOTES if note != "muted" or int(bug, 16) % 4 == 0]
                 client.follow(bug)
                 self._rhythm.insist(
-                    client, partial(client.edit, bug, client.rng.choice(NOTES), key)
+                    client, partial(client.edit, bug, client.rng.choice(notes), key)
                 )
                 client.follow(bug)
             self._is_over.wait(client.rng.uniform(0, 3))

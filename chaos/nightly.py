@@ -20,9 +20,12 @@ from chaos.rhythm import Rhythm
 
 
 class Nightly:
-    def __init__(self, rhythm: Rhythm, recorder: Recorder, jobs: list[str], starts: Path) -> None:
+    def __init__(
+        self, rhythm: Rhythm, recorder: Recorder, traces: list[str], jobs: list[str], starts: Path
+    ) -> None:
         self._rhythm = rhythm
         self._recorder = recorder
+        self._traces = traces
         self._jobs = jobs
         self._starts = starts
 
@@ -43,6 +46,7 @@ class Nightly:
             build = replace(target, env=target.env | {"CHANCE": "0" if is_fixed else "1"})
             self._recorder.add(Planted(key, () if is_fixed else specimen.cause, is_certain=True))
             trace = client.submit(specimen.labelled(key, self._starts), f"{key}-trace", None).trace
+            self._traces += [trace] if trace else []
             if trace and (stored := client.lend_build(msgspec.json.encode(build))):
                 wanted = {"trace": trace, "times": client.rng.randint(1, 5), "build": stored}
                 request = msgspec.json.encode(wanted)

@@ -136,7 +136,7 @@ def a_bug_that_was_listed_stays_listed(history: History) -> Iterator[str]:
 
 
 def every_bug_is_announced(history: History) -> Iterator[str]:
-    """Under its own id or one that leads to it. Whoever splits a bug off needs no news of it."""
+    """Under its own id or one that leads to it; but not one that was split off, or is muted."""
     for post in history.of(Announced):
         if post.flaw:
             yield f"bug {post.bug} was announced, but {post.flaw}"
@@ -146,10 +146,12 @@ def every_bug_is_announced(history: History) -> Iterator[str]:
     excused = taken | {final[bug].leads_to for bug in taken & final.keys()}
     split_off = {(each.job,) for each in history.of(SplitOff)}
     excused |= {bug for bug, look in final.items() if look.failures in split_off}
+    muted = {bug for bug, look in final.items() if "muted" in look.notes}
     for listing in history.of(BugsListed):
         if listing.call.client == AUDITOR:
-            for bug in sorted(set(listing.bugs) - excused):
+            for bug in sorted(set(listing.bugs) - excused - muted):
                 yield f"the webhook never took the news of bug {bug}"
     fixes = {post.bug for post in history.of(Announced) if post.is_taken and post.news == "fixed"}
-    for bug in sorted({bug for bug, look in final.items() if "check" in look.notes} - fixes):
+    fixed = {bug for bug, look in final.items() if "check" in look.notes}
+    for bug in sorted(fixed - fixes - muted):
         yield f"the webhook never took the news that bug {bug} was fixed"

@@ -327,6 +327,11 @@ HARMLESS: list[Events] = [
     {"stored": STORED, "builds": BuildsListed(AUDIT, ("builder",))},
     {"maybe edited": Edited(call(50, "unknown"), "new", "title", "a title")},
     found_fixed(),
+    {
+        "muted": Edited(call(46), "third", "muted", "why"),
+        "looked at": Followed(AUDIT, "third", "third", (), {"muted": "why"}),
+        "third announced": Announced("third", 45, is_taken=False),
+    },
     found_fixed("came-back") | {"skew": Struck("clock-skew", ("coordinator1",), 3)},
     night_at(NIGHT, SHIFT),
     replayed(HIT, replace(HIT, run_id="second"), hits=2),
