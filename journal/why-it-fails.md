@@ -47,11 +47,34 @@ row is now a line of HTML with a narrow strip of lanes beside it. Text wraps, fo
 
 ## The blind measure
 
-`python -m bench.morning.blind` makes numbered pages with the planted bugs' names struck out. The pages were developed on `lost-update`, `half-handshake`, `assumed-master`, `stale-retirement`,
-`leaked-grant`, `stuck-handover`, `thin-digest` and `late-sweep`, on Osprey's `early-repair` and on a loop of Faucet's. So the measure takes none of these.
+**7 of 10, where the aim was 8.** `python -m bench.morning.blind` makes numbered pages with the planted bugs' names struck out. A reader who had seen no controller's source or
+README wrote down each faulty mechanism in two sentences, from the page alone, and only then opened the key. An answer counts if it says what the controller does wrong.
 
-Its ten are `takeover-gap`, `tenth-move`, `cached-trees`, `single-claim` and `torn-write` as the fuzzer found them, and `damping-expiry`, `rollback-order`, `retired-group`, `early-move`
-and `spent-guards` from their scripted triggers. The fuzzer's traces of three of those were not minimized in the four minutes on one core that each was given.
+The pages were of failures that the fuzzer found in three controllers: the lowest seed of each bug, for 12 bugs drawn at random of 16, and of those the first ten that gave a
+result or a best trace. One (`early-repair`) had no certificate.
 
-One thing was changed after a look at these pages, because it was false. A result with no ordering said "timing does not matter", also when its two inputs go in at one instant and that is the
-whole race.
+| Bug | | What the page gave |
+|---|---|---|
+| `late-sweep` | right | the delete, and that a second of silence came before it |
+| `tenth-move` | right | the counter in each update: 8 then nothing, where the passing run has 7 then 9 |
+| `damping-expiry` | right | the log: damped, carrier lost, and a second later up |
+| `torn-write` | right | a barrier still open, and the "left" line that only the passing run logs |
+| `half-handshake`, `early-repair` | right | the traceback, and which reply had not yet come |
+| `inherited-key` | right | the key's old `create_revision` under a new lease |
+| `lost-update` | **wrong** | the right window and effect. But the answer was "the report is compared with the committed state", and the truth is that a commit clears a dirty mark. The two look alike from outside |
+| `stuck-handover` | **wrong** | "the second move cancels the first one's clean-up". The truth is that the handover never ends, because the host is back at its origin |
+| `thin-digest` | **wrong** | "a packet-in is lost while its switch's owner is paused". That is true of this result, which is no longer that bug: it fails in 4 of 4 replays with no bug switched on. The search had put a host's move right after a pause, which the fuzzer never does |
+
+Two things flatter the score. Six of the ten bugs were among those on which the pages were developed (they gave three right answers, and the other four gave four). And the reader
+had seen the *names* `inherited-key` and `early-repair`, though not what they meant.
+
+What misled the reader was then mended, and the score was not taken again:
+
+| Seen | Change |
+|---|---|
+| On four pages a step of the passing run was not the step in its heading. With an earlier move left out, a host was at its port already and was sent elsewhere; once a fault missed the master. Most "differences" came from that | the page says so, and such a run is shown last |
+| The entry that closed the loop was among "16 earlier changes" that were left out | writes to the switches of the round are the last to be left out |
+| A restarted replica's import warnings filled a screen | lines that a replica printed before it first listened are left out |
+| "In full" hid the same id in a log line again | it shows the line as it was printed |
+
+An earlier look at such pages had changed one more thing. A result with no ordering said "timing does not matter", also when its two inputs go in at one instant and that is the whole race.

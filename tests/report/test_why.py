@@ -14,7 +14,7 @@ from winnow.farm.worker.performer import MAX_EXPLANATION_BYTES
 from winnow.report.page.explanation import Explanation, explain
 from winnow.report.page.render import page_of
 from winnow.report.why.wording import Wording
-from winnow.trace.events import NO_CAUSE, Fate, Input, Message, Record, Trace
+from winnow.trace.events import NO_CAUSE, Connection, Fate, Input, Message, Record, Trace
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.output import OUTPUT, OutputLine, pack_output
 from winnow.trace.scenarios.lines import Line
@@ -205,3 +205,29 @@ def test_a_crashs_traceback_comes_first(tmp_path: Path) -> None:
     with browsing(url) as page:
         page.goto(url)
         assert page.inner_text("section >> nth=0").endswith(log)
+
+
+def test_a_step_that_fell_elsewhere_in_the_passing_run_is_not_shown_as_the_same() -> None:
+    there, elsewhere = (Line("host-move", host="h3", switch=3, port=port) for port in (4, 5))
+    failing, passing = run_of(there, write(4)), run_of(elsewhere, write(5), violation=None)
+    page = page_of(explain(parse_trace(with_passing(result_of(failing), passing))), "")
+    assert "where step 1 fell elsewhere" in page
+    assert "the step was another: host h3 moves to port 3:5" in page
+
+
+def test_what_a_replica_prints_at_every_start_is_left_out() -> None:
+    run = run_of("loading plugins", write(1), DOWN, "loading plugins", "recovered 0 entries")
+    run.records[0] = Connection(time_us=200, switch=3, replica=0, is_open=True)
+    page = page_of(explain(run), "")
+    in_sight = page[page.index("Step by step") : page.index("periodic message")]
+    assert "recovered 0 entries" in in_sight
+    assert "loading plugins" not in in_sight
+
+
+def test_an_old_entry_in_a_loop_is_shown_however_much_was_written_on_the_way_to_it() -> None:
+    path = (Hop(4, 3), Hop(1, 2), Hop(3, 1), Hop(1, 1), Hop(3, 1))
+    loop = Violation("loop", (Witness("loop", "switch 1", "Round.", ("h1", "h3"), path, ENTRY),))
+    on_the_way = [write(port, switch=4) for port in range(1, 40)]
+    blame = explain(run_of(DOWN, write(1, switch=3), *on_the_way, violation=loop)).blame
+    assert blame and blame.earlier
+    assert blame.history[0].switch == 3

@@ -28,11 +28,12 @@ from winnow.report.why.comparison import Comparer, Comparison
 from winnow.report.why.happenings import ToldRun
 from winnow.report.why.rows import trim_folds
 from winnow.report.why.suspects import Suspects
+from winnow.report.why.wording import describe_input
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Settle, StateChange, Trace
 from winnow.trace.file import parse_trace
 from winnow.trace.violation import Violation
-from winnow.trace.words import describe_doubt, describe_line
+from winnow.trace.words import describe_doubt
 
 # Of a result, and of a trace that has not been minimized.
 _MOST_STEPS = 60
@@ -218,12 +219,8 @@ def _steps_from(trace: Trace, start: int) -> list[StoryStep]:
         if isinstance(record, Settle):
             has_settled = True
         elif isinstance(record, Input):
-            line = replace(record.line, wait_s=0.0, after=None, alias=None)
-            text = describe_line(line)
-            if line.replica is not None and line.replica == record.master:
-                name = f"replica {line.replica}"
-                text = text.replace(name, f"the master ({name})", 1)
-            steps.append(StoryStep(record.number, text, line.id or "", has_settled))
+            text = describe_input(record)
+            steps.append(StoryStep(record.number, text, record.line.id or "", has_settled))
             has_settled = False
     return steps
 

@@ -5,7 +5,8 @@ heard, said and logged before it wrote. If that was nothing for a long while, a 
 """
 
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from operator import attrgetter
 
 from msgspec import Struct
 
@@ -14,10 +15,11 @@ from winnow.report.why.rows import Row, RowMaker, Said
 from winnow.report.why.suspects import Suspects
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome
 from winnow.trace.scenarios.openflow_types import type_of
+from winnow.trace.violation import Hop
 from winnow.trace.words import describe_node
 
 _TOLD_TYPES = ("FLOW_MOD", "FLOW_REMOVED", "GROUP_MOD", "ROLE_REQUEST", "ROLE_REPLY", "ERROR")
-_MOST_CHANGES = 16
+_MOST_CHANGES = 24
 _MOST_CAUSES = 7
 # Longer than a batching delay or a round of replication, and shorter than most timeouts.
 _TIMER_S = 0.3
@@ -27,6 +29,7 @@ class Change(Struct, frozen=True):
     """Something that happened to a switch of the witness."""
 
     position: int
+    switch: int
     step: int  # the last before it; 0 if there was none among those that are shown
     time_s: float  # since that step
     said: Said
@@ -40,7 +43,7 @@ class Blame(Struct, frozen=True):
     causes: list[Row]
     silence_s: float  # for which the writer had heard only periodic messages, if that was long
     history: list[Change]  # oldest first
-    earlier: int  # changes before those
+    earlier: int  # changes that are left out: the oldest, and those away from the fault first
 
 
 def blame_of(run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> Blame | None:
@@ -50,9 +53,17 @@ def blame_of(run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> Blam
     history = _history(run, suspects, steps)
     writer, switch = _writer_in(history, run, suspects)
     causes, silence_s = _causes_of(writer, run, suspects, steps) if writer else ([], 0.0)
-    shown = [each for each in history[:-_MOST_CHANGES] if each is writer] + history[-_MOST_CHANGES:]
+    # In a loop every switch of the round is as much at fault as the one that is named.
+    at_fault = _round_of(suspects.witness.path) | {switch}
+    telling = sorted(history, key=lambda each: (each is writer, each.switch in at_fault))
+    shown = sorted(telling[-_MOST_CHANGES:], key=attrgetter("position"))
     entry = run.wording.of_openflow(suspects.witness.entry, switch)
     return Blame(switch, entry, writer, causes, silence_s, shown, len(history) - len(shown))
+
+
+def _round_of(path: Sequence[Hop]) -> set[int]:
+    """The switches that a looping frame keeps coming back to."""
+    return {hop.switch for hop in path[path.index(path[-1]) :]} if path else set()
 
 
 def _history(run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> list[Change]:
@@ -61,18 +72,20 @@ def _history(run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> list
     outcomes = {each.message: each.fate for each in records if type(each) is Outcome}
     history, step, step_us = [], 0, 0
     for position, record in enumerate(records):
-        said, fate = None, ""
+        said, fate, switch = None, "", 0
         if isinstance(record, Input):
             if position >= run.start:
                 step, step_us = steps.get(record.number, step), record.time_us
             if record.line.do == "switch-down" and record.line.switch in suspects.switches:
-                said = Said(f"switch {record.line.switch}", "goes down, and loses all its entries")
+                switch = record.line.switch or 0
+                said = Said(f"switch {switch}", "goes down, and loses all its entries")
         elif isinstance(record, Connection):
             # The connections that close at the end are the run's own tearing down.
             is_told = position <= (run.happenings[-1].position if run.happenings else 0)
             text = f"connection {'opens' if record.is_open else 'closes'}"
-            if is_told and suspects.is_at_a_switch(record.switch, text):
-                said = Said(f"switch {record.switch} → replica {record.replica}", text)
+            switch = record.switch
+            if is_told and suspects.is_at_a_switch(switch, text):
+                said = Said(f"switch {switch} → replica {record.replica}", text)
         elif isinstance(record, Message):
             switch = max(record.source, record.dest)
             if switch in suspects.switches and type_of(record.data) in _TOLD_TYPES:
@@ -84,7 +97,8 @@ def _history(run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> list
                     is_lost = outcomes.get(position, record.fate) is not Fate.DELIVERED
                     fate = "lost" if is_lost else "refused" if _is_refused(run, position) else ""
         if said:
-            history.append(Change(position, step, (record.time_us - step_us) / 1e6, said, fate))
+            time_s = (record.time_us - step_us) / 1e6
+            history.append(Change(position, switch, step, time_s, said, fate))
     return history
 
 
@@ -109,7 +123,7 @@ def _writer_in(
     if suspects.is_about_roles:
         return None, switch
     for change in reversed(history):
-        if change.fate or not re.search(rf"switch {switch}\b", change.said.who):
+        if change.fate or change.switch != switch:
             continue
         text = re.sub(r" \([^)]*\)", "", change.said.text)
         if entry and text.startswith(("FLOW_MOD add", "FLOW_MOD modify")):

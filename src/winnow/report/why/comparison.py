@@ -24,7 +24,7 @@ from msgspec import Struct
 from winnow.report.why.happenings import Happening, ToldRun
 from winnow.report.why.rows import Mark, Row, RowMaker, Said, shortened, who_of, with_gaps
 from winnow.report.why.suspects import Suspects
-from winnow.report.why.wording import form_of
+from winnow.report.why.wording import describe_input, form_of
 from winnow.trace.events import Input
 
 _MOST_DIFFERENCES = 6
@@ -45,6 +45,7 @@ class StepPair(Struct, frozen=True):
     step: int
     failing: list[Row]
     passing: list[Row] | None  # None if the passing run goes without this step
+    instead: str = ""  # what the passing run did as this step, if it fell on something else
 
 
 class Comparison(Struct, frozen=True):
@@ -54,6 +55,7 @@ class Comparison(Struct, frozen=True):
     differences: list[Difference]  # the earliest first
     pairs: list[StepPair]
     failing_runs: int
+    moved_steps: list[int]  # that fell on something else in the passing run
     merit: tuple[int, ...]  # of several comparisons, the one with the greatest is shown first
 
 
@@ -105,17 +107,20 @@ class Comparer:
         marks = {id(event): each.mark for each in chosen for event in each.failing + each.passing}
         # From the step before the first difference, which is what sets the scene for it.
         first = min((min(each.step, each.passing_step) for each in chosen), default=len(own)) - 1
+        instead = self._moved_steps(passing)
         pairs = [
             StepPair(
                 step,
                 self._rows(self._shown, own[step], marks),
                 self._rows(passing, theirs[step], marks) if step in theirs else None,
+                instead.get(step, ""),
             )
             for step in [each for each in sorted(own) if each >= first][-_MOST_STEPS:]
         ]
         inputs = [each for each in passing.trace.records[passing.start :] if type(each) is Input]
         merit = (
             bool(chosen),
+            not instead,
             # A recovery whose fault was left out does nothing, and leaves nothing to compare.
             all(each.changed for each in inputs),
             # It tells more to see what should have happened than that less happens with less.
@@ -130,8 +135,20 @@ class Comparer:
             differences=[self._in_words(each, _since_step_s(each, own, theirs)) for each in chosen],
             pairs=pairs,
             failing_runs=len(self._failing),
+            moved_steps=sorted(instead),
             merit=tuple(map(int, merit)),
         )
+
+    def _moved_steps(self, passing: ToldRun) -> dict[int, str]:
+        """A replay sends a host elsewhere if it is at its port already, and may miss the master."""
+        own = {each.number: each for each in self._shown.trace.records if type(each) is Input}
+        return {
+            self._steps[each.number]: describe_input(each)
+            for each in passing.trace.records
+            if type(each) is Input
+            and each.number in self._steps
+            and _aim_of(each) != _aim_of(own[each.number])
+        }
 
     def _partings(self, passing: _Classes, compared: set[int]) -> Iterator[_Parting]:
         shown = self._failing[0]
@@ -255,6 +272,12 @@ class Comparer:
             return each.text.partition(" actions=")[0]
         # Paths are chosen at random, so of other writes only this counts: whether there are any.
         return each.type
+
+
+def _aim_of(step: Input) -> tuple[object, ...]:
+    """Which replica has which number is chance, so only its part counts."""
+    line = step.line
+    return line.switch, line.port, line.replica is not None and line.replica == step.master
 
 
 def _is_write(each: Happening) -> bool:

@@ -111,11 +111,26 @@ class ToldRun:
                     happenings.pop()
                 happenings.append(happening)
         _mark_periodic_lines(happenings)
+        banners = self._banners()
+        for each in happenings:
+            each.is_periodic |= each.kind == "log" and each.text in banners
         return happenings
+
+    def _banners(self) -> set[str]:
+        """What a replica printed before it first listened. A restart prints it all again."""
+        first_opened: dict[int, int] = {}
+        for position, record in enumerate(self.trace.records[: self.start]):
+            if isinstance(record, Connection):
+                first_opened.setdefault(record.replica, position)
+        return {
+            self.wording.of_log_line(line.text)
+            for line in output_of(self.trace)
+            if line.before <= first_opened.get(line.replica, -1)
+        }
 
     def _of_line(self, line: OutputLine) -> Happening:
         node, text = ~line.replica, self.wording.of_log_line(line.text)
-        return Happening(line.before, line.time_us, "log", node, node, "log", text)
+        return Happening(line.before, line.time_us, "log", node, node, "log", text, line.text)
 
     def _of_record(self, position: int) -> Happening | None:
         record = self.trace.records[position]

@@ -15,8 +15,11 @@ from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from winnow.fabric.openflow.describe import describe_message
-from winnow.trace.events import Message, Trace
+from winnow.trace.events import Input, Message, Trace
+from winnow.trace.words import describe_line
 
 HIDDEN = "\N{MIDDLE DOT}"
 LONGEST_TEXT = 2000
@@ -118,6 +121,16 @@ def _decoded(quoted: re.Match[str]) -> str:
         if text.isprintable():
             return f'"{text}"'
     return quoted[0]
+
+
+def describe_input(step: Input) -> str:
+    """Without its timing."""
+    line = replace(step.line, wait_s=0.0, after=None, alias=None)
+    text = describe_line(line)
+    if line.replica is not None and line.replica == step.master:
+        name = f"replica {line.replica}"
+        text = text.replace(name, f"the master ({name})", 1)
+    return text
 
 
 def form_of(text: str) -> str:
