@@ -217,8 +217,8 @@ def test_a_step_that_fell_elsewhere_in_the_passing_run_is_not_shown_as_the_same(
 
 def test_what_a_replica_prints_at_every_start_is_left_out() -> None:
     run = run_of("loading plugins", write(1), DOWN, "loading plugins", "recovered 0 entries")
-    run.records[0] = Connection(time_us=200, switch=3, replica=0, is_open=True)
-    page = page_of(explain(run), "")
+    opened = Connection(time_us=200, switch=3, replica=0, is_open=True)
+    page = page_of(explain(replace(run, records=[opened, *run.records[1:]])), "")
     in_sight = page[page.index("Step by step") : page.index("periodic message")]
     assert "recovered 0 entries" in in_sight
     assert "loading plugins" not in in_sight
