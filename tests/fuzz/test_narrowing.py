@@ -24,7 +24,8 @@ STACK = replace(
     TARGET,
     processes=(STORE, ProcessSpec("agent", ("agent",), on="chassis")),
     machines={"chassis": 2},
-    fuzz_weights={"controller-wipe": 2},
+    # At their defaults some forms of these come twice in a run, and a new kind may crowd them out.
+    fuzz_weights={"controller-wipe": 2, "channel-reset": 3, "channel-slow": 3},
 )
 
 
