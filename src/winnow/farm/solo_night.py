@@ -15,6 +15,7 @@ import multiprocessing
 import random
 import signal
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
 from contextlib import closing, suppress
@@ -28,7 +29,7 @@ import msgspec
 from msgspec.structs import replace
 
 from winnow.farm.coordinator.screening import Known, Screening, ranking_of
-from winnow.farm.jobs import Job, group_of, job_id_for
+from winnow.farm.jobs import Job, Lane, group_of, job_id_for
 from winnow.farm.nights import settlement_of
 from winnow.farm.triage.records import Bug
 from winnow.farm.triage.sorting import Sorter
@@ -59,6 +60,9 @@ _COMPLAINTS_TO_GIVE_UP = 3
 _MOST_REPLAYS_A_CORE = 3
 # A topology's first shift has one run to its core, and tells how many would fit. So it is short.
 _FIRST_SHIFT_S = 4.0
+# A failure that ends like a known bug, but that no probe could settle, is nearly always that bug.
+# To search such gets this much time for each second of fuzzing, and what is left at the end.
+_ALIKE_SHARE = 0.05
 
 
 @dataclass(frozen=True)
@@ -166,7 +170,7 @@ class SoloNight:
         admitted = self._screening.admit(
             held, cores * _MOST_REPLAYS_A_CORE, most_searches=max(cores // 3, 2)
         )
-        for job_id, lane in admitted.items():
+        for job_id, lane in self._in_turn(admitted, is_fuzzing=shift_s > 0):
             slots = self.book.side_by_side(self._found_on.get(job_id, ""))
             slots = min(slots, _MOST_REPLAYS_A_CORE)
             needed = Fraction(1, slots if lane == "probing" else 1)
@@ -179,12 +183,36 @@ class SoloNight:
             work = (_probe, trace, known) if lane == "probing" else search
             self._tasks[pool.submit(_timed, job, needed, *work)] = _Task(self._settle, needed)
 
+    def _in_turn(self, admitted: dict[str, Lane], is_fuzzing: bool) -> list[tuple[str, Lane]]:
+        """Probes first, which are cheap. Then the group that has had the fewest searches."""
+        searched = [
+            job
+            for job in self.jobs.values()
+            if job.state in ("done", "not-certified") or (job.owner and job.lane != "probing")
+        ]
+        alike = [job for job in searched if _ends_like_a_known_bug(job)]
+        may_search_alike = not is_fuzzing or (
+            not any(job.owner for job in alike)
+            and sum(job.worker_s for job in alike if (job.ended_unix_s or 0) >= self.began_unix_s)
+            <= _ALIKE_SHARE * self.book.fuzzing_s
+        )
+        turns = Counter(job.group for job in searched)
+        due = [
+            (job_id, lane)
+            for job_id, lane in admitted.items()
+            if lane == "probing"
+            or may_search_alike
+            or not _ends_like_a_known_bug(self.jobs[job_id])
+        ]
+        return sorted(due, key=lambda each: (each[1] != "probing", turns[self.jobs[each[0]].group]))
+
     def _start_shifts(self, pool: ProcessPoolExecutor, cores: int, shift_s: float) -> None:
         self.book.steer_round(
             (each.cause, waiting)
             for each, waiting in self._screening.to_steer_round(self._plan.target.name)
         )
-        allowed = fuzzers_allowed(cores, sum(job.is_open for job in self.jobs.values()))
+        pile = sum(job.is_open and not _ends_like_a_known_bug(job) for job in self.jobs.values())
+        allowed = fuzzers_allowed(cores, pile)
         wanted = min(allowed, int(cores - self.cores_settling)) if shift_s > 0 else 0
         for _ in range(wanted - sum(task.is_shift for task in self._tasks.values())):
             topology, seed = self.book.pick_topology(self._chance), self._chance.getrandbits(48)
@@ -258,6 +286,10 @@ class SoloNight:
             return unpack(book.read_bytes(), Book) if book.exists() else None
         except BadInputError:
             return None  # it is only what was learned, and will be learned again
+
+
+def _ends_like_a_known_bug(job: Job) -> bool:
+    return job.ranking is not None and job.ranking.line == "alike"
 
 
 # The tasks, each in a worker's process

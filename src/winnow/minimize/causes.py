@@ -267,7 +267,7 @@ class CauseMatcher:
 
 def _may_precede(candidate: OutlinedInput, later: tuple[OutlinedInput, ...]) -> bool:
     if _is_trap(candidate.kind):
-        return candidate.burst <= later[0].burst and candidate not in later
+        return candidate.burst <= later[-1].burst and candidate not in later
     return candidate.number < min(each.number for each in later)
 
 

@@ -6,6 +6,7 @@ duplicates. What no known cause explains is searched in its turn: first what fai
 them, and last what merely could not be made to fail. No I/O.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
@@ -83,12 +84,13 @@ class Screening:
         return list(self._known.get(group, {}).values())
 
     def to_steer_round(self, target: str) -> list[tuple[Known, int]]:
-        """Each with the count of its look-alikes that wait. Suspected causes are among them."""
-        return [
-            (each, len(self._waiting.get(group, ())))
-            for group in sorted(self._groups.get(target, ()))
-            for each in (*self._suspected[group].values(), *self.known(group))
-        ]
+        """Each with its part of the look-alikes that wait. Suspected causes are among them."""
+        found = []
+        for group in sorted(self._groups.get(target, ())):
+            causes = [*self._suspected[group].values(), *self.known(group)]
+            waiting = len(self._waiting.get(group, ()))
+            found += [(each, math.ceil(waiting / len(causes))) for each in causes]
+        return found
 
     def admit(self, held: Iterable[Job], most_probes: int, most_searches: int) -> dict[str, Lane]:
         """The waiting jobs that should begin. `most_searches` is for each group."""
