@@ -210,5 +210,5 @@ class Hunt:
             for bugs in [[], *([bug] for bug in self.bugs)]:
                 build = load_target(self.target_file(bugs))
                 if Replayer(trace, build).attempt().outcome == "reproduced":
-                    return next(iter(bugs), UNKNOWN)
+                    return next(iter(bugs), "no-planted-bug")
         return UNKNOWN

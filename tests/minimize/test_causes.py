@@ -147,3 +147,9 @@ def test_a_cause_is_known_again_and_steered_round_only_in_the_same_input(
         steering.master = 0
         assert bool(CauseMatcher(outline_of(trace_of(line))).matches(cause)) is (line is known)
         assert steering.admit([line]) is (line is other)
+
+
+def test_a_drop_may_come_a_burst_later_than_it_did_in_the_known_result() -> None:
+    known = cause_made_of("drop ROLE_REQUEST", "switch-down switch 4", "switch-up switch 4")
+    later = ("switch-down switch 7", "drop ROLE_REQUEST", "switch-up switch 7")
+    assert _best(known, *later) == (0, 1, 2)

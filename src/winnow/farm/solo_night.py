@@ -170,7 +170,8 @@ class SoloNight:
         admitted = self._screening.admit(
             held, cores * _MOST_REPLAYS_A_CORE, most_searches=max(cores // 3, 2)
         )
-        for job_id, lane in self._in_turn(admitted, is_fuzzing=shift_s > 0):
+        alike_s = _ALIKE_SHARE * self.book.fuzzing_s if shift_s > 0 else math.inf
+        for job_id, lane in in_turn(admitted, self.jobs, alike_s, self.began_unix_s):
             slots = self.book.side_by_side(self._found_on.get(job_id, ""))
             slots = min(slots, _MOST_REPLAYS_A_CORE)
             needed = Fraction(1, slots if lane == "probing" else 1)
@@ -182,29 +183,6 @@ class SoloNight:
             search = _search, trace, self.result_of(job_id), slots
             work = (_probe, trace, known) if lane == "probing" else search
             self._tasks[pool.submit(_timed, job, needed, *work)] = _Task(self._settle, needed)
-
-    def _in_turn(self, admitted: dict[str, Lane], is_fuzzing: bool) -> list[tuple[str, Lane]]:
-        """Probes first, which are cheap. Then the group that has had the fewest searches."""
-        searched = [
-            job
-            for job in self.jobs.values()
-            if job.state in ("done", "not-certified") or (job.owner and job.lane != "probing")
-        ]
-        alike = [job for job in searched if _ends_like_a_known_bug(job)]
-        may_search_alike = not is_fuzzing or (
-            not any(job.owner for job in alike)
-            and sum(job.worker_s for job in alike if (job.ended_unix_s or 0) >= self.began_unix_s)
-            <= _ALIKE_SHARE * self.book.fuzzing_s
-        )
-        turns = Counter(job.group for job in searched)
-        due = [
-            (job_id, lane)
-            for job_id, lane in admitted.items()
-            if lane == "probing"
-            or may_search_alike
-            or not _ends_like_a_known_bug(self.jobs[job_id])
-        ]
-        return sorted(due, key=lambda each: (each[1] != "probing", turns[self.jobs[each[0]].group]))
 
     def _start_shifts(self, pool: ProcessPoolExecutor, cores: int, shift_s: float) -> None:
         self.book.steer_round(
@@ -286,6 +264,34 @@ class SoloNight:
             return unpack(book.read_bytes(), Book) if book.exists() else None
         except BadInputError:
             return None  # it is only what was learned, and will be learned again
+
+
+def in_turn(
+    admitted: dict[str, Lane], jobs: dict[str, Job], alike_s: float, since_unix_s: float
+) -> list[tuple[str, Lane]]:
+    """Probes first, which are cheap. Then the group that has had the fewest searches.
+
+    Failures that end like a known bug are searched one at a time, until `alike_s` is spent.
+    """
+    searched = [
+        job
+        for job in jobs.values()
+        if job.state in ("done", "not-certified") or (job.owner and job.lane != "probing")
+    ]
+    spent_s = sum(
+        math.inf if job.owner else job.worker_s
+        for job in filter(_ends_like_a_known_bug, searched)
+        if (job.ended_unix_s or math.inf) >= since_unix_s
+    )
+    due = []
+    for job_id, lane in admitted.items():
+        if lane == "probing" or not _ends_like_a_known_bug(jobs[job_id]):
+            due.append((job_id, lane))
+        elif spent_s <= alike_s:
+            due.append((job_id, lane))
+            spent_s = math.inf
+    turns = Counter(job.group for job in searched)
+    return sorted(due, key=lambda each: (each[1] != "probing", turns[jobs[each[0]].group]))
 
 
 def _ends_like_a_known_bug(job: Job) -> bool:
