@@ -54,6 +54,20 @@ async def test_the_scrub_finds_damage_that_nobody_has_read(tmp_path: Path) -> No
     assert not (await folder.listing(prefix)).copies
 
 
+@pytest.mark.anyio
+async def test_the_scrub_misses_no_flipped_bit_and_no_cut(tmp_path: Path) -> None:
+    folder, prefix = BlobFolder(tmp_path, reserve_bytes=0), KEY.blob_id[:2]
+    await folder.save(KEY, seal(b"blob", manifest_of(b"blob")))
+    path = tmp_path / prefix / str(KEY)
+    sound = path.read_bytes()
+    for offset in range(len(sound)):
+        flipped = sound[:offset] + bytes([sound[offset] ^ 1]) + sound[offset + 1 :]
+        for damaged in (flipped, sound[:offset]):
+            path.write_bytes(damaged)
+            await folder.scrub(prefix)
+            assert not path.exists()
+
+
 def _repairer(own: str, listings: dict[str, Listing], folder: Path) -> Repairer:
     """Among stores that list what `listings` says at the time, and give out nothing."""
 

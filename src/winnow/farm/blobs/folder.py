@@ -21,6 +21,8 @@ from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator
 from pathlib import Path
 from typing import BinaryIO
 
+import msgspec
+
 from winnow.farm.blobs.remote import Listing, Stock
 from winnow.farm.blobs.sealed import (
     MAX_MANIFEST_BYTES,
@@ -28,8 +30,9 @@ from winnow.farm.blobs.sealed import (
     SealedReader,
     WrongBytesError,
     first_line,
+    is_sound,
 )
-from winnow.farm.store.interface import DamagedError, NoSuchBlobError
+from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError
 from winnow.trace.hashing import CHUNK_BYTES
 
 # Open jobs may use this much of the reserve. The rest is the ledger's.
@@ -37,6 +40,7 @@ BLOBS_SHARE_OF_RESERVE = 0.5
 # After this, a disk that comes back with a deleted copy keeps it. That wastes room, and no more.
 TOMBSTONE_S = 90 * 86400
 TICK_NS = 10**9
+SCRUB_AT_ONCE = 64
 
 FOLDERS = tuple(f"{number:02x}" for number in range(256))
 
@@ -83,6 +87,26 @@ class BlobFolder:
             pass
         # Its writer may have been killed between the rename and this.
         await asyncio.to_thread(_sync_folder, self._path(key).parent)
+
+    async def scrub(self, prefix: str) -> None:
+        """Reads every copy, and puts aside the damaged. Most are small, so many share a thread."""
+
+        def suspects_among(keys: list[Key]) -> list[Key]:
+            return [key for key in keys if not self._looks_sound(key)]
+
+        keys = [*filter(None, map(Key.parse, (await self.listing(prefix)).copies))]
+        for start in range(0, len(keys), SCRUB_AT_ONCE):
+            for key in await asyncio.to_thread(suspects_among, keys[start : start + SCRUB_AT_ONCE]):
+                with contextlib.suppress(StoreError):
+                    await self.confirm(key)
+        if keys:
+            # A writer may have been killed between a rename and this.
+            await asyncio.to_thread(_sync_folder, self._path(keys[0]).parent)
+
+    def _looks_sound(self, key: Key) -> bool:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            return is_sound(key.blob_id, self._path(key))
+        return False
 
     async def delete(self, key: Key) -> None:
         def bury() -> None:

@@ -205,10 +205,7 @@ class Repairer:
             self._has_scrubbed = True
 
     async def scrub_once(self, prefix: str) -> None:
-        for name in (await self._folder.listing(prefix)).copies:
-            if key := Key.parse(name):
-                with contextlib.suppress(StoreError):
-                    await self._folder.confirm(key)
+        await self._folder.scrub(prefix)
         await asyncio.to_thread(self._folder.forget_old_tombstones, prefix)
 
     async def _ask_all(self) -> dict[str, Stock]:

@@ -110,6 +110,16 @@ async def checked(blob_id: str, pieces: AsyncIterable[bytes]) -> AsyncIterator[b
         yield chunk
 
 
+def is_sound(blob_id: str, path: Path) -> bool:
+    """The same check for a file, in one go. It blocks."""
+    with path.open("rb") as stream:
+        line = stream.readline(MAX_MANIFEST_BYTES)
+        if digest(line[:-1]) != blob_id or not line.endswith(b"\n"):
+            return False
+        chunks = Manifest.decode(line).chunks
+        return all(digest(stream.read(CHUNK_BYTES)) == chunk for chunk in chunks)
+
+
 async def _digest_of(chunk: bytes) -> str:
     # A whole chunk would hold the loop for up to 3 ms. For a small one, a thread costs more.
     return await asyncio.to_thread(digest, chunk) if len(chunk) > 2**17 else digest(chunk)

@@ -41,6 +41,8 @@ STALL_S = 20.0
 # A store does not return with less room than this, or it would only fail again.
 LEAST_FREE_BYTES = 16 * 2**20
 
+_CHECKING = "it is checking its disk"
+
 logger = logging.getLogger(__name__)
 
 
@@ -58,7 +60,7 @@ class Voter:
             raise BadInputError(f"{folder} holds the ledger of another farm")
         self._life: asyncio.Task[None] | None = None
         self._run: ServerRun | None = None
-        self._waiting_for = "it is checking its disk"
+        self._waiting_for = _CHECKING
         self._fence: Fence | None = None
         self._fenced_until_s = 0.0
         self._step = asyncio.Lock()
@@ -181,7 +183,12 @@ class Voter:
     def _why_it_waits(self, reports: Mapping[str, Report]) -> str:
         if epochs.has_voting_quorum(reports):
             return f"it may not vote until {QUORUM} other stores have committed a fresh write"
-        heads = {name: report.head for name, report in reports.items()}
+        # One that has no head yet must not be reported to the operator as damaged.
+        heads = {
+            name: each.head
+            for name, each in reports.items()
+            if each.head or each.detail != _CHECKING
+        }
         if reason := epochs.obstacle([store.name for store in self._voters], heads):
             return f"{reason} (see docs/operations.md, When the farm waits)"
         return f"{self._voters[0].name} is about to start a new epoch"
