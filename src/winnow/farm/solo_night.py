@@ -189,8 +189,10 @@ class SoloNight:
             (each.cause, waiting)
             for each, waiting in self._screening.to_steer_round(self._plan.target.name)
         )
-        pile = sum(job.is_open and not _ends_like_a_known_bug(job) for job in self.jobs.values())
-        allowed = fuzzers_allowed(cores, pile)
+        waiting = (job for job in self.jobs.values() if job.is_open)
+        piles = Counter(job.group for job in waiting if not _ends_like_a_known_bug(job))
+        # A group has only a few searches at a time, so to stop for its sake would leave cores idle.
+        allowed = fuzzers_allowed(cores, sum(min(pile, cores) for pile in piles.values()))
         wanted = min(allowed, int(cores - self.cores_settling)) if shift_s > 0 else 0
         for _ in range(wanted - sum(task.is_shift for task in self._tasks.values())):
             topology, seed = self.book.pick_topology(self._chance), self._chance.getrandbits(48)
@@ -295,7 +297,9 @@ def in_turn(
 
 
 def _ends_like_a_known_bug(job: Job) -> bool:
-    return job.ranking is not None and job.ranking.line == "alike"
+    """A crash has been probed only if a known one ended with the same error."""
+    line = job.ranking.line if job.ranking else None
+    return line == "alike" or (line == "unexplained" and job.invariant == "crash")
 
 
 # The tasks, each in a worker's process
