@@ -43,9 +43,10 @@ def main() -> None:
         entries: Sequence[bytes],
         after: int,
         write_id: str | None = None,
+        keep_up_to: int | None = None,
     ) -> int:
         await asyncio.sleep(arguments.write_s)
-        return await append(ledger, log, entries, after, write_id)
+        return await append(ledger, log, entries, after, write_id, keep_up_to)
 
     world = World(arguments.seed)
     with patch.object(MemoryLedger, "append", append_slowly):
