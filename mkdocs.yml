@@ -53,6 +53,7 @@ nav:
       - docs/case-studies/faucet-reports.md
   - The project:
       - CONTRIBUTING.md
+      - bench/README.md
       - docs/corpus.md
       - The journal: journal/README.md
       - CHANGELOG.md
