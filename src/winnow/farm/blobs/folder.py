@@ -89,7 +89,7 @@ class BlobFolder:
         await asyncio.to_thread(_sync_folder, self._path(key).parent)
 
     async def scrub(self, prefix: str) -> None:
-        """Reads every copy, and puts aside the damaged. Most are small, so many share a thread."""
+        """Reads every copy, and quarantines the damaged. Most are small, so many share a thread."""
 
         def suspects_among(keys: list[Key]) -> list[Key]:
             return [key for key in keys if not self._looks_sound(key)]
