@@ -103,7 +103,8 @@ class SearchLedger:
     def is_new_finding(self, attempt: Attempt) -> bool:
         if attempt.outcome != "missed" or attempt.violation is None:
             return False
-        return _kind_of(attempt.violation) not in self.findings
+        is_fair = not attempt.violation.witnesses[0].is_unheard  # or else the pruning made it
+        return is_fair and _kind_of(attempt.violation) not in self.findings
 
     def record(self, entry: Entry) -> None:
         match entry:

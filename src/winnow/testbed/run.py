@@ -21,11 +21,12 @@ from winnow.testbed.recording import Recording
 from winnow.testbed.settling.settle import LONGEST_IN_GRACES, Settled, is_judged, settle, start_up
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
+from winnow.testbed.unheard import UnheardMoves
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter
 from winnow.trace.output import OUTPUT, pack_output
-from winnow.trace.sameness import with_followed_first
+from winnow.trace.sameness import is_due_to_moves, with_followed_first
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.targets.target import Target
@@ -47,6 +48,7 @@ class Run:
         self.header = header
         self.testbed = testbed
         self._declared_inputs = DeclaredInputs(testbed)
+        self._unheard = UnheardMoves(testbed)
         self._writer = writer
         self._known_quiet_s = quiet_s
         self._burst: list[Line] = []
@@ -76,7 +78,11 @@ class Run:
         switches = {line.switch or (line.selector and line.selector.switch) for line in lines}
         suspects = tuple(sorted(f"switch {switch}" for switch in switches if switch))
         witnesses = tuple(
-            replace(each, made_by=self._makers.get((each.kind, each.place)))
+            replace(
+                each,
+                made_by=self._makers.get((each.kind, each.place)),
+                is_unheard=is_due_to_moves(each, self._unheard.hosts),
+            )
             for each in violation.witnesses
         )
         violation = Violation(violation.invariant, witnesses, numbers[-1], numbers[0], suspects)
@@ -118,6 +124,8 @@ class Run:
         if not changed:
             recording.rewrite(position, Input(time_us, number, line, master, changed))
         testbed.exchange.send_from_switches(position)
+        if changed:
+            self._unheard.note_input(line, position)
         testbed.quiet.restart()
         testbed.tend(flushes=False)
         testbed.stir()
@@ -183,6 +191,7 @@ class Run:
         if unjudged and not (self._unjudged or settled.violation):
             when = f"after input {self._last_burst[-1][0]}" if self._last_burst else "at the start"
             self._unjudged = f"{when}, {unjudged}"
+        self._unheard.end_burst()
         self._burst = []
         self._master_was_cut_off = False
 

@@ -16,6 +16,7 @@ sought. So each witness of a replay is matched to the recorded witness that it i
 the replay hits if one of them is matched to the cause that is followed.
 """
 
+from collections.abc import Set
 from enum import IntEnum
 
 from msgspec.structs import replace
@@ -92,7 +93,7 @@ def _are_one_cause(one: Witness, other: Witness, violation: Violation) -> bool:
 
 
 def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation) -> _Likeness:
-    if manner_of(one) != manner_of(other):
+    if manner_of(one) != manner_of(other) or (other.is_unheard and not one.is_unheard):
         return _Likeness.NONE
     share_a_host = not _hosts_hurt(one).isdisjoint(_hosts_hurt(other))
     if one.kind in _SEEKS_A_HOST and other.kind in _SEEKS_A_HOST:
@@ -121,6 +122,12 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
     return (
         _Likeness.SAME_BURST if is_on_a_path and _is_same_burst(recorded, seen) else _Likeness.NONE
     )
+
+
+def is_due_to_moves(witness: Witness, hosts: Set[str]) -> bool:
+    """Whether it is no more than what comes of not knowing that these hosts have moved."""
+    addressees = set(witness.addressees or witness.hosts[1:2])
+    return witness.kind in (*_MISROUTED, "leak") and bool(addressees) and addressees <= hosts
 
 
 def manner_of(witness: Witness) -> str:

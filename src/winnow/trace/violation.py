@@ -24,6 +24,8 @@ class Witness(Struct, frozen=True, omit_defaults=True):
     addressees: tuple[str, ...] = ()  # all whose frames go wrong in this way, up to a bound
     # The input that failed the dead link or switch, or that plugged the reached host in.
     made_by: int | None = None
+    # Faults had kept the controller from hearing where its addressees are.
+    is_unheard: bool = False
 
 
 class Violation(Struct, frozen=True, omit_defaults=True):

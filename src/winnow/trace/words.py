@@ -118,6 +118,8 @@ def describe_evidence(witness: Witness) -> list[str]:
     """What a witness adds to its sentence, a line for each part."""
     hops = " > ".join(f"{hop.switch}:{hop.in_port}" for hop in witness.path)
     parts = {"hosts": ", ".join(witness.hosts), "path": hops, "entry": witness.entry}
+    if witness.is_unheard:
+        parts["note"] = "the replica that had to act on the host's move was down or cut off"
     return [f"{label}: {text}" for label, text in parts.items() if text]
 
 

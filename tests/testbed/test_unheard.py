@@ -1,0 +1,40 @@
+"""A move that comes too soon after a fault is lost by any controller, and is not the bug."""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from winnow import api
+from winnow.minimize.ledger import SearchLedger
+from winnow.replay.attempt import Subsequence
+from winnow.replay.driver import Replayer
+from winnow.trace.sameness import same_violation
+from winnow.trace.topologies.topology_file import load_topology
+from winnow.trace.violation import Violation
+
+HERON = Path(__file__).parents[2] / "targets" / "heron" / "heron.toml"
+SPARE = load_topology("ring:4").spare_ports[1]
+MOVE = {"do": "host-move", "host": "h1", "switch": SPARE.switch, "port": SPARE.port}
+PAUSE = {"do": "controller-pause", "replica": SPARE.switch % 3}  # that switch's master
+
+
+def _as_if_heard(violation: Violation) -> Violation:
+    witnesses = tuple(replace(each, is_unheard=False) for each in violation.witnesses)
+    return replace(violation, witnesses=witnesses)
+
+
+def test_it_is_no_hit_unless_the_recording_was_just_as_unfair() -> None:
+    trace = api.record(HERON, "ring:4", [PAUSE, MOVE])
+    unfair = trace.summary.violation
+    assert unfair is not None and unfair.witnesses[0].is_unheard
+    assert same_violation(unfair, unfair) and same_violation(unfair, _as_if_heard(unfair))
+    assert Replayer(trace).attempt(Subsequence((0, 1))).outcome == "reproduced"
+
+    fair = replace(trace, summary=replace(trace.summary, violation=_as_if_heard(unfair)))
+    miss = Replayer(fair).attempt(Subsequence((0, 1)))
+    assert (miss.outcome, SearchLedger().is_new_finding(miss)) == ("missed", False)
+
+
+def test_a_move_after_the_takeover_is_heard() -> None:
+    trace = api.record(HERON, "ring:4", [PAUSE, {"do": "settle", "wait": 1}, MOVE])
+    assert trace.summary.violation is None
