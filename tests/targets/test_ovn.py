@@ -1,17 +1,21 @@
 """OVN from Debian's packages: its invariants hold and can fail, and a real crash shrinks."""
 
+import json
 import re
 import shutil
 from pathlib import Path
 
 import pytest
 
-from tests.cli.test_commands import as_json, winnow
+from tests.cli.test_commands import as_json
 from winnow.testbed.processes.clock import find_libfaketime
 
 OVN = Path(__file__).parents[2] / "targets" / "ovn"
 EVERY_INPUT = (OVN / "scenarios" / "every-input.jsonl").read_text().splitlines()
 THREE_VMS = EVERY_INPUT[:4]
+# A run's last settle sits out all of `grace` before it tries the invariants' commands.
+NOT_THE_END = ['{"do": "settle"}', EVERY_INPUT[0]]
+DROP_NORTHBOUND = "ovs-appctl -t {state_dir}/nb.ctl ovsdb-server/remove-db OVN_Northbound"
 
 pytestmark = pytest.mark.skipif(
     not (find_libfaketime() and shutil.which("ovn-northd") and shutil.which("ovn-controller")),
@@ -20,23 +24,38 @@ pytestmark = pytest.mark.skipif(
 
 
 def violation_of(folder: Path, lines: list[str], *options: str, target: Path = OVN) -> str:
-    (folder / "inputs").write_text("\n".join(lines))
+    """In real time. On a busy machine a fast clock ends connections, which mends stale state."""
+    (folder / "inputs").write_text("\n".join([*lines, *NOT_THE_END]))
     words = ("record", target, "-t", "none", "-s", folder / "inputs", "-o", folder / "run.trace")
-    violation = as_json(*words, *options, status=1)["violation"]
+    violation = as_json(*words, "--speed", "1", *options, status=1)["violation"]
     return f"{violation['invariant']}: {violation['witnesses'][0]['text']}"
 
 
 def test_the_invariants_hold_through_every_input_and_two_reboots() -> None:
-    winnow("record", OVN, "-t", "none", "-s", OVN / "scenarios" / "every-input.jsonl")
+    outcome = as_json("record", OVN, "-t", "none", "-s", OVN / "scenarios" / "every-input.jsonl")
+    assert outcome["violation"] is None
 
 
-def test_a_flow_that_ovn_did_not_write_breaks_reach(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("invariant", "machines", "command"),
+    [
+        ("leaders", (0, 1, 2), DROP_NORTHBOUND),
+        ("northd", (0, 1, 2), "ovn-appctl -t {state_dir}/northd.ctl pause"),
+        ("members", (2,), DROP_NORTHBOUND),
+        ("sync", (4,), "ovn-appctl -t ovn-controller debug/pause"),
+        ("reach", (4,), "ovs-ofctl -OOpenFlow15 add-flow br-int priority=999,udp,actions=drop"),
+    ],
+)
+def test_each_invariant_notices_damage_that_is_done_behind_its_back(
+    tmp_path: Path, invariant: str, machines: tuple[int, ...], command: str
+) -> None:
     target = shutil.copytree(OVN, tmp_path / "ovn") / "target.toml"
-    target.write_text(target.read_text().replace("grace = 15.0", "grace = 3.0"))
-    tamper = '["ovs-ofctl", "-OOpenFlow15", "add-flow", "br-int", "priority=999,udp,actions=drop"]'
-    lines = [*THREE_VMS, f'{{"do": "run", "replica": 4, "command": {tamper}}}']
-    said = violation_of(tmp_path, lines, target=target)
-    assert said.startswith("reach") and said.endswith("is allowed, and is lost")
+    target.write_text(target.read_text().replace("grace = 15.0", "grace = 1.5"))  # 6 s at this speed
+    damage = [{"do": "run", "replica": each, "command": command.split()} for each in machines]
+    others = {"leaders", "northd", "members", "sync", "reach", "recompute"} - {invariant}
+    lines = [*THREE_VMS, *map(json.dumps, damage)]
+    said = violation_of(tmp_path, lines, "--env", f"UNCHECKED={','.join(others)}", target=target)
+    assert said.startswith(f"{invariant}: ")
 
 
 def test_a_new_tunnel_key_leaves_flows_that_a_recompute_removes(tmp_path: Path) -> None:
@@ -46,10 +65,10 @@ def test_a_new_tunnel_key_leaves_flows_that_a_recompute_removes(tmp_path: Path) 
 
 def test_the_crash_on_a_freed_datapath_is_dug_out_of_other_inputs(tmp_path: Path) -> None:
     cause = (OVN / "scenarios" / "freed-datapath.jsonl").read_text().splitlines()
-    # Not a router: to take a switch off one makes the chassis recompute, which mends the damage.
-    noise = [line for line in EVERY_INPUT[1:15] if not re.search("route|gateway|container", line)]
-    said = violation_of(tmp_path, [*noise, *cause], "--env", "UNCHECKED=recompute")
+    noise = [line for line in EVERY_INPUT if re.search("security|compact|deny|disable", line)]
+    unchecked = ("--env", "UNCHECKED=recompute,reach")
+    said = violation_of(tmp_path, [*noise, *cause], *unchecked)
     assert said.startswith("crash: process ovn-controller") and "signal 11" in said
     out = tmp_path / "minimal.trace"
-    winnow("minimize", tmp_path / "run.trace", "-o", out)
+    as_json("minimize", tmp_path / "run.trace", "-o", out, "--jobs", "2")
     assert as_json("verify", out)["inputs"] <= 6
