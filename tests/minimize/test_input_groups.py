@@ -2,11 +2,16 @@ import pytest
 from msgspec.structs import replace
 
 from tests.minimize.planted import Bug
+from tests.report.examples import trace_of
+from winnow.minimize.clues.history import read_steps
 from winnow.minimize.cutting.input_groups import InputFacts
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import Input
+from winnow.trace.scenarios.lines import Line
 
 # Inputs 1, 5 and 9 undo 0, 4 and 8.
 OUTLINE = Bug(12, ()).outline()
+LONG = Bug(60, ()).outline()
 
 
 def test_a_recovery_is_paired_with_its_failure_only_if_the_lead_has_both() -> None:
@@ -19,3 +24,22 @@ def test_a_hostile_number_is_refused_before_it_takes_memory(number: int) -> None
     inputs = (*OUTLINE.inputs, replace(OUTLINE.inputs[-1], number=number))
     with pytest.raises(BadInputError, match="have numbers from"):
         InputFacts(replace(OUTLINE, inputs=inputs))
+
+
+def test_the_targets_own_inputs_are_guessed_without_the_faults_between_them() -> None:
+    change = Line("invoke", name="reload")
+    inputs = [replace(each, line=change) if each.number % 2 else each for each in LONG.inputs]
+    lead = InputFacts(replace(LONG, inputs=tuple(inputs))).groups_of(tuple(range(60)))
+    latest, every = (each.sorted() for each in lead.latest_changes)
+    assert (latest, every) == (tuple(range(37, 60, 2)), tuple(range(1, 60, 2)))
+    assert not InputFacts(LONG).groups_of(tuple(range(60))).latest_changes
+
+
+def test_the_targets_own_input_acts_on_the_argument_that_most_inputs_take() -> None:
+    lines = (
+        Line("invoke", name="renumber", arguments=(("key", "7"), ("net", "1"))),
+        Line("apply", name="network", arguments=(("net", "2"),)),
+    )
+    records = [Input(number, number, line, None, True) for number, line in enumerate(lines)]
+    steps = read_steps(replace(trace_of(), records=records))
+    assert [each.touched for each in steps] == [("net 1",), ("net 2",)]

@@ -1,5 +1,6 @@
 """Reads the inputs out of a trace: what each one acted on, and which failure it undid."""
 
+from collections import Counter
 from collections.abc import Hashable
 from dataclasses import dataclass
 
@@ -33,6 +34,8 @@ def read_steps(trace: Trace) -> list[TracedInput]:
     caught = {record.input_number for record in trace.records if isinstance(record, Caught)}
     home_of = {host.name: host.switch for host in trace.header.topology.hosts}
     port_of = {host.name: (host.switch, host.port) for host in trace.header.topology.hosts}
+    lines = (record.line for record in trace.records if isinstance(record, Input))
+    uses = Counter(name for line in lines for name, _ in line.arguments or ())
     in_force: dict[Hashable, int] = {}
     holds: list[Input] = []
     steps: list[TracedInput] = []
@@ -58,7 +61,7 @@ def read_steps(trace: Trace) -> list[TracedInput]:
             failure = in_force.pop(subject_of(line), None)
         at_s = max(0.0, record.time_us / 1e6 - trace.summary.startup_s)
         switches = _switches_of(line, home_of)
-        things = _things_of(line, port_of)
+        things = _arguments_of(line, uses) if line.arguments else _things_of(line, port_of)
         kind = exact_kind_of(line, line.replica == record.master)
         facts = (had_effect, failure, switches, *things, kind, record.master)
         steps.append(TracedInput(record.number, line, burst, at_s, *facts))
@@ -69,6 +72,13 @@ def read_steps(trace: Trace) -> list[TracedInput]:
 
 def link_name(one: int, other: int) -> str:
     return f"link {min(one, other)}-{max(one, other)}"
+
+
+def _arguments_of(line: Line, uses: Counter[str]) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """One of the target's own inputs acts on the argument that most of them take, as on "net 1"."""
+    ranked = sorted(line.arguments or (), key=lambda argument: -uses[argument[0]])
+    first, *others = (f"{name} {value}" for name, value in ranked)
+    return (first,), tuple(others)
 
 
 def _things_of(

@@ -25,6 +25,7 @@ from winnow.trace.scenarios.kinds import FAILURE_OF
 
 _OPENING_SIZES = (3, 6, 10, 16, 26)
 _MOST_ON_ONE_OBJECT = 24
+_OPENING_CHANGES = (12, 40, 120)
 # So many parts of any lead are expected to be needed for no reason that a guess can see.
 _UNFORESEEN_INPUTS, _UNFORESEEN_OBJECTS, _UNFORESEEN_KINDS = 0.7, 1.0, 1.5
 _MOST_PRIOR = 0.6
@@ -57,8 +58,10 @@ class InputFacts:
                 self.failure[each.number] = failure.number
         self.object, self.kind = np.zeros(size, np.intp), np.zeros(size, np.intp)
         self.object[numbers] = _numbered(each.touched[:1] for each in inputs.values())
-        actions = (each.line.do for each in inputs.values())
-        self.kind[numbers] = _numbered(FAILURE_OF.get(do, do) for do in actions)
+        lines = [each.line for each in inputs.values()]
+        self.kind[numbers] = _numbered((FAILURE_OF.get(it.do, it.do), it.name) for it in lines)
+        self.is_declared = np.zeros(size, np.bool_)
+        self.is_declared[numbers] = [line.name is not None for line in lines]
         self._latest = InputGroups((), self)
 
     def groups_of(self, inputs: tuple[int, ...]) -> "InputGroups":
@@ -104,6 +107,17 @@ class InputGroups:
         if guesses and priors.max() > priors.min():
             guesses.insert(1, Bits.of(its_own[-_MOST_ON_ONE_OBJECT:]))
         return guesses
+
+    @cached_property
+    def latest_changes(self) -> list[Bits]:
+        """The target's own inputs with no fault among them.
+
+        They build on each other, so a few picked here and there do nothing. And a fault often makes
+        a controller start afresh, which hides what the changes had left behind.
+        """
+        changes = self._numbers[self._facts.is_declared[self._numbers]]
+        sizes = sorted({min(size, len(changes)) for size in _OPENING_CHANGES})
+        return [Bits.of(changes[-size:]) for size in sizes if 0 < size < len(self._numbers)]
 
     @cached_property
     def with_their_bursts(self) -> Bits:

@@ -126,9 +126,10 @@ class InputPass:
             bench.trial(bench.candidates.on_switches(guess.subsequence, SwitchPicker.as_recorded))
             for guess in (guesses if bench.shrinks_topology else ())
         ]
-        return [
-            each for each in small if bench.is_worth_moving(self._lead, each, factor=2)
-        ] + guesses
+        small = [each for each in small if bench.is_worth_moving(self._lead, each, factor=2)]
+        # What their orderings wait for is mostly the doing of the faults that are left out.
+        changes = (self._cut(kept, is_paced=False) for kept in self._groups.latest_changes)
+        return [*(bench.trial(replace(each, orderings=())) for each in changes), *small, *guesses]
 
     def _detour(self) -> Trial:
         """The whole trace, less the bursts at which another violation has cut a replay short."""
