@@ -61,7 +61,10 @@ def northd():
 
 
 def sync():
-    return None if _catches_up("hv_cfg") else "a change does not reach every chassis"
+    if not _catches_up("hv_cfg"):
+        return "a change does not reach every chassis"
+    # A newer ovn-controller says that it is up to date even while it has lost its switch.
+    return None if all(map(_flows_of, _chassis())) else "a chassis has no flows"
 
 
 def _catches_up(counter):
@@ -154,14 +157,13 @@ def _steady_flows():
 
 
 def _flows():
-    return {
-        f"{chassis} {_in_order(line)}"
-        for chassis in _chassis()
-        for line in _STATISTICS.sub(
-            "", call(f"{chassis}/vswitchd.ctl", "bridge/dump-flows", "br-int")
-        ).splitlines()
-        if not line.startswith("table_id=254")  # Open vSwitch's own
-    }
+    return {f"{chassis} {_in_order(flow)}" for chassis in _chassis() for flow in _flows_of(chassis)}
+
+
+def _flows_of(chassis):
+    listing = _STATISTICS.sub("", call(f"{chassis}/vswitchd.ctl", "bridge/dump-flows", "br-int"))
+    # Table 254 is Open vSwitch's own.
+    return [flow for flow in listing.splitlines() if not flow.startswith("table_id=254")]
 
 
 def _in_order(flow):

@@ -45,12 +45,13 @@ def test_the_invariants_hold_through_every_input_and_two_reboots() -> None:
         ("sync", (4,), "ovn-appctl -t ovn-controller debug/pause"),
         ("reach", (4,), "ovs-ofctl -OOpenFlow15 add-flow br-int priority=999,udp,actions=drop"),
     ],
+    ids=lambda value: value if str(value).isalpha() else "",
 )
 def test_each_invariant_notices_damage_that_is_done_behind_its_back(
     tmp_path: Path, invariant: str, machines: tuple[int, ...], command: str
 ) -> None:
     target = shutil.copytree(OVN, tmp_path / "ovn") / "target.toml"
-    target.write_text(target.read_text().replace("grace = 15.0", "grace = 1.5"))  # 6 s at this speed
+    target.write_text(target.read_text().replace("grace = 15.0", "grace = 1.5"))  # 6 s, really
     damage = [{"do": "run", "replica": each, "command": command.split()} for each in machines]
     others = {"leaders", "northd", "members", "sync", "reach", "recompute"} - {invariant}
     lines = [*THREE_VMS, *map(json.dumps, damage)]
