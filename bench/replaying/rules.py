@@ -49,13 +49,21 @@ def _setting(module: object, name: str, value: object) -> Callable[[], None]:
     return partial(setattr, module, name, value)
 
 
+def _without_time() -> None:
+    _without(timers.wait)()
+    for name in ("between_bursts", "ending"):
+        _setting(timers, name, lambda *_: ())()
+
+
+_RACE_RULES = (races.at_replicas, races.at_switches, races.among_reports)
+
 # Each changes the modules of the process that it is called in.
 CHANGES: dict[str, Callable[[], None]] = {
     "all rules": lambda: None,
     "no aim": _without(cuts.aim),
     "no after": _without(cuts.after),
     "no before": _without(cuts.before),
-    "no races": _without(races.at_replicas, races.at_switches, races.among_reports),
+    "no races": _without(*_RACE_RULES),
     "no wait": _without(timers.wait),
     "no pace": _setting(timers, "between_bursts", lambda *_: ()),
     "no ending": _setting(timers, "ending", lambda *_: ()),
@@ -65,6 +73,10 @@ CHANGES: dict[str, Callable[[], None]] = {
         writing, "_trap_for", lambda window, *_: window.opener.line.selector
     ),
     "short waits kept": _setting(limits, "is_timers_work", lambda silence_s, _: silence_s > 0.002),
+    # The rules stand in for one another, so they are also left out in groups.
+    "no aim nor after": _without(cuts.aim, cuts.after),
+    "no order": _without(cuts.aim, cuts.after, cuts.before, *_RACE_RULES),
+    "no time": _without_time,
     "timing alone": lambda: None,
 }
 

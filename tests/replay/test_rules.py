@@ -127,6 +127,18 @@ def test_races_at_a_replica_go_as_they_went() -> None:
         assert replayed(plan, controller(*reversed(recorded_s))).heard == heard
 
 
+def test_a_race_is_kept_when_both_backups_answer_in_between() -> None:
+    """The second ack cannot be told from the first, so it cannot be what the request waits for."""
+    request = openflow("BARRIER_REQUEST")
+
+    def controller(request_s: float) -> Controller:
+        acks = [Send(0.006, BACKUP, MASTER, ACK), Send(0.009, OTHER, MASTER, ACK)]
+        return answers(*acks, Send(request_s, MASTER, 1, request))
+
+    heard = replayed(plan_of(recording([link_down(1)], controller(0.014))), controller(0.002)).heard
+    assert heard.index(ACK) < heard.index(request)
+
+
 def test_the_last_writer_to_a_switch_is_last_again() -> None:
     def controller(*writers: int) -> Controller:
         return answers(

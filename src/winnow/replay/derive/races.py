@@ -27,28 +27,19 @@ _MOST_REPORTERS = 32
 def at_replicas(windows: list[Window], habits: Habits) -> Iterator[Edge]:
     """What reaches a replica waits for what it had last heard from, or said to, someone else."""
     for index, waves in _deliveries(windows):
-        # Only a class's first wave can be named, since the gate holds all that a selector fits.
+        # Only a class's first wave can be held, since the gate holds all that a selector fits.
         firsts = {each.fingerprint: each for each in reversed(waves)}
         dealings: dict[Hashable, list[_Dealing]] = defaultdict(list)
         for each in waves:
             for replica, dealing in _dealings_in(each):
+                if dealing.is_heard and firsts[each.fingerprint] is each:
+                    first = _last_with_another(dealings[replica], dealing, firsts)
+                    if first:
+                        sent_us = first.wave.sent_us
+                        on_the_way = [one.wave for one in waves if one.wave.sent_us <= sent_us]
+                        ends = at_any_switch(first.fingerprint), each.fingerprint
+                        yield _race(windows, index, *ends, habits, on_the_way)
                 dealings[replica].append(dealing)
-        for earlier, later in (pair for some in dealings.values() for pair in pairwise(some)):
-            first, then = earlier.wave, later.wave
-            is_nameable = all(firsts[each.fingerprint] is each for each in (first, then))
-            # What a replica says in one go, it says in that order every time.
-            is_one_go = then.fingerprint.type and first.wave.sent_us == then.wave.sent_us
-            if (
-                is_nameable
-                and later.is_heard
-                and earlier.partner != later.partner
-                and not is_one_go
-            ):
-                on_the_way = [
-                    each.wave for each in waves if each.wave.sent_us <= first.wave.sent_us
-                ]
-                ends = at_any_switch(first.fingerprint), then.fingerprint
-                yield _race(windows, index, *ends, habits, on_the_way)
 
 
 class _Dealing(NamedTuple):
@@ -57,6 +48,24 @@ class _Dealing(NamedTuple):
     wave: Expected
     partner: Hashable
     is_heard: bool  # it tells the replica something, and can be held to do so later
+
+
+def _last_with_another(
+    earlier: list[_Dealing], later: _Dealing, firsts: dict[Selector, Expected]
+) -> Expected | None:
+    """The wave to tie `later` to. None if its own conversation has been tied to that already."""
+    then = later.wave
+    for dealing in reversed(earlier):
+        wave = dealing.wave
+        # What a replica says in one go, it says in that order every time.
+        is_one_go = then.fingerprint.type and wave.wave.sent_us == then.wave.sent_us
+        if firsts[wave.fingerprint] is not wave:
+            continue
+        if dealing.partner != later.partner and not is_one_go:
+            return wave
+        if dealing.partner == later.partner and dealing.is_heard:
+            return None
+    return None
 
 
 def _dealings_in(wave: Expected) -> Iterator[tuple[Hashable, _Dealing]]:
