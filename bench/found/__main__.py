@@ -5,7 +5,7 @@
     python -m bench.found minimize out/found
     python -m bench.found tables out/found
 
-Every failure is kept, however hard. Each is given one core, and as many run at once as there are
+Every failure is kept, however hard. Each replay has one core, and as many run at once as there are
 cores. Tune on one range of seeds, and report on another. To compare builds, give each its own
 --winnow and --label. To use several machines, give each its --shard, and merge the folders.
 """

@@ -7,6 +7,8 @@ import resource
 import subprocess
 import tempfile
 import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -19,6 +21,7 @@ EXPORT_RUNS = 5
 REPLAYS_WITHOUT_BUG = 3
 # Done, a violation was seen, and not certified. Any other status is a fault of the command.
 _ANSWERS = (0, 1, 4)
+_ONE_CORE = Path(__file__).with_name("one_core.py")
 
 
 class CommandFailedError(Exception):
@@ -73,10 +76,10 @@ class Bench:
         if done := load(record, Searched):
             return done
         record.parent.mkdir(parents=True, exist_ok=True)
-        result, jobs = self.path(failure, "result"), len(os.sched_getaffinity(0))
+        result = self.path(failure, "result")
         with tempfile.TemporaryDirectory() as work:
             places = ("-o", result, "--work", work)
-            answer = self._ask("minimize", self._trace_of(failure), *places, "-j", jobs, *options)
+            answer = self._ask_on_all_cores("minimize", self._trace_of(failure), *places, *options)
             entries = (Path(work) / "entries.jsonl").read_bytes()
         self.path(failure, "entries.jsonl.gz").write_bytes(gzip.compress(entries))
         fields = answer.fields
@@ -119,18 +122,26 @@ class Bench:
         scenario, topology = scratch / "scenario.jsonl", scratch / "topology.json"
         self._ask("export", result, "--format", "scenario", "-o", scenario)
         self._ask("export", result, "--format", "topology", "-o", topology)
-        failing = 0
-        for _ in range(EXPORT_RUNS):
-            run = self._ask("record", target, "-t", subject.topology, "--scenario", scenario)
-            violation = run.fields["violation"]
-            failing += violation is not None and violation["invariant"] == failure.invariant
-        return failing
+        cores = sorted(os.sched_getaffinity(0))
+
+        def count_failing(place: int) -> int:
+            program = ("taskset", "-c", cores[place], self.winnow)
+            words = ("record", target, "-t", subject.topology, "--scenario", scenario)
+            runs = [
+                self._ask(*words, program=program) for _ in range(place, EXPORT_RUNS, len(cores))
+            ]
+            violations = (run.fields["violation"] or {} for run in runs)
+            return sum(each.get("invariant") == failure.invariant for each in violations)
+
+        with ThreadPoolExecutor(len(cores)) as threads:
+            return sum(threads.map(count_failing, range(len(cores))))
 
     def _replay(
         self, trace: Path, times: int, *options: object, env: dict[str, str] | None = None
     ) -> Replayed:
         with tempfile.TemporaryDirectory() as logs:
-            answer = self._ask("replay", trace, "--times", times, "--logs", logs, *options, env=env)
+            words = ("replay", trace, "--times", times, "--logs", logs, *options)
+            answer = self._ask_on_all_cores(*words, env=env)
         counts = (answer.fields[key] for key in ("replays", "reproduced", "inconclusive"))
         replays, reproduced, inconclusive = counts
         return Replayed(replays, reproduced, inconclusive, answer.core_s)
@@ -138,8 +149,19 @@ class Bench:
     def _trace_of(self, failure: Fuzzed) -> Path:
         return self.folder / f"{failure.name}.trace"
 
-    def _ask(self, *words: object, env: dict[str, str] | None = None) -> Answer:
-        command = [str(word) for word in (self.winnow, *words, "--json")]
+    def _ask_on_all_cores(self, *words: object, env: dict[str, str] | None = None) -> Answer:
+        """With a replay on each of this failure's cores."""
+        cores = len(os.sched_getaffinity(0))
+        if cores == 1:
+            return self._ask(*words, "-j", 1, env=env)
+        with tempfile.TemporaryDirectory() as locks:
+            program = (self.winnow.with_name("python"), _ONE_CORE, locks)
+            return self._ask(*words, "-j", cores, env=env, program=program)
+
+    def _ask(
+        self, *words: object, env: dict[str, str] | None = None, program: Sequence[object] = ()
+    ) -> Answer:
+        command = [str(word) for word in (*(program or [self.winnow]), *words, "--json")]
         began_s, began_core_s = time.monotonic(), _children_core_s()
         run = subprocess.run(
             command, capture_output=True, text=True, env=os.environ | (env or {}), check=False
