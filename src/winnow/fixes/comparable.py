@@ -54,6 +54,7 @@ def comparable_build(recorded: Target, build: Target) -> Target:
         build,
         check=check,
         speed=speed,
+        speed_when=recorded.speed_when,
         states=states,
         files=files,
         inputs=recorded.inputs,

@@ -29,6 +29,7 @@ from winnow.testbed.exchange import Exchange
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Moment, Policy
 from winnow.testbed.processes import diverting
+from winnow.testbed.processes.clock import DrivenTime
 from winnow.testbed.processes.crash import crash_violation
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member, Surroundings
@@ -76,7 +77,11 @@ class Testbed:
         self.recording = recording
         self.network: Network = make_network(target, topology, options, resources)
         self.network.expect(target.check.reach, target.check.traffic)
-        self.poller = resources.enter_context(closing(Poller()))
+        self._driven_time: DrivenTime | None = None
+        if target.speed_when == "idle" and target.speed != 1:
+            self._driven_time = resources.enter_context(closing(DrivenTime(target.speed)))
+        busy_pace = 1 / target.speed if self._driven_time else 1.0
+        self.poller = resources.enter_context(closing(Poller(busy_pace)))
         self.quiet = Quiet(target.check.grace_s / 2, target.check.quiet_s)
         self.exchange = Exchange(
             self.poller, recording, self.network, self.quiet, policy, self.layout.controller
@@ -108,7 +113,9 @@ class Testbed:
             StateInvariant(each) for each in target.check.declared if each.state
         ]
         addresses = Addresses(layout, target.lists, resources.enter_context(closing(Ports())))
-        around = Surroundings(target, options, self.poller, self._note_state, self._note_output)
+        around = Surroundings(
+            target, options, self.poller, self._note_state, self._note_output, self._driven_time
+        )
         self.machines = [
             resources.enter_context(closing(Machine(number, layout, workspace, addresses, around)))
             for number in range(len(layout.groups))
@@ -179,11 +186,15 @@ class Testbed:
         began_s = poller.now_s
         wait_s = min(_LOOK_EVERY_S if self.is_still else self._wait_s, longest_s)
         ready = poller.wait(wait_s)
-        waited_s = poller.now_s - began_s
+        waited_s = (poller.now_s - began_s) / poller.busy_pace
         if not (self.has_started or self.network.changes):
             self._harmless_stalls = poller.stalls
         if self.is_still:
-            self.quiet.idle_clock_s += min(waited_s, _LOOK_EVERY_S)
+            idle_s = min(waited_s, _LOOK_EVERY_S)
+            self.quiet.idle_clock_s += idle_s
+            poller.count_as_idle(idle_s)
+        if self._driven_time:
+            self._driven_time.publish(poller.now_s)
         if ready:
             poller.serve(ready)
             self.tend()

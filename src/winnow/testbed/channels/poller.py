@@ -32,7 +32,10 @@ class Stalls(NamedTuple):
 
 
 class Poller:
-    def __init__(self) -> None:
+    def __init__(self, busy_pace: float = 1.0) -> None:
+        """The run's clock goes at `busy_pace`, but for time that is counted as idle (clock.py)."""
+        self.busy_pace = busy_pace
+        self._idle_gain_s = 0.0
         self._epoll = select.epoll()
         self._handlers: dict[int, Callable[[], None]] = {}
         self._started_s = time.monotonic()
@@ -44,8 +47,16 @@ class Poller:
         self._waited_at_s = self._kept_up_at_s = 0.0
 
     def tick(self) -> float:
-        self.now_s = time.monotonic() - self._started_s
+        self.now_s = self._read_clock_s()
         return self.now_s
+
+    def _read_clock_s(self) -> float:
+        return self.busy_pace * (time.monotonic() - self._started_s) + self._idle_gain_s
+
+    def count_as_idle(self, real_s: float) -> None:
+        gain_s = (1 - self.busy_pace) * real_s
+        self._idle_gain_s += gain_s
+        self.now_s += gain_s
 
     def watch(self, descriptor: int, handler: Callable[[], None]) -> None:
         self._handlers[descriptor] = handler
@@ -74,7 +85,7 @@ class Poller:
 
     def keep_up(self) -> None:
         """Call it between the pieces of a long job, where a message may safely come in."""
-        if time.monotonic() - self._started_s < self._kept_up_at_s + _URGENT_EVERY_S:
+        if self._read_clock_s() < self._kept_up_at_s + _URGENT_EVERY_S:
             return
         self._note_keeping_up()
         wires = list(self.urgent)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.options import Options
-from winnow.testbed.processes.clock import FastClock
+from winnow.testbed.processes.clock import DrivenTime, FastClock
 from winnow.testbed.processes.log_files import LogFile
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
@@ -27,6 +27,7 @@ class Surroundings(NamedTuple):
     poller: Poller
     on_state: Callable[[int, str, tuple[tuple[str, str], ...], str], None]
     on_output: Callable[[ProcessId, str], None]
+    driven_time: DrivenTime | None = None
 
 
 class Member:
@@ -56,7 +57,8 @@ class Member:
             for path in spec.logs
         ]
         preloaded = self._env.get("LD_PRELOAD")
-        self._clock = FastClock(target.speed, preloaded) if target.speed != 1 else None
+        is_fast = target.speed != 1
+        self._clock = FastClock(target.speed, preloaded, around.driven_time) if is_fast else None
         self.readiness = ReadinessProbe(spec.ready, placeholders, self.run)
         self.process: Process | None = None  # the latest, which may have ended
         self.is_alive = False

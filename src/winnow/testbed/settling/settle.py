@@ -310,4 +310,5 @@ class _GraceClock:
         waits_s = [
             wait - before[thread] for thread, wait in self._waits.items() if thread in before
         ]
-        self._starved_s += min(max(waits_s, default=0.0), self._look_every_s)
+        longest_s = self._testbed.poller.busy_pace * max(waits_s, default=0.0)
+        self._starved_s += min(longest_s, self._look_every_s)

@@ -1,5 +1,7 @@
 """How to run a controller: what a target file says, with a copy of the files that it names."""
 
+from typing import Literal
+
 from msgspec import Struct, field
 
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
@@ -19,6 +21,9 @@ DROPS_PER_BURST = 2
 
 # The [peers] table describes one port, the one behind {peer_port}.
 Peers = ChannelSpec
+
+
+SpeedWhen = Literal["always", "idle"]
 
 
 class StatePattern(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -89,6 +94,7 @@ class Target(Struct, frozen=True):
     install: tuple[str, ...] = ()  # fills {installed}, once for each machine
     logs: tuple[str, ...] = ()  # files whose lines count as the controller's output
     speed: float = 1.0  # of the controller's and the switches' clocks. Winnow's own stays real
+    speed_when: SpeedWhen = "always"  # "idle": the run's own clock slows while there is work
     bundle: Bundle | None = None  # unpacked as {bundle}, once for each machine
     processes: tuple[ProcessSpec, ...] = ()
     machines: dict[str, int] = {}  # how many there are of each kind that is no replica

@@ -36,6 +36,7 @@ from winnow.trace.targets.target import (
     Check,
     Fingerprints,
     Peers,
+    SpeedWhen,
     StatePattern,
     Switches,
     Target,
@@ -70,6 +71,7 @@ class _Document(Struct, forbid_unknown_fields=True):
     prepare: tuple[str, ...] = ()
     logs: tuple[str, ...] = ()
     speed: float = 1.0
+    speed_when: SpeedWhen = "always"
     env: dict[str, str] = {}
     process: tuple[ProcessTable, ...] = ()
     machines: dict[str, int] = {}
@@ -201,6 +203,7 @@ def _target_of(document: _Document, path: Path) -> Target:
         install=document.install,
         logs=document.logs,
         speed=document.speed,
+        speed_when=document.speed_when,
         bundle=_packed(path.parent / document.bundle) if document.bundle else None,
     )
     check_target(target)
