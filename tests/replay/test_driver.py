@@ -94,6 +94,24 @@ def test_a_long_replay_carries_on_past_another_violation_and_never_hides_it(tmp_
         )
 
 
+@pytest.mark.parametrize(
+    ("other", "own"), [("half-handshake", "assumed-master"), ("assumed-master", "half-handshake")]
+)
+def test_a_long_replay_carries_on_past_a_crash_or_a_violation_that_nothing_mends(
+    other: str, own: str, tmp_path: Path
+) -> None:
+    topology = load_topology("leaf-spine:16")
+    first, last = (
+        load_scenario(KESTREL / "triggers" / f"{bug}.jsonl", topology, 3) for bug in (other, own)
+    )
+    filler = [Line("host-send", host="h1", to="h3")] * 4
+    lines = [*first, Line("settle", wait_s=1.0), *[*filler, SETTLE] * 8, *last]
+    record(kestrel([own]), topology, lines, tmp_path / "trace")
+    hit = Replayer(read_trace(tmp_path / "trace"), kestrel([other, own])).attempt()
+    assert hit.outcome == "reproduced"
+    assert "another violation came" in hit.reason
+
+
 def frozen_once(case: Case, is_due: Callable[[Testbed], bool]) -> Attempt:
     run_once, is_spent = Testbed.run_once, False
 

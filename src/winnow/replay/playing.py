@@ -18,7 +18,7 @@ from winnow.trace.violation import Violation
 from winnow.trace.words import describe_violation
 
 _MOST_INPUTS_OF_A_RESULT = 32
-_MOST_PASSED = 3  # each costs a whole `grace`
+_MOST_PASSED = 6  # each costs a whole `grace`
 
 
 class ReplayPlayer(Player):
@@ -49,6 +49,8 @@ class ReplayPlayer(Player):
     def _wait_for(self, cue: Cue) -> None:
         self._began_to_wait_s = self._testbed.now_s
         super()._wait_for(cue)
+        while self._carries_on():
+            super()._wait_for(cue)
 
     def _pass_time(self, cue: Cue, longest_s: float) -> None:
         """The last wait is for a timer to bring the violation, so it ends when that has come."""
@@ -66,23 +68,28 @@ class ReplayPlayer(Player):
         if cue.number is not None:
             self.last_input_s = self._testbed.now_s
             self.casts[cue.number] = self._roles.cast
+        self._carries_on()
 
     def _settle(self, cue: Cue, line: Line) -> None:
         super()._settle(cue, self._with_its_wait(line) if cue.is_last else line)
-        seen, sought = self._run.violation, self._plan.violation
-        if seen and sought and self._may_carry_on(seen) and not same_violation(sought, seen):
-            self._passed.append(seen)
-            self._run.carry_on()
 
-    def _may_carry_on(self, seen: Violation) -> bool:
+    def _carries_on(self) -> bool:
         """A long trace has near misses, which a timer's jitter can turn into other violations.
 
-        Later inputs often mend those, and the recorded one may still come. A short trace may become
-        a result, and must then fail just as its export does, which stops at the first violation.
+        The recorded one may still come after those. A short trace may become a result, and must
+        then fail just as its export does, which stops at the first violation.
         """
+        seen, sought = self._run.violation if self._run.is_over else None, self._plan.violation
+        if not (seen and sought) or same_violation(sought, seen):
+            return False
         numbers = [cue.number for cue in self._plan.cues if cue.number is not None]
         is_long = len(numbers) > _MOST_INPUTS_OF_A_RESULT and seen.after_input != numbers[-1]
-        return is_long and not self._testbed.crash and len(self._passed) < _MOST_PASSED
+        if not is_long or len(self._passed) >= _MOST_PASSED:
+            return False
+        self._passed.append(seen)
+        self._disturbed_s = self._testbed.now_s if self._testbed.crash else self._disturbed_s
+        self._run.carry_on(seen)
+        return True
 
     def _write_out(self) -> None:
         if not self.keeps_records:
@@ -108,7 +115,7 @@ class ReplayPlayer(Player):
         is_unprovoked = seen is not None and seen.after_input is None
         if doubt := strain.doubt(was_odd=bool(self._drift) or is_unprovoked):
             return replace(attempt, violation=None, reason=doubt)
-        if recorded and seen and same_violation(recorded, seen) and not self._is_left_over(seen):
+        if recorded and seen and same_violation(recorded, seen):
             return self._as_a_hit(attempt)
         doubt = strain.shortage or self._drift
         if is_unprovoked:
@@ -116,11 +123,6 @@ class ReplayPlayer(Player):
         if doubt:
             return replace(attempt, reason=doubt)
         return replace(attempt, outcome="missed", reason=explain_miss(self._plan, gate, seen))
-
-    def _is_left_over(self, seen: Violation) -> bool:
-        """Another violation that has lasted until the recorded one's burst is still another."""
-        passed = {(each.kind, each.place) for one in self._passed for each in one.witnesses}
-        return (seen.witnesses[0].kind, seen.witnesses[0].place) in passed
 
     def _as_a_hit(self, attempt: Attempt) -> Attempt:
         seen_s = self._run.violation_seen_s or self._testbed.now_s

@@ -92,8 +92,8 @@ class Run:
     def is_over(self) -> bool:
         return self._violation is not None or self.testbed.crash is not None
 
-    def carry_on(self) -> None:
-        """Past the violation that the last settle found."""
+    def carry_on(self, past: Violation) -> None:
+        self.testbed.overlook(past)
         self._violation = self.violation_seen_s = None
 
     def end_with(self, earlier: Violation) -> None:

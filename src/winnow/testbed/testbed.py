@@ -16,6 +16,8 @@ from contextlib import ExitStack, closing
 from functools import partial
 from math import inf
 
+from msgspec.structs import replace
+
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import Network
 from winnow.testbed.channels.addresses import Addresses, ProcessId
@@ -92,6 +94,8 @@ class Testbed:
 
         self.cut_channels: set[tuple[int, int]] = set()  # by switch and replica
         self.crash: Violation | None = None
+        self._crashed: list[ProcessId] = []
+        self._overlooked: set[tuple[str, str]] = set()  # the kinds and places of witnesses
         self.excused_exit = ""  # the latest, if `crash` is not among the invariants
         # Everything was idle, with nothing to read, at the end of the last iteration.
         self.is_still = False
@@ -287,6 +291,7 @@ class Testbed:
         )
         if "crash" in self.target.check.invariants:
             self.crash = self.crash or violation
+            self._crashed.append(member.id)
         else:
             self.excused_exit = f"{member} {process.ending}"
             self.recording.warn(violation.witnesses[0].text)
@@ -376,7 +381,20 @@ class Testbed:
         """Of the invariants that can be judged at a glance: all but those that are commands."""
         judged = (each for each in self._state_invariants if self.may_judge(each.declared))
         of_states = filter(None, (each.check(self.is_in_service) for each in judged))
-        return self.checker.check() or next(of_states, None)
+        found = self.checker.check() or next(of_states, None)
+        if not self._overlooked:
+            return found
+        witnesses = found.witnesses if found else ()
+        self._overlooked &= {(each.kind, each.place) for each in witnesses}
+        news = tuple(each for each in witnesses if (each.kind, each.place) not in self._overlooked)
+        return replace(found, witnesses=news) if found and news else None
+
+    def overlook(self, violation: Violation) -> None:
+        """So that a run can go on: until it is mended, it is not found. What crashed is started."""
+        self._overlooked |= {(each.kind, each.place) for each in violation.witnesses}
+        crashed, self._crashed, self.crash = self._crashed, [], None
+        for member in crashed:
+            self.supervisor.start(member.machine, member.name)
 
     def may_judge(self, invariant: DeclaredInvariant) -> bool:
         if invariant.needs == "majority":
