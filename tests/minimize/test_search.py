@@ -10,7 +10,7 @@ import pytest
 
 from tests.minimize.planted import ANOTHER, Bug, Run
 from winnow.minimize.entries import Certificate, Ended, Lost, Reported, Sealed, Started
-from winnow.minimize.passes import workbench
+from winnow.minimize.passes import delaying, workbench
 from winnow.minimize.search import Limits
 from winnow.replay.graph import END, Edge
 from winnow.trace.scenarios.lines import Line
@@ -274,6 +274,28 @@ def test_an_ordering_that_tells_hits_from_misses_is_added(monkeypatch: pytest.Mo
         best = result_of(Run(bug, seed))
         assert (best.inputs, bug.true_rate(best.subsequence)) == (3, 1.0)
         assert not best.is_random
+
+
+@pytest.mark.parametrize("by_luck", [0.0, 0.3])
+def test_a_race_that_no_recorded_ordering_wins_gets_a_message_made_late(
+    by_luck: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Also if, without that, not even the whole trace ever comes back."""
+    classes = [Edge("late", END, seconds=number) for number in range(10)]
+    monkeypatch.setattr(delaying, "late_edges", lambda histories: classes)
+    for seed in range(10):
+        bug = replace(planted(seed, 3, inputs=12), unrecorded_race=classes[seed])
+        bug = replace(bug, chance_of_a_free_race=by_luck)
+        best = result_of(Run(bug, seed))
+        assert (best.inputs, bug.true_rate(best.subsequence)) == (3, 1.0)
+
+
+def test_a_crash_is_confined_to_the_process_with_which_the_bug_always_comes() -> None:
+    lines = {4: Line("controller-crash", replica=1), 5: Line("controller-start", replica=1)}
+    bug = Bug(12, (frozenset(lines),), lines=lines, processes=("store", "app"))
+    for seed in range(10):
+        best = result_of(Run(bug, seed))
+        assert (best.inputs, bug.true_rate(best.subsequence)) == (2, 1.0)
 
 
 def test_a_reboot_is_rewritten_only_to_a_fault_that_does_as_well() -> None:

@@ -34,6 +34,7 @@ class Outline(Struct, frozen=True):
     grace_s: float  # that went by before then
     topology: Topology
     doubt: str = ""  # as in the trace's summary
+    processes: tuple[str, ...] = ()  # of a replica, if it has several
 
 
 def outline_of(trace: Trace) -> Outline:
@@ -71,4 +72,5 @@ def outline_of(trace: Trace) -> Outline:
         grace_s=0.0 if violation.invariant == "crash" else header.target.check.grace_s,
         topology=header.topology,
         doubt=summary.doubt,
+        processes=tuple(each.name for each in header.target.processes if not each.on),
     )

@@ -32,6 +32,8 @@ from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.ledger import SearchLedger, Standing
 from winnow.minimize.outline import Outline
 from winnow.minimize.passes.certifying import REPLAYS_TO_CERTIFY, Certifying
+from winnow.minimize.passes.confining import ask_for_confined_faults
+from winnow.minimize.passes.delaying import ask_for_a_late_hit, ask_for_late_messages
 from winnow.minimize.passes.inputs import InputPass
 from winnow.minimize.passes.orderings import OrderingPass, ask_for_no_orderings
 from winnow.minimize.passes.rewriting import ask_for_simpler_faults
@@ -176,7 +178,8 @@ class Search:
         whole, evidence = self._bench.trial(self._bench.candidates.whole), self._evidence
         inconclusive = sum(each.inconclusive for each in evidence.input_trials)
         can_replay = evidence.has_missed or inconclusive < _INCONCLUSIVE_TO_GIVE_UP
-        if can_replay and InputPass(self._bench, whole).ask_for_first_hit(agenda):
+        is_open = ask_for_a_late_hit(self._bench, whole, agenda)
+        if is_open or (can_replay and InputPass(self._bench, whole).ask_for_first_hit(agenda)):
             return []
         if evidence.last_inconclusive is not None and not whole.missed:
             return self._finish(
@@ -199,6 +202,9 @@ class Search:
 
         is_open = ask_for_far_fewer_switches(bench, trial, agenda)
         is_open |= ask_for_no_orderings(bench, trial, agenda)
+        is_confining = ask_for_confined_faults(bench, self.outline.processes, agenda)
+        if is_confining or ask_for_late_messages(bench, agenda):
+            return self._busy("making it dependable", trial)
         is_first = steadying.is_first_trouble
         if steadying.ask_for_proof(agenda) or (is_first and steadying.ask_for_remedies(agenda)):
             return self._busy("making it dependable", trial)

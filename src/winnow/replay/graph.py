@@ -12,6 +12,8 @@ dropped or added whatever else a candidate keeps, and be written in a scenario a
         from input 5 on, acks are held until input 7 is in
     Edge("race", line=7, since=7, first=VOTE, then=ACK, seconds=0.02)
         from input 7 on, acks are held until a vote has been delivered
+    Edge("late", line=7, since=5, then=ACK, seconds=0.3, is_at_settle=True)
+        from input 5 on, acks are held until 0.3 s after the last input of that burst
     Edge("ending", line=END, since=7, seconds=2.4)
         the run ends no sooner than 2.4 s after input 7
 
@@ -31,7 +33,7 @@ END = -1
 
 # The rule that made an edge. Each is a function of that name in derive/, but for "gap", which is
 # time that the search has asked for.
-Rule = Literal["aim", "after", "before", "race", "wait", "pace", "ending", "gap"]
+Rule = Literal["aim", "after", "before", "race", "late", "wait", "pace", "ending", "gap"]
 
 
 class Edge(Struct, frozen=True, array_like=True, cache_hash=True):

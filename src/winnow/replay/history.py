@@ -10,6 +10,7 @@ the answer.
 
 from msgspec import Struct
 
+from winnow.trace.events import MessageRoute
 from winnow.trace.scenarios.lines import Line, Selector
 
 
@@ -28,6 +29,8 @@ class Wave(Struct, frozen=True, array_like=True, gc=False):
     # It was never sent, but was due: the usual sequel in a conversation that was cut short.
     is_due_only: bool = False
     usual_delay_us: int | None = None  # the longest silence that its kind usually follows, if known
+    # Where calls and their answers are labelled, as in HTTP, and so each may have a connection.
+    route: MessageRoute | None = None
 
 
 class Aim(Struct, frozen=True, array_like=True):

@@ -7,8 +7,10 @@ only the bursts that it keeps, so on a farm one worker makes it and the others a
 import zstandard
 from msgspec import DecodeError, Struct, msgpack
 
+from winnow.replay.derive.late import last_writers, unanswered
 from winnow.replay.derive.reading import Mark, find_bursts
 from winnow.replay.derive.timers import Onset, find_onset
+from winnow.replay.graph import Edge
 from winnow.replay.history import Habits
 from winnow.replay.learn.fingerprints import ControllerProfile
 from winnow.replay.learn.leadership import has_steady_master, is_shared
@@ -23,6 +25,7 @@ class Study(Struct, frozen=True):
     bursts: list[list[Mark]]  # the first is the start-up
     onset: Onset
     has_steady_master: bool
+    late: tuple[Edge, ...] = ()
 
 
 def study_of(trace: Trace, overrides: Fingerprints) -> Study:
@@ -42,6 +45,7 @@ def study_of(trace: Trace, overrides: Fingerprints) -> Study:
         bursts,
         find_onset(trace, marks),
         has_steady_master=not has_shares and has_steady_master(lines, grace_s),
+        late=unanswered(trace, bursts[-1], habits) + last_writers(trace, bursts, habits),
     )
 
 

@@ -35,6 +35,8 @@ def describe_edge(plan: ReplayPlan, placed: PlacedEdge) -> str:
     )
     if first and then:
         return f"once {line}, {first} is delivered before {then}"
+    if edge.rule == "late":
+        return f"{then} is late: the controller does all else first"
     if then:
         return f"{line} while {then} is still on its way"
     if first and edge.first:

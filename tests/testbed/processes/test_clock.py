@@ -6,8 +6,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.testbed.toys import LINK_DOWN, SETTLE, flow_mods, run, toy
+from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
 from winnow.testbed.processes.clock import FastClock, find_libfaketime
+from winnow.trace.events import Input, StateChange
 
 pytestmark = pytest.mark.skipif(not find_libfaketime(), reason="faketime is not installed")
 
@@ -29,3 +30,13 @@ def test_a_killed_replica_leaves_no_shared_memory_behind(tmp_path: Path) -> None
     run(tmp_path, replace(toy(PIDS=str(tmp_path / "pids")), speed=2))
     pid = (tmp_path / "pids").read_text().split()[0]
     assert not list(Path("/dev/shm").glob(f"*faketime*_{pid}"))
+
+
+def test_a_clock_that_races_only_when_idle_charges_work_at_its_real_length(tmp_path: Path) -> None:
+    """Half a second of work, and then a timer of 20 s. Always fast, the work would cost 50 s."""
+    waiting = SETTLE | {"after": {"state": "rerouted"}}
+    target = replace(toy(grace_s=30, WORK="0.5", DELAY="20"), speed=100, speed_when="idle")
+    trace = run(tmp_path, target, LINK_DOWN, waiting)
+    failed_us = all_of(trace, Input)[0].time_us
+    its_own_s = 100 * (all_of(trace, StateChange)[0].time_us - failed_us) / 1e6
+    assert 20 <= its_own_s < 50

@@ -148,7 +148,7 @@ def _has_same_setting(one: Subsequence, other: Subsequence) -> bool:
 
 def _is_aimed(ordering: Edge | Gap) -> bool:
     """Whether it is time, or a line's own `after`, and not one of the many orders of messages."""
-    return isinstance(ordering, Gap) or ordering.rule in ("aim", "wait", "ending")
+    return isinstance(ordering, Gap) or ordering.rule in ("aim", "late", "wait", "ending")
 
 
 def _kept_by(narrowed: Subsequence) -> Kept:

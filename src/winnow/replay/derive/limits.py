@@ -57,3 +57,8 @@ def is_timers_work(silence_s: float, habits: Habits) -> bool:
 def is_long_wait(seconds: float, habits: Habits) -> bool:
     """Such a wait is there for a timer, and not for a race."""
     return seconds >= min(3 * habits.quiet_s, 0.1)
+
+
+def to_finish_s(habits: Habits) -> float:
+    """Time for the controller to do all that it can do without a message that is held."""
+    return max(longest_hold_s(habits) / 2, 2 * habits.quiet_s)

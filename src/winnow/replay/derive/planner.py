@@ -105,6 +105,7 @@ class Planner:
         for burst in bursts:
             yield from edges_in(burst, is_kept, study.habits)
         yield from timers.between_bursts(study.bursts[1:], is_kept, study.habits)
+        yield from study.late
         yield from timers.ending(study.onset, kept, study.habits)
 
     def _burst(self, index: int) -> Burst:

@@ -74,6 +74,12 @@ def _dealings_in(wave: Expected) -> Iterator[tuple[Hashable, _Dealing]]:
     if whole.type:
         is_answered = whole.type.endswith("_REQUEST") and loose.switch is not None
         yield whole.replica, _Dealing(wave, loose.switch, is_answered)
+    elif route := wave.wave.route:
+        # An answer and a notification come by two connections, which a client reads in any order.
+        # The servers of one port share their state, so that calls to any of them meet in one place.
+        client = whole.receiver if route.is_reply else whole.sender
+        yield client, _Dealing(wave, route.connection, is_heard=route.is_reply)
+        yield route.channel, _Dealing(wave, route.connection, is_heard=True)
     elif not whole.state:
         yield whole.receiver, _Dealing(wave, (loose.sender, whole.channel), is_heard=True)
         yield whole.sender, _Dealing(wave, (loose.receiver, whole.channel), is_heard=False)

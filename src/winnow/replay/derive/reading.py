@@ -17,7 +17,7 @@ from winnow.trace.events import Caught, Input, Message, Record, Settle, StateCha
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.scenarios.selecting import selects
 
-_FLOW_MOD_MATCH_AT = 48
+FLOW_MOD_MATCH_AT = 48
 _CRASH_MARGIN = 1.5
 _CRASH_SLACK_US = 50_000
 
@@ -150,7 +150,7 @@ class BurstReader:
         fingerprint = self._fingerprinter.fingerprint_of(message)
         # Controllers shuffle their flow-mods, and it matters which entry is lost.
         if trap.line.do == "drop" and fingerprint.type == "FLOW_MOD":
-            match = message.data[_FLOW_MOD_MATCH_AT:]
+            match = message.data[FLOW_MOD_MATCH_AT:]
             fingerprint = replace(fingerprint, hex=match[: int.from_bytes(match[2:4])].hex())
         return _narrowed(trap.line.selector or Selector(), fingerprint)
 

@@ -134,6 +134,9 @@ class WaveGatherer:
             self._fingerprinter.is_like_chatter(wave.form.kind),
             wave.held_by,
             usual_delay_us=None if delay_s is None else round(1e6 * delay_s),
+            route=wave.first.route
+            if isinstance(wave.first, Message) and wave.first.label
+            else None,
         )
 
     def _cut_short(self, sent: list[_GrowingWave], lines_us: list[int]) -> Iterator[Wave]:

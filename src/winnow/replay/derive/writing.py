@@ -95,6 +95,11 @@ def with_edges(
             if line.wait_s < edge.seconds:
                 lines[index] = replace(line, wait_s=edge.seconds)
                 placed.append(PlacedEdge(edge, index, "wait"))
+        elif edge.rule == "late":
+            orderings = (*line.orderings, Ordering(then=edge.then, since=index - since))
+            wait_s = max(line.wait_s, edge.seconds)
+            lines[index] = replace(line, wait_s=wait_s, orderings=orderings)
+            placed.append(PlacedEdge(edge, index, len(line.orderings)))
         elif edge.rule == "aim" and line.after is None:
             lines[index] = replace(line, after=edge.first, within_s=edge.seconds)
             placed.append(PlacedEdge(edge, index, "after"))

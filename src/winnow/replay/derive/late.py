@@ -1,0 +1,183 @@
+"""The rule that makes one class of messages come last, and so holds a narrow window open.
+
+A replica that is given two messages at once reads them in an order that no recording shows:
+
+    delivered:   flow table of switch 3,  news of a failed link
+    read:        news of a failed link,   and it crashes, since it has no table yet
+
+Either order fits the records, so no edge between the two can be derived. But with the table held
+until the burst is over, whatever races with it wins, at whichever replica and however it is named.
+
+Two things in a recording say which messages to hold:
+
+    unanswered     a replica crashed after it was given an answer and other news at once
+    last_writers   equal replicas wrote different things to one entry, and one of them wrote last
+
+Where neither does, the search tries the classes in turn (`late_edges`).
+"""
+
+import struct
+from collections import defaultdict
+from collections.abc import Container, Hashable, Iterator, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from winnow.replay.derive import limits
+from winnow.replay.derive.reading import FLOW_MOD_MATCH_AT, Mark
+from winnow.replay.graph import Edge
+from winnow.replay.history import Burst, Habits, History, Wave
+from winnow.trace.events import Connection, Fate, Message, Node, Outcome, Trace
+from winnow.trace.scenarios.lines import WAVE_S, Selector
+from winnow.trace.scenarios.openflow_types import full_type_of, type_of
+from winnow.trace.violation import Witness
+
+# A replica may be taking several switches over at once, and any of them may be the one.
+_MOST_UNANSWERED = 3
+_IN_PORT = bytes.fromhex("80000004")  # the head of that field in a match
+_FLOW_MOD = struct.Struct("!24xB5xH18xH")  # the table, the priority and the length of the match
+
+
+def unanswered(trace: Trace, burst: list[Mark], habits: Habits) -> tuple[Edge, ...]:
+    """A crashed replica's last requests, if news from elsewhere reached it with their answers."""
+    violation, inputs = trace.summary.violation, burst[:-1]
+    if not (violation and violation.invariant == "crash" and inputs):
+        return ()
+    # What came before the last input had been read by then, or the input would have waited.
+    last, records = inputs[-1], trace.records[inputs[-1].position :]
+    closings = [each for each in records if isinstance(each, Connection) and not each.is_open]
+    if not closings:
+        return ()
+    crash = closings[-1]
+    messages = [each for each in records if isinstance(each, Message)]
+    asked = [
+        each
+        for each in messages
+        if each.source == ~crash.replica and each.dest >= 0 and _is_a_question(type_of(each.data))
+    ]
+    news = [each for each in messages if each.dest == ~crash.replica and each.source < 0]
+    edges: dict[int, Edge] = {}  # by switch
+    for request in reversed(asked):
+        if _came_together(request, asked[-1]) and any(_came_together(request, one) for one in news):
+            kind, _, subtype = full_type_of(request.data).partition(" ")
+            selector = Selector(request.dest, "to-switch", kind, subtype=subtype or None)
+            after_s = (crash.time_us - last.time_us) / 1e6
+            edges.setdefault(
+                request.dest, _late(selector, last.number, last.number, after_s, habits)
+            )
+    return tuple(edges.values())[:_MOST_UNANSWERED]
+
+
+def _came_together(one: Message, other: Message) -> bool:
+    return abs(one.time_us - other.time_us) <= 1e6 * WAVE_S
+
+
+def _is_a_question(kind: str) -> bool:
+    return kind.endswith("_REQUEST") and kind != "ECHO_REQUEST"
+
+
+def last_writers(trace: Trace, bursts: list[list[Mark]], habits: Habits) -> tuple[Edge, ...]:
+    """For each hop of the witness's frame, the last race that decided an entry for it."""
+    violation = trace.summary.violation
+    if not violation or any(mark.record.master is not None for burst in bursts for mark in burst):
+        return ()  # a switch obeys only its master
+    witness = violation.witnesses[0]
+    edges: dict[int, Edge] = {}
+    decided: set[Hashable] = set()  # the entries that a later burst wrote to
+    for *inputs, settle in reversed(bursts[1:]):
+        writes: dict[Hashable, dict[Node, _Write]] = defaultdict(dict)  # each replica's last
+        for write in _writes_in(trace, inputs[0].position, settle.position) if inputs else ():
+            if write.entry in decided or write.switch in edges or not _may_fit(write, witness):
+                continue
+            writes[write.entry].setdefault(write.writer, write)
+            last = next(iter(writes[write.entry].values()))
+            if writes[write.entry][write.writer].content != last.content:
+                since = next(mark for mark in reversed(inputs) if mark.position < write.position)
+                flow_mods = Selector(write.switch, "to-switch", "FLOW_MOD", ~last.writer)
+                after_s = (trace.records[last.position].time_us - inputs[-1].time_us) / 1e6
+                edges[write.switch] = _late(
+                    flow_mods, since.number, inputs[-1].number, after_s, habits
+                )
+        decided.update(writes)
+    return tuple(edges.values())
+
+
+class _Write(NamedTuple):
+    position: int  # of its delivery
+    switch: int
+    writer: Node
+    entry: tuple[int, int, int, bytes]  # the switch, the table, the priority and the match
+    content: bytes
+
+
+def _may_fit(write: _Write, witness: Witness) -> bool:
+    """It is on the frame's way, and in the table of the entry that is to blame, if one is."""
+    switch, table, _, match = write.entry
+    if witness.entry and not witness.entry.startswith(f"table={table} "):
+        return False
+    fields = (_IN_PORT + hop.in_port.to_bytes(4) for hop in witness.path if hop.switch == switch)
+    return any(field in match or _IN_PORT not in match for field in fields)
+
+
+def _writes_in(trace: Trace, start: int, end: int) -> Iterator[_Write]:
+    """The flow-mods that were delivered between two positions, the latest first."""
+    for position in reversed(range(start, end)):
+        record = trace.records[position]
+        if not isinstance(record, Message | Outcome) or record.fate is not Fate.DELIVERED:
+            continue
+        message = trace.records[record.message] if isinstance(record, Outcome) else record
+        if not (isinstance(message, Message) and message.dest >= 0):
+            continue
+        data = message.data
+        if type_of(data) == "FLOW_MOD" and len(data) >= _FLOW_MOD.size:
+            table, priority, match_bytes = _FLOW_MOD.unpack_from(data)
+            match_end = FLOW_MOD_MATCH_AT + match_bytes
+            entry = message.dest, table, priority, data[FLOW_MOD_MATCH_AT:match_end]
+            yield _Write(position, message.dest, message.source, entry, data[match_end:])
+
+
+def late_edges(histories: Sequence[History]) -> list[Edge]:
+    """One for each class of messages that is in a race in these runs, the latest first."""
+    edges: dict[tuple[int, Selector | None], Edge] = {}
+    for history in histories:
+        for burst in reversed(history.bursts):
+            for edge in _late_edges_in(burst, history.habits):
+                edges.setdefault((edge.line, edge.then), edge)
+    return sorted(edges.values(), key=lambda edge: -edge.line)
+
+
+def _late_edges_in(burst: Burst, habits: Habits) -> Iterator[Edge]:
+    last = burst[-2]
+    writers = defaultdict(set)
+    for each in (wave.fingerprint for step in burst for wave in step.waves):
+        if each.type == "FLOW_MOD" and each.switch is not None:
+            writers[each.switch].add(each.replica)
+    contested = {switch for switch, replicas in writers.items() if len(replicas) > 1}
+    since: dict[Selector, int | None] = {}
+    after_s: dict[Selector, float] = {}
+    for step in burst:
+        for wave in step.waves:
+            if kind := _class_of(wave, contested):
+                since.setdefault(kind, last.number if step.number is None else step.number)
+                after_s[kind] = (wave.sent_us - last.time_us) / 1e6
+    for kind in reversed(since):
+        yield _late(kind, since[kind], last.number, after_s[kind], habits)
+
+
+def _class_of(wave: Wave, contested: Container[int | None]) -> Selector | None:
+    """Who takes part in a race is often chance, so it names nobody, unless it is a last writer."""
+    whole = wave.fingerprint
+    if whole.type == "FLOW_MOD" and whole.switch in contested:
+        return replace(whole, subtype=None)
+    is_heard = _is_a_question(whole.type) if whole.type else not whole.state
+    kind = replace(whole, switch=None, replica=None, sender=None, receiver=None)
+    return kind if is_heard and kind != Selector() and not wave.is_due_only else None
+
+
+def _late(
+    kind: Selector, since: int | None, last: int | None, after_s: float, habits: Habits
+) -> Edge:
+    """`after_s` is how long after the burst's last input the messages came."""
+    assert last is not None
+    seconds = max(after_s, 0.0) + limits.to_finish_s(habits)
+    return Edge("late", last, since, then=kind, seconds=seconds, is_at_settle=True)
