@@ -153,7 +153,7 @@ class Bench:
         """With a replay on each of this failure's cores."""
         cores = len(os.sched_getaffinity(0))
         if cores == 1:
-            return self._ask(*words, "-j", 1, env=env)
+            return self._ask(*words, env=env)
         with tempfile.TemporaryDirectory() as locks:
             program = (self.winnow.with_name("python"), _ONE_CORE, locks)
             return self._ask(*words, "-j", cores, env=env, program=program)
