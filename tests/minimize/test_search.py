@@ -11,7 +11,7 @@ import pytest
 from tests.minimize.planted import ANOTHER, Bug, Run
 from winnow.minimize.entries import Certificate, Ended, Lost, Reported, Sealed, Started
 from winnow.minimize.passes import delaying, workbench
-from winnow.minimize.search import Limits
+from winnow.minimize.search import Limits, Search
 from winnow.replay.graph import END, Edge
 from winnow.trace.scenarios.lines import Line
 
@@ -338,6 +338,22 @@ def test_wrapping_up_certifies_the_lead_and_tries_nothing_new() -> None:
     replays = search.ledger.replays
     assert result_of(run).inputs < 100
     assert search.ledger.replays <= replays + 18
+
+
+def test_a_lead_that_mostly_hits_gets_its_batch_before_the_time_runs_out() -> None:
+    """Though a smaller one has only just been found, and may use the time up and prove shaky."""
+    had_no_batch = 0
+    for seed in range(40):
+        run = Run(replace(planted(seed, 3), rate=0.8), seed, slots=1)
+
+        def mind_the_time(search: Search, run: Run = run) -> None:
+            left_s = 300 - run.now_s
+            if left_s <= search.time_to_wrap_up_s(1) or search.is_wrapping_up:
+                search.wrap_up("its time ran out", left_s, 1)
+
+        run.until(mind_the_time)
+        had_no_batch += not any(isinstance(entry, Sealed) for entry in run.log)
+    assert had_no_batch <= 1
 
 
 def test_the_result_is_on_a_few_switches_and_so_were_the_last_replays() -> None:

@@ -26,7 +26,7 @@ from msgspec.structs import replace
 
 from winnow.minimize.entries import BATCH_SIZE, Ended, Entry, Finished, Sealed, Started
 from winnow.minimize.evidence.agenda import Agenda, Ask
-from winnow.minimize.evidence.leads import Lead, choose_lead
+from winnow.minimize.evidence.leads import Lead, choose_lead, may_have_batch
 from winnow.minimize.evidence.rates import DEPENDABLE, measured_rate, proven_rate
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.ledger import SearchLedger, Standing
@@ -116,8 +116,27 @@ class Search:
         trial = next(self._hopeful_leads(), None)
         if trial is None and (lead := choose_lead(self._evidence)):
             trial = lead.trial
+        if trial is None:
+            return 0.0
         # Some is spare, since the lead may miss once.
-        return 0.0 if trial is None else _SPARE_TIME * self._time_to_certify_s(trial, slots)
+        return _SPARE_TIME * (self._time_to_certify_s(trial, slots) + self._kept_s(trial, slots))
+
+    def _last_resort(self) -> Trial | None:
+        """With no result yet, the smallest lead that would most likely pass its batch."""
+        for lead in self._evidence.leads if self.ledger.best is None else ():
+            is_likely = (
+                lead.tries >= _TRIES_TO_MAKE_DO and measured_rate([lead]) >= _RATE_TO_MAKE_DO
+            )
+            if (lead.has_batch or is_likely) and may_have_batch(lead, self._evidence):
+                return lead
+        return None
+
+    def _kept_s(self, trial: Trial, slots: int) -> float:
+        """Time for the last resort's batch, in case this lead proves shaky."""
+        resort = self._last_resort()
+        if resort is None or trial.has_batch or DEPENDABLE.trusts(trial) or resort is trial:
+            return 0.0
+        return math.ceil(BATCH_SIZE / slots) * self._bench.cost_s(resort)
 
     def _time_to_certify_s(self, trial: Trial, slots: int) -> float:
         """The batch cannot start before the rate is known."""
@@ -264,19 +283,14 @@ class Search:
         for trial in self._hopeful_leads():
             # A replay that is running has been counted in full.
             needed_s = self._time_to_certify_s(trial, self._slots) - self._bench.cost_s(trial)
-            if needed_s > self._left_s:
+            if needed_s + _SPARE_TIME * self._kept_s(trial, self._slots) > self._left_s:
                 continue
             if not trial.has_batch and agenda.want(trial, DEPENDABLE.tries_to_trust(trial)):
                 return self._busy(_MEASURING, trial)
             return self._conclude(trial, [], agenda, reason)
         # Nothing can come after this report, so one that is shaky stands in no later one's way.
-        fits = self._time_to_certify_s(lead.trial, self._slots) <= self._left_s
-        is_likely = (
-            lead.trial.tries >= _TRIES_TO_MAKE_DO
-            and measured_rate([lead.trial]) >= _RATE_TO_MAKE_DO
-        )
-        if self.ledger.best is None and (lead.trial.has_batch or (fits and is_likely)):
-            return self._conclude(lead.trial, [], agenda, reason)
+        if resort := self._last_resort():
+            return self._conclude(resort, [], agenda, reason)
         if self.ledger.best is None and self._left_s < math.inf:
             self._certifying.ask_for_a_log(lead.trial, agenda)
             return self._improve(lead, agenda)
