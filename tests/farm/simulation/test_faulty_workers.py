@@ -5,6 +5,7 @@ from collections import Counter
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from bench.farm.standin import (
     TARGET,
@@ -16,7 +17,7 @@ from bench.farm.standin import (
 from tests.farm.simulation.clock import current_machine
 from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.world import World
-from tests.minimize.planted import RECORDED, Bug
+from tests.minimize.planted import ANOTHER, RECORDED, Bug
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import (
     Assemble,
@@ -26,7 +27,10 @@ from winnow.farm.messages import (
     Outcome,
     Replay,
     Replayed,
+    Survey,
+    Surveyed,
     Task,
+    pack_outline,
 )
 from winnow.farm.records import history
 from winnow.farm.worker.node import Permit
@@ -43,7 +47,8 @@ def _history(world: World, job: str) -> history.JobHistory:
 
 @pytest.mark.parametrize("seed", range(5))
 @pytest.mark.parametrize(
-    "lie", ["wrong logs", "forged logs", "false misses", "wrong results", "rejects all"]
+    "lie",
+    ["wrong logs", "forged logs", "false misses", "wrong results", "rejects all", "wrong outlines"],
 )
 def test_one_faulty_worker_among_four_changes_no_result(
     lie: str, seed: int, monkeypatch: pytest.MonkeyPatch
@@ -54,6 +59,13 @@ def test_one_faulty_worker_among_four_changes_no_result(
         work = task.work
         if current_machine() is not world.workers[0].machine:
             return await honest(self, task, permit)
+        if isinstance(work, Survey) and lie == "wrong outlines":
+            outline = Bug(3, ()).outline()
+            return Surveyed(
+                pack_outline(
+                    replace(outline, original=replace(outline.original, violation=ANOTHER))
+                )
+            )
         if isinstance(work, Replay) and lie.endswith("logs"):
             await permit()
             hit = Attempt("reproduced", work.subsequence.identity(), task.id, violation=RECORDED)

@@ -92,8 +92,11 @@ class Child:
                 self._replayer = Replayer(self._trace, target, study=study)
             case child_requests.SurveyTrace():
                 assert self._trace is not None and self._replayer is not None
-                study = self._replayer.study
-                return ChildAnswer(outline=outline_of(self._trace), file=pack_study(study))
+                outline = outline_of(self._trace)
+                # The coordinator would take this for the outline of another trace, and blame us.
+                if outline.original.inputs != self._trace.summary.inputs:
+                    raise BadInputError("the trace has other inputs than its summary says")
+                return ChildAnswer(outline=outline, file=pack_study(self._replayer.study))
             case child_requests.RunAttempt():
                 return self._attempt(request)
             case child_requests.BuildResult(certificate, logs):

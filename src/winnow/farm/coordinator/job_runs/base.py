@@ -24,8 +24,11 @@ from winnow.farm.messages import (
     Place,
     Replay,
     Replayed,
+    Survey,
+    Surveyed,
     Task,
     Work,
+    unpack_outline,
 )
 from winnow.farm.records.history import Entry, Logged, Permitted, Timed
 from winnow.farm.replay_counts import count_replay
@@ -64,6 +67,12 @@ class Absence:
     found_s: float
     wait_s: float = RETRY_ABSENT_S[0]
     is_due: bool = False  # for one more try
+
+
+def _is_of(job: Job, surveyed: Surveyed) -> bool:
+    original = unpack_outline(surveyed.outline).original
+    is_as_long = original.inputs == job.original_inputs or not job.original_inputs
+    return is_as_long and original.violation.witnesses[0].text.startswith(job.symptom)
 
 
 def _needs_of(work: Work) -> Needs:
@@ -134,6 +143,8 @@ class JobRun(ABC):
         self._struck_s = float("-inf")
         self._is_resting = False
         self._serial = 0
+        self._surveyor = ""
+        self._misreaders: set[str] = set()
 
     @abstractmethod
     def _wants(self) -> tuple[int, int]: ...
@@ -186,15 +197,22 @@ class JobRun(ABC):
         return frozenset(), frozenset()
 
     def next_task(self, speculative: bool, place: Place) -> Task | None:
-        found = self._next_work(speculative, place) if self.ranking is None else None
+        is_free = self.ranking is None and place.worker not in self._misreaders
+        found = self._next_work(speculative, place) if is_free else None
         if found is None:
             return None
+        if isinstance(found[0], Survey):
+            self._surveyor = place.worker
         self._serial += 1
         self.tasks += 1
         self.has_begun = True
         return Task(f"{self.job.job}.{self.job.tenure}.{self._serial}", self.job.job, *found)
 
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
+        if isinstance(outcome, Surveyed) and not _is_of(self.job, outcome):
+            # The whole search would rest on it, and end "not certified".
+            self._misreaders.add(self._surveyor)
+            outcome = Failed(f"{self._surveyor} gave the outline of another trace", "task")
         if not isinstance(outcome, Failed) and self._take_outcome(task.work, outcome):
             self.tasks -= 1
             self._strikes = self._losses = 0
