@@ -25,6 +25,7 @@ from bench.alternatives.replay_by_timing import TimedReplayer
 from bench.corpus import kestrel
 from bench.replaying.seats import Answer, in_processes
 from winnow.fuzz.campaign import fuzz
+from winnow.replay import study
 from winnow.replay.attempt import Subsequence
 from winnow.replay.derive import cuts, limits, planner, races, timers, writing
 from winnow.replay.driver import Replayer
@@ -55,7 +56,7 @@ def _without_time() -> None:
         _setting(timers, name, lambda *_: ())()
 
 
-_RACE_RULES = (races.at_replicas, races.at_switches, races.among_reports)
+_RACE_RULES = (races.as_written, races.at_replicas, races.at_switches, races.among_reports)
 
 # Each changes the modules of the process that it is called in.
 CHANGES: dict[str, Callable[[], None]] = {
@@ -64,6 +65,8 @@ CHANGES: dict[str, Callable[[], None]] = {
     "no after": _without(cuts.after),
     "no before": _without(cuts.before),
     "no races": _without(*_RACE_RULES),
+    "no written races": _without(races.as_written),
+    "no late": _setting(study, "unanswered", lambda *_: ()),
     "no wait": _without(timers.wait),
     "no pace": _setting(timers, "between_bursts", lambda *_: ()),
     "no ending": _setting(timers, "ending", lambda *_: ()),

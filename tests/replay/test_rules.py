@@ -28,7 +28,7 @@ from tests.replay.stage import (
 )
 from winnow.replay.attempt import Subsequence
 from winnow.trace.events import Fate, Input, Message, Settle
-from winnow.trace.scenarios.lines import SETTLE, Line, Selector
+from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
 
 UPDATES = Selector(contains="update")
 
@@ -125,6 +125,15 @@ def test_races_at_a_replica_go_as_they_went() -> None:
         heard = played([link_down(1)], controller(*recorded_s)).heard
         plan = plan_of(recording([link_down(1)], controller(*recorded_s)))
         assert replayed(plan, controller(*reversed(recorded_s))).heard == heard
+
+
+def test_a_race_that_a_line_decided_itself_is_decided_so_again() -> None:
+    """It holds a switch's report, of which no other rule knows."""
+    report = openflow("PORT_STATUS")
+    controller = answers(Send(0, 1, MASTER, report), Send(0.01, BACKUP, MASTER, UPDATE))
+    race = Ordering(UPDATES, Selector(type="PORT_STATUS"), since=0, within_s=0.05)
+    plan = plan_of(recording([link_down(1, orderings=(race,))], controller))
+    assert replayed(plan, controller).heard == [0, UPDATE, report]
 
 
 def test_a_race_is_kept_when_both_backups_answer_in_between() -> None:

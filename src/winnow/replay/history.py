@@ -11,7 +11,7 @@ the answer.
 from msgspec import Struct
 
 from winnow.trace.events import MessageRoute
-from winnow.trace.scenarios.lines import Line, Selector
+from winnow.trace.scenarios.lines import Line, Ordering, Selector
 
 
 class Wave(Struct, frozen=True, array_like=True, gc=False):
@@ -55,6 +55,7 @@ class PlayedLine(Struct, frozen=True, omit_defaults=True):
     victim: Selector | None = None  # the fingerprint of what a drop or a hold caught
     # The switches that reported its frame, in the order in which the controller answered them.
     reporters: tuple[int, ...] = ()
+    races: tuple[Ordering, ...] = ()  # of its own `order`, those between two messages
 
 
 # The steps up to and including a settle.

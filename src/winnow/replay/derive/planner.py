@@ -31,6 +31,7 @@ BURST_RULES: list[BurstRule] = [
     cuts.aim,
     cuts.after,
     cuts.before,
+    races.as_written,
     races.at_replicas,
     races.at_switches,
     races.among_reports,

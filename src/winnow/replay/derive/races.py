@@ -24,6 +24,21 @@ _CHANGES = ("FLOW_MOD", "GROUP_MOD")
 _MOST_REPORTERS = 32
 
 
+def as_written(windows: list[Window], habits: Habits) -> Iterator[Edge]:
+    """A race that the fuzzer or a scenario decided is decided in the same way again.
+
+    The other rules cannot see it if it held a switch's answer or report, which are in no wave.
+    """
+    for index, window in enumerate(windows):
+        for race in window.opener.races:
+            since = max(index - race.since, 0)
+            seconds = habits.grace_s if race.within_s is None else race.within_s
+            if windows[since].opener.number is not None:
+                yield edge_to(
+                    "race", windows, since, since, seconds, first=race.first, then=race.then
+                )
+
+
 def at_replicas(windows: list[Window], habits: Habits) -> Iterator[Edge]:
     """What reaches a replica waits for what it had last heard from, or said to, someone else."""
     for index, waves in _deliveries(windows):

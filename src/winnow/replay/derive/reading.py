@@ -113,6 +113,7 @@ class BurstReader:
             mark.time_us,
             waited_us=max(mark.time_us - previous.record.time_us, 0),
             aim=self._aim(index),
+            races=tuple(each for each in record.line.orderings if each.first and each.then),
         )
         if isinstance(record, Settle):
             # Its own record has the master at its end.
