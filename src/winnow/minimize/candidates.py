@@ -5,7 +5,7 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
-from winnow.minimize.clues.moves import origins_of, to_free_ports
+from winnow.minimize.clues.moves import Port, last_ports, origins_of, starts_of, to_free_ports
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.evidence.trials import Size
 from winnow.minimize.outline import Outline
@@ -13,6 +13,7 @@ from winnow.replay.attempt import Subsequence
 from winnow.replay.graph import END
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of
 from winnow.trace.scenarios.lines import Action, Line
+from winnow.trace.topologies.topology import HostStart
 
 # The simplest first. Each of these does less than the next of its sort, or is easier to picture.
 _FAULTS_BY_SIMPLICITY: tuple[Action, ...] = (
@@ -40,6 +41,8 @@ class Candidates:
             if each.line.do == "host-move" and each.had_effect
         }
         self._origins = origins_of(self._moves.items(), outline.topology)
+        self._last_ports = last_ports(self._moves.values(), outline.topology)
+        self._witness_hosts = outline.original.violation.witnesses[0].hosts
         # A lead lasts for many plans, and each asks for the same few networks.
         self.on_switches = lru_cache(maxsize=128)(self._on_switches)
 
@@ -77,7 +80,9 @@ class Candidates:
         kept = set(candidate.inputs)
         has_switch = set(candidate.switches or self._topology.switches).__contains__
         moves = [(number, line) for number, line in self._moves.items() if number in kept]
-        rewrites = to_free_ports(moves, self._origins, self._topology, has_switch) if moves else {}
+        starts = self._starts_for(candidate.inputs)
+        topology = self._topology.with_hosts_at(starts) if moves else self._topology
+        rewrites = to_free_ports(moves, self._origins, topology, has_switch) if moves else {}
         rewrites |= {
             n: line for n, line in candidate.rewrites if n in kept and n not in self._moves
         }
@@ -87,10 +92,30 @@ class Candidates:
             added=added,
             gaps=tuple(gap for gap in candidate.gaps if gap.before == END or gap.before in kept),
             rewrites=tuple(sorted(rewrites.items())),
+            starts=starts,
         )
 
+    def _starts_for(self, inputs: tuple[int, ...]) -> tuple[HostStart, ...]:
+        """A host that moves starts where its first kept move found it. Any other that the witness
+        or an input names, or that ended on a switch that an input names, starts where it ended."""
+        if not self._moves:
+            return ()
+        wanted: dict[str, Port] = {}
+        named: set[object] = {*self._witness_hosts}
+        for number in inputs:
+            line = self.inputs[number].line
+            if number in self._origins:
+                wanted.setdefault(line.host or "", self._origins[number])
+            else:
+                named.update((line.a, line.b, line.switch, line.host, line.to))
+        for host, port in self._last_ports.items():
+            if host in named or port[0] in named:
+                wanted.setdefault(host, port)
+        return starts_of(wanted, self._last_ports, self._topology)
+
     def _on_switches(self, candidate: Subsequence, choose: SwitchChoice) -> Subsequence:
-        switches = choose(self.network, list(self.lines_of(candidate).values()))
+        network = self.network.with_hosts_at(self._starts_for(candidate.inputs))
+        switches = choose(network, list(self.lines_of(candidate).values()))
         is_all = len(switches) == len(self._topology.switches)
         return self.tidied(replace(candidate, switches=None if is_all else tuple(sorted(switches))))
 

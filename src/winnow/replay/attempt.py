@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from winnow.replay.graph import Edge
 from winnow.replay.history import History
 from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.topologies.topology import HostStart
 from winnow.trace.violation import Violation
 
 # The attachment of a replay's log that holds its Attempt, as MessagePack.
@@ -45,6 +46,12 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
     rewrites: tuple[tuple[int, Line], ...] = ()  # lines that go in instead of the recorded ones
     added: tuple[Edge, ...] = ()  # on top of the orderings
     longest_ending_s: float | None = None  # cuts the wait for timers after the last input short
+    starts: tuple[HostStart, ...] = ()  # hosts that begin where pruned moves had put them
+
+    @property
+    def opening(self) -> Line:
+        """The first line of a scenario that runs on its network."""
+        return Line("settle", only=self.switches or (), starts=self.starts)
 
     def identity(self) -> str:
         # A default is left out only if it is that very object, which a copied 0.0 is not. A

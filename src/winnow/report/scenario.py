@@ -50,8 +50,8 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
         lines.pop()
     # On the whole network, the controller might choose a path that the bug does not lie on.
     certificate = read_certificate(trace.attachments)
-    if certificate and certificate.subsequence.switches:
-        lines.insert(0, Line("settle", only=certificate.subsequence.switches))
+    if certificate and (opening := certificate.subsequence.opening).sets_the_network:
+        lines.insert(0, opening)
     return lines
 
 

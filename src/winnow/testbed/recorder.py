@@ -29,8 +29,8 @@ def record(
     seed: int | None = None,
 ) -> Summary:
     """Takes the lines a burst at a time, each when the one before has settled."""
-    if isinstance(lines, list) and lines and lines[0].only:
-        topology, lines = topology.restricted_to(frozenset(lines[0].only)), lines[1:]
+    if isinstance(lines, list) and lines and lines[0].sets_the_network:
+        topology, lines = lines[0].network_of(topology), lines[1:]
     names = ScenarioNames()
     gate = Gate(names.number_of, target.check.grace_s)
     with open_run(new_header(made_by, target, topology, seed), gate, out, options) as run:

@@ -1,11 +1,15 @@
-"""Sends each move of a host to a port that is free.
+"""Keeps moves out of a result if all that they did was to put a host somewhere, or to make room.
+
+The fuzzer moves h1 to switch 7, and much later fails a link there. The move is no part of the bug,
+but without it no route crosses that link. So a candidate *starts* the hosts that it concerns where
+the moves that it lacks had put them.
 
 The fuzzer moves h1 away from port 7:3, and later moves h2 there. Leave out the first move, and the
 second does nothing, since the port is taken. So the first would stay in the result, though all
 that it did was to make room. Instead, the second is rewritten to a free port.
 
-Likewise, a host may move to A, then to B, and straight back to A. Leave out the first move, and
-the last is rewritten to take it back to where it now came from.
+Likewise, a host may move to A, then to B, and straight back to A. If an earlier move is kept and
+the one to A is not, the last is rewritten to take it back to where it now came from.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -13,7 +17,7 @@ from collections.abc import Callable, Iterable, Mapping
 from msgspec.structs import replace
 
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.topology import HostStart, Topology
 
 Port = tuple[int, int]  # a switch, and a port of it
 
@@ -26,6 +30,30 @@ def origins_of(moves: Iterable[tuple[int, Line]], topology: Topology) -> dict[in
         if line.host in port_of and line.switch is not None and line.port is not None:
             origins[number], port_of[line.host] = port_of[line.host], (line.switch, line.port)
     return origins
+
+
+def starts_of(
+    wanted: Mapping[str, Port], last: Mapping[str, Port], topology: Topology
+) -> tuple[HostStart, ...]:
+    """The first to want a port gets it. A host that lives there makes way, for where it ended."""
+    home_of = {host.name: (host.switch, host.port) for host in topology.hosts}
+    host_at: dict[Port, str] = {}
+    for host, port in wanted.items():
+        host_at.setdefault(port, host)
+    rest = [host for host in home_of if host not in host_at.values()]
+    for host in sorted(rest, key=lambda each: home_of[each] in host_at):
+        choices = (home_of[host], last[host], *home_of.values())
+        host_at[next(port for port in choices if port not in host_at)] = host
+    moved = ((host, port) for port, host in host_at.items() if port != home_of[host])
+    return tuple(HostStart(host, *port) for host, port in sorted(moved))
+
+
+def last_ports(moves: Iterable[Line], topology: Topology) -> dict[str, Port]:
+    port_of = {host.name: (host.switch, host.port) for host in topology.hosts}
+    for line in moves:
+        if line.host in port_of and line.switch is not None and line.port is not None:
+            port_of[line.host] = line.switch, line.port
+    return port_of
 
 
 def to_free_ports(

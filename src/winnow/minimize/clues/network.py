@@ -13,10 +13,11 @@ the smaller network is often the more dependable one, and needs no input that on
 
 from collections import deque
 from collections.abc import Collection, Iterable, Sequence
+from copy import copy
 
 from winnow.minimize.clues.guesses import switches_of_place
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.topology import HostStart, Topology
 from winnow.trace.violation import Witness
 
 Graph = dict[int, list[int]]
@@ -39,6 +40,12 @@ class SwitchPicker:
         for neighbours in self._graph.values():
             neighbours.sort()
         self._place = [each for each in switches_of_place(witness.place) if each in self._graph]
+
+    def with_hosts_at(self, starts: Collection[HostStart]) -> "SwitchPicker":
+        picker = copy(self)  # the graph is dear to make, and is shared
+        picker._topology = self._topology.with_hosts_at(starts)
+        picker._home_of = self._home_of | {each.host: each.switch for each in starts}
+        return picker
 
     def neighbours(self, switch: int) -> list[int]:
         return self._graph.get(switch, [])

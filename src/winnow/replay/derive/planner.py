@@ -63,10 +63,7 @@ class Planner:
         self.numbers = tuple(self.lines)
 
     def topology_of(self, subsequence: Subsequence) -> Topology:
-        topology = self._trace.header.topology
-        if subsequence.switches is None:
-            return topology
-        return topology.restricted_to(frozenset(subsequence.switches))
+        return subsequence.opening.network_of(self._trace.header.topology)
 
     def plan(self, subsequence: Subsequence) -> ReplayPlan:
         study, topology = self._study, self.topology_of(subsequence)

@@ -4,6 +4,8 @@ from typing import Literal, get_args
 
 from msgspec import Struct
 
+from winnow.trace.topologies.topology import HostStart, Topology
+
 Action = Literal[
     "link-down",
     "link-up",
@@ -109,7 +111,18 @@ class Line(Struct, frozen=True, omit_defaults=True):
     name: str | None = None
     arguments: tuple[tuple[str, str], ...] | None = None
     orderings: tuple[Ordering, ...] = ()  # "order" in a file
-    only: tuple[int, ...] = ()  # of a scenario's opening settle: the switches that it runs on
+    # Of a scenario's opening settle: the switches that it runs on, and hosts that start elsewhere.
+    only: tuple[int, ...] = ()
+    starts: tuple[HostStart, ...] = ()
+
+    @property
+    def sets_the_network(self) -> bool:
+        return bool(self.only or self.starts)
+
+    def network_of(self, topology: Topology) -> Topology:
+        """That a scenario runs on, if it opens with this line."""
+        topology = topology.with_hosts_at(self.starts)
+        return topology.restricted_to(frozenset(self.only)) if self.only else topology
 
 
 SETTLE = Line("settle")

@@ -28,7 +28,7 @@ from winnow.trace.targets.layout import Layout, machine_count
 from winnow.trace.targets.placeholders import check_placeholders
 from winnow.trace.targets.process_tables import own_placeholders
 from winnow.trace.targets.target import Target
-from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.topology import HostStart, Topology
 
 _ROLES = ("master", "backup", "other")
 _SELECTOR_KEYS: tuple[str, ...]
@@ -90,6 +90,7 @@ class _WrittenLine(Struct, omit_defaults=True):
     within_s: float | None = field(default=None, name="within")
     orderings: tuple[_WrittenOrdering, ...] = field(default=(), name="order")
     only: tuple[int, ...] = ()
+    starts: tuple[HostStart, ...] = ()
 
 
 def load_scenario(
@@ -111,18 +112,26 @@ def load_scenario(
         try:
             line = _parse_line(text)
             checker.check(line)
-            if line.only and (lines or line != Line("settle", only=line.only)):
-                raise _flaw(
-                    '"only" is out of place', "give it a settle of its own, as the first line"
-                )
-            if line.only:
-                checker = _Checker(
-                    topology.restricted_to(frozenset(line.only)), replicas, states, target
-                )
+            if line.sets_the_network:
+                _check_opening(line, topology, is_first=not lines)
+                checker = _Checker(line.network_of(topology), replicas, states, target)
         except FlawError as flaw:
             raise BadInputError(f"{path}:{number}: {flaw}") from flaw
         lines.append(line)
     return lines
+
+
+def _check_opening(line: Line, topology: Topology, is_first: bool) -> None:
+    if not is_first or line != Line("settle", only=line.only, starts=line.starts):
+        key = "only" if line.only else "starts"
+        raise _flaw(f'"{key}" is out of place', "give it a settle of its own, as the first line")
+    ports = [(host.switch, host.port) for host in topology.with_hosts_at(line.starts).hosts]
+    for each in line.starts:
+        if ports.count((each.switch, each.port)) > 1:
+            raise _flaw(
+                f"two hosts would start at port {each.port} of switch {each.switch}",
+                "give one of them another",
+            )
 
 
 def format_line(line: Line) -> str:
@@ -167,7 +176,7 @@ def _parse_line(text: str) -> Line:
     required = tuple(_KEY_OF_FIELD.get(name, name) for name in kind.required)
     optional = tuple(_KEY_OF_FIELD.get(name, name) for name in kind.optional)
     own_keys = _SELECTOR_KEYS if kind.has_selector else required + optional
-    own_keys += ("only",) if action == "settle" else ()
+    own_keys += ("only", "starts") if action == "settle" else ()
     for key in document:
         if key not in own_keys and key not in _COMMON_KEYS:
             raise _flaw(f'{action} takes no "{key}"', suggestion(key, own_keys + _COMMON_KEYS))
@@ -234,6 +243,8 @@ class _Checker:
         self._edge_ports |= {(spare.switch, spare.port) for spare in topology.spare_ports}
 
     def check(self, line: Line) -> None:
+        for start in line.starts:
+            self._check_places(Line("host-move", **structs.asdict(start)))
         for switch in (line.a, line.switch, *line.only):
             self._check_switch(switch)
         for replica in (line.replica, line.peer):
@@ -252,20 +263,7 @@ class _Checker:
                 "this line names both a switch and the traffic between processes",
                 'remove "switch", or else "peer", "process" and "channel"',
             )
-        for host in (line.host, line.to):
-            if host is not None and host not in self._hosts:
-                raise _flaw(f'there is no host "{host}"', suggestion(host, self._hosts))
-        if line.a is not None and line.b not in self._neighbours[line.a]:
-            raise _flaw(
-                f"there is no link between switches {line.a} and {line.b}",
-                f"switch {line.a} is linked to {listing(sorted(self._neighbours[line.a]))}",
-            )
-        if line.port is not None and (line.switch, line.port) not in self._edge_ports:
-            ports = sorted(port for switch, port in self._edge_ports if switch == line.switch)
-            raise _flaw(
-                f"port {line.port} of switch {line.switch} is no edge port",
-                f'it has {listing(ports)}; add others to the topology\'s "spare_ports"',
-            )
+        self._check_places(line)
         if line.do == "run" and not line.command:
             raise _flaw("the command is empty", "list the program and its arguments")
         if line.name is not None and self._target:
@@ -285,6 +283,22 @@ class _Checker:
             self._check_ordering(ordering)
         self._lines += 1
         self._lines_in_burst = 0 if line.do == "settle" else self._lines_in_burst + 1
+
+    def _check_places(self, line: Line) -> None:
+        for host in (line.host, line.to):
+            if host is not None and host not in self._hosts:
+                raise _flaw(f'there is no host "{host}"', suggestion(host, self._hosts))
+        if line.a is not None and line.b not in self._neighbours[line.a]:
+            raise _flaw(
+                f"there is no link between switches {line.a} and {line.b}",
+                f"switch {line.a} is linked to {listing(sorted(self._neighbours[line.a]))}",
+            )
+        if line.port is not None and (line.switch, line.port) not in self._edge_ports:
+            ports = sorted(port for switch, port in self._edge_ports if switch == line.switch)
+            raise _flaw(
+                f"port {line.port} of switch {line.switch} is no edge port",
+                f'it has {listing(ports)}; add others to the topology\'s "spare_ports"',
+            )
 
     def _check_ordering(self, ordering: Ordering) -> None:
         selectors = [each for each in (ordering.first, ordering.then) if each]

@@ -1,5 +1,7 @@
 """The shape of a network: switches, links and hosts."""
 
+from collections.abc import Collection
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -36,6 +38,14 @@ class EdgePort(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
     late: bool = False  # the switch gets this port only when a host first moves to it
 
 
+class HostStart(Struct, frozen=True, forbid_unknown_fields=True):
+    """Where a host is plugged in at the start of a run, if not where the topology has it."""
+
+    host: str
+    switch: int
+    port: int
+
+
 class Topology(Struct, frozen=True, forbid_unknown_fields=True):
     """What the topology file says."""
 
@@ -49,6 +59,17 @@ class Topology(Struct, frozen=True, forbid_unknown_fields=True):
     def names_for_hosts(self) -> set[str]:
         """What a rule may have as its `from` and its `to`."""
         return {ANYONE, *(name for host in self.hosts for name in (host.name, host.tenant))}
+
+    def with_hosts_at(self, starts: Collection[HostStart]) -> "Topology":
+        """The ports that they leave empty become spare ones."""
+        if not starts:
+            return self
+        ports = {each.host: {"switch": each.switch, "port": each.port} for each in starts}
+        hosts = tuple(replace(host, **ports.get(host.name, {})) for host in self.hosts)
+        taken = {(host.switch, host.port) for host in hosts}
+        edge_ports = (*self.spare_ports, *(EdgePort(each.switch, each.port) for each in self.hosts))
+        spares = tuple(each for each in edge_ports if (each.switch, each.port) not in taken)
+        return replace(self, hosts=hosts, spare_ports=spares)
 
     def restricted_to(self, switches: frozenset[int]) -> "Topology":
         """The part of the network that lies on these switches."""
