@@ -26,7 +26,7 @@ from msgspec.structs import replace
 
 from winnow.minimize.entries import BATCH_SIZE, Ended, Entry, Finished, Sealed, Started
 from winnow.minimize.evidence.agenda import Agenda, Ask
-from winnow.minimize.evidence.leads import Lead, choose_lead, may_have_batch
+from winnow.minimize.evidence.leads import TRIES_TO_MEASURE, Lead, choose_lead, may_have_batch
 from winnow.minimize.evidence.rates import DEPENDABLE, measured_rate, proven_rate
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.ledger import SearchLedger, Standing
@@ -215,7 +215,8 @@ class Search:
         has_given_up = lead.is_strict and self.ledger.replays >= _MOST_REPLAYS_IF_STRICT
 
         if self.ledger.replays >= _REPLAYS_TO_LOSE_HOPE and steadying.has_only_failed:
-            if steadying.ask_for_proof(agenda) or steadying.ask_for_remedies(agenda):
+            is_open = not DEPENDABLE.rules_out(trial) and agenda.want(trial, TRIES_TO_MEASURE)
+            if is_open or steadying.ask_for_proof(agenda) or steadying.ask_for_remedies(agenda):
                 return self._busy("making it dependable", trial)
             return self._conclude(max(self._evidence.leads, key=proven_rate), [], agenda, _SELDOM)
 
@@ -231,9 +232,11 @@ class Search:
         if not has_given_up:
             if inputs.ask_for_cuts(agenda) or is_open:
                 return self._busy("shrinking the inputs", trial)
-            # These change the setting, so checks that came before them would have to come again.
+            # Both change the setting, and the orderings would have to be tried again. But fewer
+            # switches mostly do, and a simpler fault mostly does not.
             is_open = ask_for_fewer_switches(bench, trial, agenda)
-            if ask_for_simpler_faults(bench, trial, agenda) or is_open:
+            is_checking |= ask_for_simpler_faults(bench, trial, agenda)
+            if is_open:
                 return self._busy("simplifying", trial)
             is_checking |= inputs.ask_for_checks(agenda)
         if not is_first and steadying.ask_for_remedies(agenda):
@@ -253,7 +256,9 @@ class Search:
             standard = DEPENDABLE if best is trial else orderings.standard
             if not is_measured and agenda.want(best, standard.tries_to_trust(best)):
                 return self._busy(_MEASURING, best)
-            if is_checking:
+            # A remedy that is still running may yet hit, and a batch cannot be taken back.
+            running = self._evidence.running.values()
+            if is_checking or (is_measured and any(each.faults == best.faults for each in running)):
                 return self._busy("checking each input", best)
         near = [*orderings.each_less_one()[:2], *self._less_first_input(best)]
         why = "with fewer inputs it comes back less often" if lead.is_strict else "no input can go"

@@ -23,6 +23,7 @@ _SLACK = 1.2
 _FILLER_SLACK = 1.7
 _INPUTS_IN_THE_FIRST_ESTIMATE = 16
 _LAST_TIMER_OF_A_CRASH_S = 2.0
+_LONGEST_TIMER_IN_GRACES = 1.5
 _LEAST_LIMIT_S = 120.0
 
 
@@ -110,6 +111,11 @@ class Pacing:
         seconds = round(_SLACK * ago_s, 1)
         is_longer = all(seconds > gap.seconds for gap in subsequence.gaps if gap.before == END)
         return with_time_at_the_end(subsequence, seconds) if seconds and is_longer else subsequence
+
+    def with_all_time_at_the_end(self, subsequence: Subsequence) -> Subsequence:
+        """No gaps between its inputs, and then time enough for most timers."""
+        seconds = _LONGEST_TIMER_IN_GRACES * self.last_timer_s
+        return with_time_at_the_end(replace(subsequence, gaps=()), seconds)
 
     def _at_s(self, number: int | None) -> float:
         if number is None:

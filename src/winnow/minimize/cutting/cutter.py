@@ -52,8 +52,13 @@ class Cutter:
         self.trial_of = trial_of
         self._belief, self._to_suppose = self._weigh(trials)
         self.is_waiting = bool(self._to_suppose)
+        self._running = sum(count for _, count in self._to_suppose)
         self.is_done = self._belief.is_all_pinned(_PINNED_AT)
         self._next: tuple[Cut, Bits] | None = None
+
+    def room(self) -> float:
+        """For further cuts beside those that are running. More would only repeat them."""
+        return len(self._parts) / self.standard.rate - self._running
 
     def worth(self) -> float:
         """Of its next cut: by what factor the lead is expected to shrink, for a replay's cost."""
@@ -135,7 +140,7 @@ class Cutter:
         ]
 
 
-def ask_for_cuts(cutters: Sequence[Cutter], agenda: Agenda, most: int | None = None) -> bool:
+def ask_for_cuts(cutters: Sequence[Cutter], agenda: Agenda, most: float | None = None) -> bool:
     """Gives each slot to the cutter whose cut is worth the most.
 
     The first cutter has the finest parts, and decides when there is nothing left to cut.
@@ -146,7 +151,8 @@ def ask_for_cuts(cutters: Sequence[Cutter], agenda: Agenda, most: int | None = N
         return True
     is_open = cutters[0].is_waiting
     asked = refused = 0
-    while asked != most and refused < _MOST_REFUSALS and not (is_open and agenda.is_full):
+    most = min(cutters[0].room(), math.inf if most is None else most)
+    while asked < most and refused < _MOST_REFUSALS and not (is_open and agenda.is_full):
         cutter = max(cutters, key=Cutter.worth)
         if cutter.worth() == -math.inf:
             break

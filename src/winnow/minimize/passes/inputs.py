@@ -19,7 +19,7 @@ from winnow.minimize.cutting.bits import Bits
 from winnow.minimize.cutting.cutter import Cutter, ask_for_cuts
 from winnow.minimize.cutting.parts import Parts
 from winnow.minimize.evidence.agenda import Agenda
-from winnow.minimize.evidence.rates import Standard, measured_rate
+from winnow.minimize.evidence.rates import DEPENDABLE, Standard, measured_rate
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.passes.workbench import Workbench
 from winnow.replay.attempt import Subsequence
@@ -27,6 +27,7 @@ from winnow.replay.attempt import Subsequence
 # The whole trace is the dearest replay, so it waits until so many other candidates have been tried.
 _TRIALS_BEFORE_WHOLE = 16
 WHOLE_TRIES = 8
+_GUESSES_NOT_WAITED_FOR = 3
 _FEW_PAIRS = 6
 _TRIES_PAST_ANOTHER_BUG = 150
 # One cut in so many is paced, in case the bug needs time. More are, once so many have all missed.
@@ -65,7 +66,11 @@ class InputPass:
         if has_failed and (detour is whole or tries >= _TRIES_PAST_ANOTHER_BUG):
             return False
         is_open = bool(whole.misses) and agenda.want(detour, 2)
-        for guess in self._opening_guesses():
+        small, on_all = self._opening_guesses()
+        # Most often one of the first hits, and all that was started beside it is wasted.
+        if sum([agenda.want(guess, 1) for guess in small]) > _GUESSES_NOT_WAITED_FOR:
+            return True
+        for guess in (*small, *on_all):
             # A race that is seldom won is as likely to come in a short replay as in the whole.
             is_short = guess.size.inputs <= FEW_INPUTS
             is_open |= agenda.want(guess, 1 + is_short * whole.misses // 2) and bool(whole.misses)
@@ -117,11 +122,14 @@ class InputPass:
             cut = replace(cut, gaps=gaps)
         return self._bench.trial(self._timeline.with_its_last_timers(cut))
 
-    def _opening_guesses(self) -> list[Trial]:
-        """First on a few switches, where a replay starts sooner."""
+    def _opening_guesses(self) -> tuple[list[Trial], list[Trial]]:
+        """On a few switches, where a replay starts sooner; and on all."""
         bench = self._bench
         guesses = [self._trial_of(kept, is_paced=False) for kept in self._groups.most_suspect]
         guesses += [self._trial_of(kept, is_paced=True) for kept in self._groups.most_suspect[1:2]]
+        # In a hurry, a timer that an early input started has not run down when the replay ends.
+        hurried = (self._cut(kept, is_paced=False) for kept in self._groups.most_suspect[2:4])
+        guesses += [bench.trial(self._timeline.with_all_time_at_the_end(each)) for each in hurried]
         small = [
             bench.trial(bench.candidates.on_switches(guess.subsequence, SwitchPicker.as_recorded))
             for guess in (guesses if bench.shrinks_topology else ())
@@ -129,7 +137,7 @@ class InputPass:
         small = [each for each in small if bench.is_worth_moving(self._lead, each, factor=2)]
         # What their orderings wait for is mostly the doing of the faults that are left out.
         changes = (self._cut(kept, is_paced=False) for kept in self._groups.latest_changes)
-        return [*(bench.trial(replace(each, orderings=())) for each in changes), *small, *guesses]
+        return [*(bench.trial(replace(each, orderings=())) for each in changes), *small], guesses
 
     def _detour(self) -> Trial:
         """The whole trace, less the bursts at which another violation has cut a replay short."""
@@ -160,7 +168,9 @@ class InputPass:
 
     def _ask_for_shorter_gaps(self, agenda: Agenda) -> bool:
         lead = self._lead
-        if not lead.size.gaps_s:
+        # Where time only lifts the rate, each shorter gap would need a long proof of its own.
+        alike = (each for each in self._bench.evidence.leads if each.faults == lead.faults)
+        if not lead.size.gaps_s or any(map(DEPENDABLE.rules_out, alike)):
             return False
         hurried = self._trial_of(lead.inputs, is_paced=False)
         is_open = agenda.want(hurried, hurried.tries + 2 - self._hurried_misses - hurried.hits)

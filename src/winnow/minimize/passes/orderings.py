@@ -12,7 +12,13 @@ from msgspec.structs import replace
 from winnow.minimize.cutting.cutter import ask_for_cuts, cutter_of_singles
 from winnow.minimize.evidence.agenda import Agenda
 from winnow.minimize.evidence.leads import may_have_batch
-from winnow.minimize.evidence.rates import DEPENDABLE, FLAWLESS, Standard, measured_rate
+from winnow.minimize.evidence.rates import (
+    DEPENDABLE,
+    FLAWLESS,
+    Standard,
+    measured_rate,
+    proven_rate,
+)
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.passes.workbench import Workbench
 from winnow.replay.attempt import Gap, Subsequence
@@ -30,6 +36,9 @@ _REPLAYS_TO_SETTLE, _IN_DOUBT_AT = 200, 0.1
 # Below this rate, no loss of an ordering could be seen.
 _LEAST_RATE = 0.4
 _NEIGHBOURS = 3
+# Most races need one ordering, so up to this many of the likeliest are each tried alone.
+_MOST_ALONE = 6
+_FIRST_TRIES_IF_SHAKY = 8
 _SLOW_IN_EMPTY_REPLAYS = 1.4
 _MOST_EARLY_MISSES = 2
 
@@ -39,7 +48,8 @@ def ask_for_no_orderings(bench: Workbench, lead: Trial, agenda: Agenda) -> bool:
     is_slow = bench.cost_s(lead) > _SLOW_IN_EMPTY_REPLAYS * bench.timeline.empty_hit_s
     unordered = (each for each in bench.evidence.input_trials if not each.size.is_ordered)
     misses = sum(each.misses for each in unordered if each.inputs >= lead.inputs)
-    if not (is_slow and lead.size.is_ordered) or misses >= _MOST_EARLY_MISSES:
+    is_steady = not any(each.misses for each in bench.evidence.leads if each.inputs == lead.inputs)
+    if not (is_slow and is_steady and lead.size.is_ordered) or misses >= _MOST_EARLY_MISSES:
         return False
     return agenda.want(bench.trial(replace(lead.subsequence, orderings=(), added=())), 1)
 
@@ -50,7 +60,8 @@ class OrderingPass:
         self._bench = bench
         self._full = full
         self._all: Kept = frozenset((*(full.orderings or ()), *full.subsequence.gaps))
-        self.standard = _standard_of(full)
+        self.standard = _standard_of(full, bench.evidence.leads)
+        self._is_shaky = self.standard not in (FLAWLESS, DEPENDABLE)
         self._trials = [
             (kept, trial)
             for trial in (*bench.evidence.narrowed_trials, *bench.evidence.input_trials)
@@ -81,7 +92,9 @@ class OrderingPass:
             return False
         if self._ask_for_guesses(agenda):
             return True
-        if full.orderings is None or not self._kept:
+        # In a random bug, each of the last few would take dozens of replays to judge.
+        is_enough = self._is_shaky and best.ordering_count <= _FEW_ORDERINGS
+        if full.orderings is None or not self._kept or is_enough:
             return False
         cutter = cutter_of_singles(self._priors(), self._trials, self.standard, self._trial_of)
         if replays >= _REPLAYS_TO_SETTLE:
@@ -95,19 +108,40 @@ class OrderingPass:
     def _ask_for_guesses(self, agenda: Agenda) -> bool:
         """Many bugs are no race at all, and most others need only what the inputs aimed at."""
         aimed = frozenset(filter(_is_aimed, self._kept))
-        guesses = [frozenset(), aimed] if self._full.orderings is not None else [frozenset()]
+        guesses: list[Kept] = [frozenset()]
+        if self._full.orderings is not None:
+            if len(aimed) > _FEW_ORDERINGS or not self._is_shaky:
+                likeliest = sorted(_in_order(aimed), key=self._binds)[-_MOST_ALONE:]
+                guesses += [frozenset([each]) for each in reversed(likeliest)]
+            guesses.append(aimed)
         # After a failed batch, the next is for a candidate that enforces one thing more.
         if failed := [kept for kept, trial in self._trials if trial.verdict == "flaky"]:
             untried = _in_order(self._full.binding.difference(*failed))
             guesses += [failed[0] | {each} for each in untried[-_NEIGHBOURS:]]
         fewer = (each for each in guesses if len(each) < self.best.ordering_count)
         trials = (self._trial_of(guess) for guess in dict.fromkeys(fewer))
-        hopeful = (each for each in trials if not each.misses and each is not self.best)
-        is_open = [
-            agenda.want(each, self.standard.tries_to_trust(each) if each.hits else 1)
-            for each in hopeful
-        ]
-        return any(is_open)
+        hopeful = [each for each in trials if self._is_hopeful(each) and each is not self.best]
+        first = next((each for each in hopeful if each.hits), None)
+        first_tries = _FIRST_TRIES_IF_SHAKY if self._is_shaky and len(hopeful) <= 2 else 1
+        is_open = False
+        for each in hopeful:
+            is_open |= agenda.want(each, first_tries)
+            if each is first or not each.hits:
+                is_open |= each.tries > 0 and agenda.want(each, self._tries_to_decide(each))
+            if each is first:
+                break
+        return is_open
+
+    def _is_hopeful(self, guess: Trial) -> bool:
+        return not (self.standard.rules_out(guess) if self._is_shaky else guess.misses)
+
+    def _tries_to_decide(self, guess: Trial) -> int:
+        if guess.hits:
+            return self.standard.tries_to_trust(guess)
+        return self.standard.tries_to_rule_out(guess)
+
+    def _binds(self, ordering: Edge | Gap) -> bool:
+        return isinstance(ordering, Gap) or ordering in self._full.binding
 
     def _priors(self) -> dict[Edge | Gap, float]:
         added = self._full.subsequence.added
@@ -130,12 +164,15 @@ class OrderingPass:
         return self._bench.trial(narrowed, self._full.inputs)
 
 
-def _standard_of(full: Trial) -> Standard:
+def _standard_of(full: Trial, leads: list[Trial]) -> Standard:
     if not full.misses:
         return FLAWLESS
     if not DEPENDABLE.rules_out(full):
         return DEPENDABLE
-    return Standard(round(measured_rate([full], least=_LEAST_RATE, most=0.9), 2))
+    # It is the luckiest of those with its faults, so its own rate would be too much to ask.
+    alike = [each for each in leads if each.faults == full.faults]
+    least = max(_LEAST_RATE, proven_rate(full))
+    return Standard(round(min(0.9, max(least, measured_rate(alike))), 2))
 
 
 def _has_same_setting(one: Subsequence, other: Subsequence) -> bool:

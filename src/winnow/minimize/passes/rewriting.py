@@ -35,8 +35,17 @@ def ask_for_simpler_faults(bench: Workbench, lead: Trial, agenda: Agenda) -> boo
     if lead.size.inputs > _MOST_INPUTS:
         return False
     is_open = False
+    earlier = [each for each in bench.evidence.input_trials if each.inputs == lead.inputs]
     for candidate in _rewritten(bench, lead.subsequence):
-        is_open |= agenda.want(bench.trial(candidate), _TRIES)
+        trial, faults = bench.trial(candidate), bench.candidates.lines_of(candidate)
+        # What it did on other switches counts too.
+        alike = (each for each in earlier if each.faults == trial.faults and each is not trial)
+        missed = sum(
+            each.misses + each.running
+            for each in alike
+            if not each.hits and bench.candidates.lines_of(each.subsequence) == faults
+        )
+        is_open |= agenda.want(trial, _TRIES - missed)
     return is_open
 
 

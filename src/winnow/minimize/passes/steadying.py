@@ -28,7 +28,7 @@ from winnow.minimize.evidence.rates import (
 from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.passes.workbench import Workbench
 from winnow.replay.attempt import Subsequence
-from winnow.replay.graph import sorted_edges
+from winnow.replay.graph import END, sorted_edges
 
 # A larger lead that is shaky is cut first. Its noise is the likeliest reason for its misses, and
 # among its many events too many orders would tell its hits from its misses by chance.
@@ -38,8 +38,11 @@ _MISSES_FOR_EACH_CONTROL = 3
 # Replays of candidates with added orderings: for one set of faults, and for all together.
 _MOST_FOR_ONE_REPAIR, _MOST_FOR_ALL_REPAIRS = 30, 70
 _ADDED_AT_ONCE = (1, 3)
-# A larger lead is replayed so many at a time, for as long as it looks this much better.
-_LARGER_AT_ONCE, _MOST_TRIES_OF_LARGER, _CLEARLY_BETTER = 3, 18, 0.15
+# Most remedies do nothing, and so many replays show that. One that survives them gets all the
+# rest of its proof at once.
+_FIRST_TRIES = 4
+# A larger lead is replayed for as long as it looks this much better.
+_MOST_TRIES_OF_LARGER, _CLEARLY_BETTER = 18, 0.15
 # Below this, the lead would most likely fail its batch.
 _RATE_TO_SPARE_NO_COST = 0.5
 _SHAKY_TO_LOSE_HOPE = 8
@@ -79,8 +82,12 @@ class Steadying:
         if lead in self._shaky or all(each.size[:2] > lead.size[:2] for each in self._shaky):
             return False
         # A random bug has many remedies tried on it, and one of them is apt to be lucky.
-        if any(each.faults == lead.faults and each.size < lead.size for each in self._shaky):
-            return agenda.want(lead, min(lead.tries + 6, tries_to_be_beyond_luck(lead)))
+        alike = [each for each in self._bench.evidence.leads if each.faults == lead.faults]
+        is_remedy = any(each.size < lead.size for each in alike if each in self._shaky)
+        if is_remedy and not any(map(is_beyond_luck, alike)):
+            hopeful = (each for each in alike if each not in self._shaky and each.size >= lead.size)
+            is_open = [agenda.want(each, _tries_to_prove(each)) for each in hopeful]
+            return is_open[0]
         return agenda.want(lead, DEPENDABLE.tries_to_build_on(lead))
 
     def ask_for_control(self, agenda: Agenda) -> bool:
@@ -95,11 +102,10 @@ class Steadying:
         return agenda.want(lead, min(tries, DEPENDABLE.tries_to_build_on(lead)))
 
     def ask_for_remedies(self, agenda: Agenda) -> bool:
-        if self._ask_for_repairs(agenda):
-            return True
+        is_open = self._ask_for_repairs(agenda)
         if self._lead not in self._shaky or self._strict:
-            return False
-        is_open = agenda.want(self._lead, TRIES_TO_MEASURE)
+            return is_open
+        is_open |= agenda.want(self._lead, TRIES_TO_MEASURE)
         for larger in self._larger_leads():
             is_open |= self._ask_whether_better(larger, agenda)
         return is_open
@@ -140,6 +146,9 @@ class Steadying:
             yield replace(candidate, orderings=(), added=of_hit)
         # The replay may be ending just as a timer is about to fire.
         yield with_time_at_the_end(candidate, self._bench.timeline.last_timer_s)
+        # Or a gap may be so long that a timer now and then fires before the next input.
+        if any(gap.before != END for gap in candidate.gaps):
+            yield self._bench.timeline.with_all_time_at_the_end(candidate)
 
     def _larger_leads(self) -> list[Trial]:
         """The next larger one, and the largest that is not too dear, with all of its bursts."""
@@ -162,7 +171,11 @@ class Steadying:
         rate = (larger.hits + 1) / (larger.tries + 1)
         if is_beyond_luck(larger) or rate < measured_rate([self._lead]) + _CLEARLY_BETTER:
             return False
-        return agenda.want(larger, min(larger.tries + _LARGER_AT_ONCE, _MOST_TRIES_OF_LARGER))
+        return agenda.want(larger, min(_tries_to_prove(larger), _MOST_TRIES_OF_LARGER))
+
+
+def _tries_to_prove(trial: Trial) -> int:
+    return _FIRST_TRIES if trial.tries < _FIRST_TRIES else tries_to_be_beyond_luck(trial)
 
 
 def _tries_of_repairs(trials: list[Trial]) -> int:
