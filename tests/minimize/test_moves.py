@@ -1,6 +1,13 @@
+import random
+
+from winnow.minimize.candidates import Candidates
 from winnow.minimize.clues.moves import origins_of, to_free_ports
+from winnow.minimize.entries import Original
+from winnow.minimize.outline import Outline, OutlinedInput
+from winnow.replay.attempt import Subsequence
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.topologies.topology import EdgePort, Host, Topology
+from winnow.trace.topologies.topology import EdgePort, Host, HostStart, Topology
+from winnow.trace.violation import Violation, Witness
 
 HOSTS = (Host("h1", "", "", 1, 1), Host("h2", "", "", 2, 1))
 TOPOLOGY = Topology((1, 2, 3), (), HOSTS, (EdgePort(3, 2), EdgePort(2, 2)))
@@ -36,3 +43,44 @@ def test_moves_to_one_port_on_a_switch_that_is_gone_still_share_a_port() -> None
 
 def test_a_move_straight_back_goes_back_to_where_the_host_now_came_from() -> None:
     assert rewritten(("h1", 3, 2), ("h1", 2, 2), ("h1", 3, 2), first=1) == {2: (1, 1)}
+
+
+def candidates_of(*lines: Line, hosts: tuple[str, ...] = ()) -> Candidates:
+    violation = Violation("blackhole", (Witness("no-entry", "switch 1", "", hosts),))
+    inputs = tuple(OutlinedInput(at, at, at, 0.1, line=line) for at, line in enumerate(lines))
+    return Candidates(Outline(Original("", 0, 0, 3, violation), inputs, 1, 9, 2, TOPOLOGY))
+
+
+def move(host: str, switch: int, port: int) -> Line:
+    return Line("host-move", host=host, switch=switch, port=port)
+
+
+def test_a_host_starts_where_its_first_kept_move_found_it() -> None:
+    candidates = candidates_of(move("h1", 3, 2), move("h1", 2, 2))
+    assert candidates.tidied(candidates.whole) == candidates.whole
+    assert candidates.tidied(Subsequence((1,))).starts == (HostStart("h1", 3, 2),)
+
+
+def test_a_host_starts_where_it_ended_only_if_the_witness_or_an_input_concerns_it() -> None:
+    lines = move("h1", 3, 2), Line("switch-down", switch=3), Line("switch-down", switch=2)
+    there = (HostStart("h1", 3, 2),)
+    assert candidates_of(*lines).tidied(Subsequence((1,))).starts == there
+    assert candidates_of(*lines).tidied(Subsequence((2,))).starts == ()
+    assert candidates_of(*lines, hosts=("h2", "h1")).tidied(Subsequence((2,))).starts == there
+
+
+def test_no_two_hosts_start_at_one_port() -> None:
+    chance = random.Random(1)
+    ports = [(1, 1), (2, 1), (3, 2), (2, 2)]
+    port_of, lines = {"h1": ports[0], "h2": ports[1]}, []
+    for _ in range(30):
+        host = chance.choice(["h1", "h2"])
+        port_of[host] = chance.choice([each for each in ports if each not in port_of.values()])
+        lines.append(move(host, *port_of[host]))
+    candidates = candidates_of(*lines, hosts=("h1", "h2"))
+    for _ in range(200):
+        kept = tuple(sorted(chance.sample(range(30), chance.randrange(4))))
+        network = candidates.tidied(Subsequence(kept)).opening.network_of(TOPOLOGY)
+        edge_ports = [(each.switch, each.port) for each in network.hosts]
+        edge_ports += [(each.switch, each.port) for each in network.spare_ports]
+        assert sorted(edge_ports) == sorted(ports)

@@ -152,3 +152,22 @@ def test_any_value_gives_a_line_or_bad_input(
     except BadInputError:
         return
     assert load(folder, format_line(line)) == [line]
+
+
+def test_a_scenario_may_start_a_host_at_another_free_edge_port(tmp_path: Path) -> None:
+    first, second = RING.hosts[:2]
+    spare, path = RING.spare_ports[-1], tmp_path / "scenario.jsonl"
+
+    def opening(switch: int, port: int) -> Line:
+        start = {"host": first.name, "switch": switch, "port": port}
+        path.write_text(json.dumps({"do": "settle", "starts": [start]}))
+        return load_scenario(path, RING, 3)[0]
+
+    line = opening(spare.switch, spare.port)
+    assert format_line(line) == path.read_text()
+    moved = line.network_of(RING).hosts[0]
+    assert (moved.switch, moved.port) == (spare.switch, spare.port)
+    with pytest.raises(BadInputError, match="two hosts would start at port"):
+        opening(second.switch, second.port)
+    with pytest.raises(BadInputError, match="is no edge port"):
+        opening(spare.switch, 99)

@@ -15,9 +15,9 @@ import numpy as np
 from winnow.minimize.cutting.belief import Belief, Cut
 from winnow.minimize.cutting.bits import Bits, Indices
 from winnow.minimize.cutting.parts import Parts
-from winnow.minimize.evidence.agenda import Agenda
+from winnow.minimize.evidence.agenda import NEEDED_WIDTH, Agenda
 from winnow.minimize.evidence.rates import Standard
-from winnow.minimize.evidence.trials import Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 
 Member = TypeVar("Member", bound=Hashable)
 
@@ -58,7 +58,10 @@ class Cutter:
 
     def room(self) -> float:
         """For further cuts beside those that are running. More would only repeat them."""
-        return len(self._parts) / self.standard.rate - self._running
+        parts = len(self._parts)
+        # A busy farm would start the speculative ones in its gaps, and stop them a moment later.
+        width = min(parts, NEEDED_WIDTH) if parts <= FEW_INPUTS else parts
+        return width / self.standard.rate - self._running
 
     def worth(self) -> float:
         """Of its next cut: by what factor the lead is expected to shrink, for a replay's cost."""

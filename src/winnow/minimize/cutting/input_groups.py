@@ -21,9 +21,10 @@ from winnow.minimize.cutting.bits import Bits, Indices
 from winnow.minimize.cutting.parts import Parts
 from winnow.minimize.outline import Outline
 from winnow.trace.errors import BadInputError
-from winnow.trace.scenarios.kinds import FAILURE_OF
+from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF
 
 _OPENING_SIZES = (3, 6, 10, 16, 26)
+_TAIL_SIZES = (64, 192, 576)
 _MOST_ON_ONE_OBJECT = 24
 _OPENING_CHANGES = (12, 40, 120)
 # So many parts of any lead are expected to be needed for no reason that a guess can see.
@@ -56,6 +57,12 @@ class InputFacts:
             failure = inputs.get(each.failure) if each.failure is not None else None
             if failure is not None and failure.failure is None and failure.number < each.number:
                 self.failure[each.number] = failure.number
+        self.is_lasting = np.zeros(size, np.bool_)  # a fault that is in force at the end
+        self.is_lasting[numbers] = [
+            each.had_effect and each.line.do in RECOVERY_OF and each.line.selector is None
+            for each in inputs.values()
+        ]
+        self.is_lasting[self.failure[self.failure != np.arange(size)]] = False
         self.object, self.kind = np.zeros(size, np.intp), np.zeros(size, np.intp)
         self.object[numbers] = _numbered(each.touched[:1] for each in inputs.values())
         lines = [each.line for each in inputs.values()]
@@ -118,6 +125,20 @@ class InputGroups:
         changes = self._numbers[self._facts.is_declared[self._numbers]]
         sizes = sorted({min(size, len(changes)) for size in _OPENING_CHANGES})
         return [Bits.of(changes[-size:]) for size in sizes if 0 < size < len(self._numbers)]
+
+    @cached_property
+    def tails(self) -> list[Bits]:
+        """The last inputs with none left out, and the earlier faults that were still in force.
+
+        Harm may be done long before it shows, by inputs that no guess can see.
+        """
+        undone_at = np.where(self._facts.is_lasting[self._numbers], np.inf, self._numbers)
+        last_of_pair = np.zeros(len(self.pairs))
+        np.maximum.at(last_of_pair, _positions(self._failures), undone_at)
+        sizes = (size for size in _TAIL_SIZES if 2 * size <= len(self.inputs))
+        return [
+            self.pairs.without((last_of_pair < self.inputs[-size]).nonzero()[0]) for size in sizes
+        ]
 
     @cached_property
     def with_their_bursts(self) -> Bits:

@@ -74,6 +74,8 @@ class InputPass:
             # A race that is seldom won is as likely to come in a short replay as in the whole.
             is_short = guess.size.inputs <= FEW_INPUTS
             is_open |= agenda.want(guess, 1 + is_short * whole.misses // 2) and bool(whole.misses)
+        for kept in self._groups.tails:
+            agenda.want(self._trial_of(kept, is_paced=False), 1)
         if len(evidence.input_trials) >= _TRIALS_BEFORE_WHOLE:
             agenda.want(whole, min(WHOLE_TRIES, 3 * whole.misses + 1))
         return self.ask_for_cuts(agenda) or agenda.want(whole, WHOLE_TRIES) or is_open
@@ -104,11 +106,12 @@ class InputPass:
             if kept in idle:
                 # Its only use can be to pass the time, and a generous gap may overshoot a window.
                 is_open |= agenda.want(self._bench.trial(with_gaps_halved(patient.subsequence)), 1)
-            is_open |= agenda.want(patient, 1)
             # Misses of the same inputs on more switches, or with more time, count too.
-            alike = (each for each in self._trials if each.inputs == kept and not each.hits)
+            alike = [each for each in self._trials if each.inputs == kept and not each.hits]
             missed = sum(each.misses for each in alike if _is_as_slow(each, plain))
-            missed += patient is not plain and not patient.tries  # it is on its way
+            if not any(each.misses and _is_as_slow(each, patient) for each in alike):
+                is_open |= agenda.want(patient, 1)
+                missed += patient is not plain and not patient.tries  # it is on its way
             is_open |= agenda.want(plain, standard.tries_to_rule_out(plain) - missed)
         return is_open
 
@@ -246,7 +249,8 @@ class InputPass:
 
 
 def _is_as_slow(other: Trial, check: Trial) -> bool:
-    return other is not check and other.size.gaps_s >= check.size.gaps_s
+    is_as_ordered = other.size.is_ordered or not check.size.is_ordered
+    return other is not check and is_as_ordered and other.size.gaps_s >= check.size.gaps_s
 
 
 def _ample_ending_s(lead: Trial) -> float | None:

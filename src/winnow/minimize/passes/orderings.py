@@ -73,7 +73,7 @@ class OrderingPass:
         standing = [
             (kept, trial)
             for kept, trial in self._trials
-            if trial.hits and trial.size.is_ordered and not self.standard.rules_out(trial)
+            if trial.hits and trial.size.is_ordered and not self._falls_short(trial)
             if may_have_batch(trial, bench.evidence)
             if trial.has_batch or self.standard.trusts(trial) or not is_left_to_chance
         ]
@@ -101,6 +101,11 @@ class OrderingPass:
             return cutter.ask_to_trust_widest(agenda, pinned_at=_IN_DOUBT_AT)
         return ask_for_cuts([cutter], agenda)
 
+    def _falls_short(self, trial: Trial) -> bool:
+        """A lead that has never missed may have had only a few tries. Dependable is enough."""
+        is_proved = trial.has_batch and not DEPENDABLE.rules_out(trial)
+        return not is_proved and self.standard.rules_out(trial)
+
     def each_less_one(self) -> list[Trial]:
         """The best candidate without each of its orderings in turn."""
         return [self._trial_of(self._kept - {each}) for each in _in_order(self._kept)]
@@ -123,7 +128,10 @@ class OrderingPass:
         hopeful = [each for each in trials if self._is_hopeful(each) and each is not self.best]
         first = next((each for each in hopeful if each.hits), None)
         first_tries = _FIRST_TRIES_IF_SHAKY if self._is_shaky and len(hopeful) <= 2 else 1
+        # With nothing aimed, it is most likely no race, and its misses would be quick.
         is_open = False
+        if hopeful and not (self._is_shaky or aimed & self._full.binding):
+            is_open = agenda.want(hopeful[0], self.standard.tries_to_trust(hopeful[0]))
         for each in hopeful:
             is_open |= agenda.want(each, first_tries)
             if each is first or not each.hits:

@@ -17,6 +17,7 @@ _CHOICES = (SwitchPicker.fewest, SwitchPicker.as_recorded, SwitchPicker.with_nei
 _MOST_INPUTS = 4 * FEW_INPUTS
 # After so many, the bug seems to need its network, and the question waits for the last lead.
 _MOST_EARLY_MISSES = 10
+_NEAR_THE_END = 12
 _TRIES = 2
 
 
@@ -27,7 +28,12 @@ def ask_for_far_fewer_switches(bench: Workbench, lead: Trial, agenda: Agenda) ->
     if not bench.shrinks_topology or lead.size.inputs > _MOST_INPUTS or misses > _MOST_EARLY_MISSES:
         return False
     trial = bench.trial(bench.candidates.on_switches(lead.subsequence, SwitchPicker.as_recorded))
-    return bench.is_worth_moving(lead, trial, factor=2) and agenda.want(trial, 1)
+    is_open = bench.is_worth_moving(lead, trial, factor=2) and agenda.want(trial, 1)
+    # So small a lead may be the last, and then this saves a round.
+    if lead.size.inputs <= _NEAR_THE_END and not lead.misses:
+        trial = bench.trial(bench.candidates.on_switches(lead.subsequence, SwitchPicker.fewest))
+        is_open |= bench.is_worth_moving(lead, trial) and agenda.want(trial, 1)
+    return is_open
 
 
 def ask_for_fewer_switches(bench: Workbench, lead: Trial, agenda: Agenda) -> bool:
