@@ -253,7 +253,7 @@ class Search:
             if orderings.ask(agenda):
                 return self._busy("shrinking the orderings", best)
             is_measured = best is trial and DEPENDABLE.rules_out(trial)
-            standard = DEPENDABLE if best is trial else orderings.standard
+            standard = DEPENDABLE if best is trial else orderings
             if not is_measured and agenda.want(best, standard.tries_to_trust(best)):
                 return self._busy(_MEASURING, best)
             # A remedy that is still running may yet hit, and a batch cannot be taken back.

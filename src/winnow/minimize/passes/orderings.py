@@ -5,6 +5,7 @@ has been seen, a candidate must be trusted before more is cut from it. One that 
 the lead did not is given up.
 """
 
+import math
 from collections import Counter
 
 from msgspec.structs import replace
@@ -38,7 +39,7 @@ _LEAST_RATE = 0.4
 _NEIGHBOURS = 3
 # Most races need one ordering, so up to this many of the likeliest are each tried alone.
 _MOST_ALONE = 6
-_FIRST_TRIES_IF_SHAKY = 8
+_AT_ONCE_IF_SHAKY = 8
 _SLOW_IN_EMPTY_REPLAYS = 1.4
 _MOST_EARLY_MISSES = 2
 
@@ -69,13 +70,14 @@ class OrderingPass:
             if _has_same_setting(trial.subsequence, full.subsequence)
             if (kept := _kept_by(trial.subsequence)) <= self._all
         ]
-        is_left_to_chance = any(trial.hits and trial.misses for _, trial in self._trials)
+        self._is_left_to_chance = any(trial.hits and trial.misses for _, trial in self._trials)
+        self._failed = [kept for kept, trial in self._trials if trial.verdict == "flaky"]
         standing = [
             (kept, trial)
             for kept, trial in self._trials
             if trial.hits and trial.size.is_ordered and not self._falls_short(trial)
             if may_have_batch(trial, bench.evidence)
-            if trial.has_batch or self.standard.trusts(trial) or not is_left_to_chance
+            if trial.has_batch or not (self._is_left_to_chance and self.tries_to_trust(trial))
         ]
         # The one with the fewest orderings that is not known to do worse, until one has its batch.
         self._kept, self.best = min(
@@ -90,7 +92,10 @@ class OrderingPass:
         most = _MOST_REPLAYS_FOR_FEW if best.ordering_count <= _FEW_ORDERINGS else _MOST_REPLAYS
         if not best.ordering_count or replays >= most or measured_rate([full]) < _LEAST_RATE:
             return False
-        if self._ask_for_guesses(agenda):
+        # If the lead misses too, a miss with fewer orderings is no reason to keep one.
+        is_in_doubt = (full.misses or self._is_left_to_chance) and not self._is_shaky
+        is_open = is_in_doubt and agenda.want(full, DEPENDABLE.tries_to_trust(full))
+        if self._ask_for_guesses(agenda) or is_open:
             return True
         # In a random bug, each of the last few would take dozens of replays to judge.
         is_enough = self._is_shaky and best.ordering_count <= _FEW_ORDERINGS
@@ -100,6 +105,15 @@ class OrderingPass:
         if replays >= _REPLAYS_TO_SETTLE:
             return cutter.ask_to_trust_widest(agenda, pinned_at=_IN_DOUBT_AT)
         return ask_for_cuts([cutter], agenda)
+
+    def tries_to_trust(self, trial: Trial) -> int:
+        """How many it should have had before its batch; 0 if it has had enough."""
+        # One ordering more than another that was trusted, and was only unlucky in its batch.
+        follows_another = any(kept < _kept_by(trial.subsequence) for kept in self._failed)
+        if self.standard.trusts(trial) or (self._is_shaky and follows_another):
+            return 0
+        step = _AT_ONCE_IF_SHAKY if self._is_shaky else 1
+        return step * math.ceil(self.standard.tries_to_trust(trial) / step)
 
     def _falls_short(self, trial: Trial) -> bool:
         """A lead that has never missed may have had only a few tries. Dependable is enough."""
@@ -120,14 +134,15 @@ class OrderingPass:
                 guesses += [frozenset([each]) for each in reversed(likeliest)]
             guesses.append(aimed)
         # After a failed batch, the next is for a candidate that enforces one thing more.
-        if failed := [kept for kept, trial in self._trials if trial.verdict == "flaky"]:
+        if failed := self._failed:
             untried = _in_order(self._full.binding.difference(*failed))
             guesses += [failed[0] | {each} for each in untried[-_NEIGHBOURS:]]
         fewer = (each for each in guesses if len(each) < self.best.ordering_count)
         trials = (self._trial_of(guess) for guess in dict.fromkeys(fewer))
         hopeful = [each for each in trials if self._is_hopeful(each) and each is not self.best]
         first = next((each for each in hopeful if each.hits), None)
-        first_tries = _FIRST_TRIES_IF_SHAKY if self._is_shaky and len(hopeful) <= 2 else 1
+        first_tries = _AT_ONCE_IF_SHAKY if self._is_shaky and len(hopeful) <= 2 else 1
+        first_tries = 1 if self._failed else first_tries
         # With nothing aimed, it is most likely no race, and its misses would be quick.
         is_open = False
         if hopeful and not (self._is_shaky or aimed & self._full.binding):
@@ -145,7 +160,7 @@ class OrderingPass:
 
     def _tries_to_decide(self, guess: Trial) -> int:
         if guess.hits:
-            return self.standard.tries_to_trust(guess)
+            return self.tries_to_trust(guess)
         return self.standard.tries_to_rule_out(guess)
 
     def _binds(self, ordering: Edge | Gap) -> bool:
