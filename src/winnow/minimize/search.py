@@ -222,6 +222,7 @@ class Search:
 
         is_open = ask_for_far_fewer_switches(bench, trial, agenda)
         is_open |= ask_for_no_orderings(bench, trial, agenda)
+        steadying.ask_for_guesses_again(agenda)
         is_confining = ask_for_confined_faults(bench, self.outline.processes, agenda)
         if is_confining or ask_for_late_messages(bench, agenda):
             return self._busy("making it dependable", trial)

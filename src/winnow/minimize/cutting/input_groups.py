@@ -109,7 +109,8 @@ class InputGroups:
         sizes = (size for size in _OPENING_SIZES if 2 * size <= len(ranked))
         guesses = [self.pairs.without(ranked[size:]) for size in sizes]
         # And all that befell the most suspect thing, however long ago.
-        priors = self._priors(_positions(self._facts.object[self._failures]), unforeseen=0.0)
+        suspicions = self._facts.suspicion[self._numbers] * self._facts.had_effect[self._numbers]
+        priors = np.bincount(_positions(self._facts.object[self._failures]), suspicions**2)
         its_own = self.objects.without(np.argsort(-priors, kind="stable")[1:]).sorted()
         if guesses and priors.max() > priors.min():
             guesses.insert(1, Bits.of(its_own[-_MOST_ON_ONE_OBJECT:]))

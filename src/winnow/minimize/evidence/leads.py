@@ -45,7 +45,7 @@ def choose_lead(evidence: Evidence) -> Lead | None:
         return None
     floor = _floor(leads)
     standing = [
-        each for each in leads if not floor.rules_out(each) and may_have_batch(each, evidence)
+        each for each in leads if not _falls_short(each, floor) and may_have_batch(each, evidence)
     ]
     if not standing:
         return Lead(max(leads, key=proven_rate), floor, is_strict=False)
@@ -79,6 +79,13 @@ def may_have_batch(trial: Trial, evidence: Evidence) -> bool:
         and (failed.orderings is None or trial.binding <= failed.orderings)
         for failed in evidence.flaky
     )
+
+
+def _falls_short(trial: Trial, floor: Standard) -> bool:
+    """Against a low floor, the sequential test would need more replays than a trial gets."""
+    least = min(floor.rate, _LEAST_RATE_FOR_ANOTHER_BATCH)
+    is_poor = trial.tries >= TRIES_TO_MEASURE and measured_rate([trial]) < least
+    return is_poor or floor.rules_out(trial)
 
 
 def _floor(leads: list[Trial]) -> Standard:

@@ -46,6 +46,7 @@ _MOST_TRIES_OF_LARGER, _CLEARLY_BETTER = 18, 0.15
 # Below this, the lead would most likely fail its batch.
 _RATE_TO_SPARE_NO_COST = 0.5
 _SHAKY_TO_LOSE_HOPE = 8
+_OPENING_TRIALS = 5
 
 
 class Steadying:
@@ -100,6 +101,15 @@ class Steadying:
         misses = sum(each.misses for each in evidence.input_trials if each.rank > lead.rank)
         tries = 1 + misses // _MISSES_FOR_EACH_CONTROL
         return agenda.want(lead, min(tries, DEPENDABLE.tries_to_build_on(lead)))
+
+    def ask_for_guesses_again(self, agenda: Agenda) -> None:
+        """Now that the lead has missed, the one miss of each smaller guess means little."""
+        lead = self._lead
+        if lead.misses and not any(map(DEPENDABLE.trusts, self._bench.evidence.leads)):
+            guesses = self._bench.evidence.input_trials[:_OPENING_TRIALS]
+            for guess in sorted(guesses, key=lambda each: each.size):
+                if guess.size.inputs <= 0.8 * lead.size.inputs and not guess.hits:
+                    agenda.want(guess, min(1 + lead.misses, _FIRST_TRIES))
 
     def ask_for_remedies(self, agenda: Agenda) -> bool:
         is_open = self._ask_for_repairs(agenda)
