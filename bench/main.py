@@ -26,7 +26,9 @@ from bench.corpus import BUGS, SIZES, Case, make_case
 from bench.disguise import disguised
 from bench.farm.rig import farm_or_local, machine
 from bench.found.records import Fuzzed, Searched, failures_in, save
+from bench.found.subjects import UNKNOWN
 from bench.meanwhile import busy, worker_seconds
+from bench.morning.fuzzed import culprit
 from winnow.farm.client import Client, FarmError
 from winnow.farm.jobs import Job
 from winnow.farm.records.history import JobHistory
@@ -57,7 +59,7 @@ class Row(Struct):
     job: str
     state: str
     wait_s: float | None  # None unless it was certified
-    answer: str  # "exact", "N extra", "wrong", "none", "to audit", or the certificate's flaw
+    answer: str  # exact, N extra, same bug, wrong, none, to audit; or the certificate's flaw
     inputs: int | None
     orderings: int | None
     replays: int
@@ -87,7 +89,7 @@ def choose_mix(count: int, seed: int) -> list[str]:
 def choose_found(folder: Path, count: int) -> list[Found]:
     """Of those of full size, however hard: the first of each bug, and the rest as they came."""
     long = [each for each in failures_in(folder) if each.events >= FULL_SIZE_EVENTS]
-    firsts = {each.bug: each for each in reversed(long)}.values()
+    firsts = {each.bug: each for each in reversed(long) if each.bug != UNKNOWN}.values()
     long = sorted(long, key=lambda each: each not in firsts)[:count]
     if len(long) < count:
         sys.exit(f"{folder} has only {len(long)} failures of {FULL_SIZE_EVENTS} events or more")
@@ -156,7 +158,8 @@ def compare(result: bytes, case: Case | Found) -> str:
     if isinstance(case, Found):
         return "to audit"
     if not kept.issuperset(case.cause):
-        return "wrong"
+        # Noise that is put in with no pauses may set the same bug off.
+        return "same bug" if culprit(result) == case.bug else "wrong"
     return "exact" if len(kept) == len(case.cause) else f"{len(kept) - len(case.cause)} extra"
 
 
@@ -179,7 +182,7 @@ def keep_for_audit(client: Client, found: Found, row: Row, label: str) -> None:
 
 
 def report(measurement: Measurement) -> bool:
-    """True if every trace was certified, by itself, and none lacks a part of its planted cause."""
+    """True if every trace was certified, by itself, and none is known to be of another bug."""
     rows, workers = measurement.rows, measurement.workers
     for row in sorted(rows, key=lambda each: each.wait_s or float("inf")):
         wait = "never" if row.wait_s is None else f"{row.wait_s:.0f} s"
@@ -192,20 +195,22 @@ def report(measurement: Measurement) -> bool:
     finished = sum(row.wait_s is not None for row in rows)
     exact = sum(row.answer == "exact" for row in rows)
     padded = sum(row.answer.endswith(" extra") for row in rows)
+    others = sum(row.answer == "same bug" for row in rows)
     unaudited = sum(row.answer == "to audit" for row in rows)
     probes = sum(each.is_probe for row in rows for each in row.history.attempts)
     print(
         f"{len(rows)} traces of {len({row.bug for row in rows})} bugs on {workers} workers "
         f"(this machine: {machine()})\n"
         f"finished {finished} of {len(rows)}: {exact} exact, {padded} with extra inputs, "
-        f"{unaudited} to audit; {probes} probes used another job's result\n"
+        f"{others} by other inputs, {unaudited} to audit; "
+        f"{probes} probes used another job's result\n"
         f"{_outside_replays(measurement.worker_s)}\n"
         f"core-seconds {sum(row.worker_s for row in rows):.0f} held by workers, "
         f"{sum(row.cpu_s for row in rows):.0f} of CPU in replays\n"
         f"median wait {statistics.median(waits_s):.1f} s\n"
         f"slowest wait {max(waits_s):.1f} s"
     )
-    return finished == exact + padded + unaudited == len(rows) and not probes
+    return finished == exact + padded + others + unaudited == len(rows) and not probes
 
 
 def _outside_replays(worker_s: dict[str, float]) -> str:

@@ -45,7 +45,9 @@ def choose_lead(evidence: Evidence) -> Lead | None:
         return None
     floor = _floor(leads)
     standing = [
-        each for each in leads if not _falls_short(each, floor) and may_have_batch(each, evidence)
+        each
+        for each in leads
+        if not _falls_short(each, floor, leads) and may_have_batch(each, evidence)
     ]
     if not standing:
         return Lead(max(leads, key=proven_rate), floor, is_strict=False)
@@ -81,11 +83,16 @@ def may_have_batch(trial: Trial, evidence: Evidence) -> bool:
     )
 
 
-def _falls_short(trial: Trial, floor: Standard) -> bool:
-    """Against a low floor, the sequential test would need more replays than a trial gets."""
+def _falls_short(trial: Trial, floor: Standard, leads: list[Trial]) -> bool:
+    """Against a low floor, the sequential test needs more replays than one trial gets. So the
+    misses of a shaky lead are pooled with those of all others that have its faults."""
+    if floor.rules_out(trial):
+        return True
     least = min(floor.rate, _LEAST_RATE_FOR_ANOTHER_BATCH)
-    is_poor = trial.tries >= TRIES_TO_MEASURE and measured_rate([trial]) < least
-    return is_poor or floor.rules_out(trial)
+    if not DEPENDABLE.rules_out(trial) or proven_rate(trial) >= least:
+        return False
+    alike = [each for each in leads if each.faults == trial.faults]
+    return sum(each.tries for each in alike) >= TRIES_TO_MEASURE and measured_rate(alike) < least
 
 
 def _floor(leads: list[Trial]) -> Standard:

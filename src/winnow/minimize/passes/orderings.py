@@ -190,7 +190,7 @@ class OrderingPass:
 def _standard_of(full: Trial, leads: list[Trial]) -> Standard:
     if not full.misses:
         return FLAWLESS
-    if not DEPENDABLE.rules_out(full):
+    if full.misses == 1 and not DEPENDABLE.rules_out(full):
         return DEPENDABLE
     # It is the luckiest of those with its faults, so its own rate would be too much to ask.
     alike = [each for each in leads if each.faults == full.faults]
