@@ -113,7 +113,7 @@ class Steadying:
 
     def ask_for_remedies(self, agenda: Agenda) -> bool:
         is_open = self._ask_for_repairs(agenda)
-        if self._lead not in self._shaky or self._strict:
+        if self._lead not in self._shaky:
             return is_open
         is_open |= agenda.want(self._lead, TRIES_TO_MEASURE)
         for larger in self._larger_leads():
