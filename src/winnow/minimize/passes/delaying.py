@@ -37,7 +37,9 @@ def ask_for_late_messages(bench: Workbench, agenda: Agenda) -> bool:
     ):
         hopeful = [each for each in alike if _late_in(each) and not each.misses]
         if hopeful:
-            return agenda.want(hopeful[0], _HITS_TO_BUILD_ON)
+            # All at once: in a random bug, every other class has hit by luck.
+            is_open = [agenda.want(each, _HITS_TO_BUILD_ON) for each in hopeful]
+            return any(is_open)
     if alike[0].size.inputs > _MOST_INPUTS or not all(map(DEPENDABLE.rules_out, alike)):
         return False
     return _ask_for_each_class(bench, min(alike, key=lambda each: each.rank), agenda)
