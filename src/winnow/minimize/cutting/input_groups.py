@@ -110,9 +110,9 @@ class InputGroups:
         guesses = [self.pairs.without(ranked[size:]) for size in sizes]
         # And all that befell the most suspect thing, however long ago.
         suspicions = self._facts.suspicion[self._numbers] * self._facts.had_effect[self._numbers]
-        priors = np.bincount(_positions(self._facts.object[self._failures]), suspicions**2)
-        its_own = self.objects.without(np.argsort(-priors, kind="stable")[1:]).sorted()
-        if guesses and priors.max() > priors.min():
+        weights = np.bincount(_positions(self._facts.object[self._failures]), suspicions**2)
+        its_own = self.objects.without(np.argsort(-weights, kind="stable")[1:]).sorted()
+        if guesses and np.ptp(self._facts.suspicion[self._numbers]) > 0:
             guesses.insert(1, Bits.of(its_own[-_MOST_ON_ONE_OBJECT:]))
         return guesses
 

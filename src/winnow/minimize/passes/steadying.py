@@ -83,11 +83,11 @@ class Steadying:
         if lead in self._shaky or all(each.size[:2] > lead.size[:2] for each in self._shaky):
             return False
         # A random bug has many remedies tried on it, and one of them is apt to be lucky.
-        alike = [each for each in self._bench.evidence.leads if each.faults == lead.faults]
-        is_remedy = any(each.size < lead.size for each in alike if each in self._shaky)
-        if is_remedy and not any(map(is_beyond_luck, alike)):
-            hopeful = (each for each in alike if each not in self._shaky and each.size >= lead.size)
-            is_open = [agenda.want(each, _tries_to_prove(each)) for each in hopeful]
+        kin = [each for each in self._bench.evidence.leads if each.faults == lead.faults]
+        is_remedy = any(each.size < lead.size for each in kin if each in self._shaky)
+        if is_remedy and not any(map(is_beyond_luck, kin)):
+            others = [each for each in kin if each not in self._shaky and each.size > lead.size]
+            is_open = [agenda.want(each, _tries_to_prove(each)) for each in (lead, *others)]
             return is_open[0]
         return agenda.want(lead, DEPENDABLE.tries_to_build_on(lead))
 
