@@ -15,6 +15,7 @@ from chaos.history import FILE_NAME, History, read_events
 from chaos.lab import Lab, isolate
 from chaos.load import FLOOD, FULL, LIGHT
 from chaos.nemesis import random_rounds
+from chaos.plots import PLOTS
 from chaos.run import run
 from chaos.verdict import judge
 
@@ -24,6 +25,7 @@ def _arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--minutes", type=float, default=20, help="of random rounds")
     parser.add_argument("--rounds", nargs="+", help="play these instead; see chaos/nemesis.py")
+    parser.add_argument("--no-plots", action="store_true", help="twice as many faults a minute")
     load = parser.add_mutually_exclusive_group()
     load.add_argument("--light", action="store_true", help="for two cores; judges no deadline")
     load.add_argument(
@@ -52,6 +54,8 @@ def main() -> int:
     print(f"seed {arguments.seed}, in {folder}", flush=True)
     ends_s = time.monotonic() + 60 * arguments.minutes
     endless = random_rounds(arguments.seed, arguments.bucket)
+    if arguments.no_plots:
+        endless = (name for name in endless if name not in PLOTS)
     drawn = itertools.takewhile(lambda _: time.monotonic() < ends_s, endless)
     mix = LIGHT if arguments.light else FLOOD if arguments.flood else FULL
     lab = Lab(folder, mix.workers, is_isolated, arguments.stores, arguments.bucket)
