@@ -114,6 +114,18 @@ def test_a_night_ends_with_its_bugs_listed_drawn_and_announced(
     assert not any(hook[0] in log.read_text() for log in logs), "its URL may be a secret"
 
 
+def test_a_night_waits_out_the_death_of_the_whole_farm(farm: LocalFarm, tmp_path: Path) -> None:
+    command = [WINNOW, "night", str(fragile_target(tmp_path / "target")), "-t", "ring:4"]
+    with subprocess.Popen([*command, "--count", "2", "--json"], stdout=PIPE) as night:
+        wait_until(lambda: any(job["kind"] == "campaign" for job in as_json("status")["jobs"]), 120)
+        for node in farm.nodes():
+            node.signal(signal.SIGKILL)
+        assert winnow("status").returncode == 3
+        asyncio.run(readiness.bring_up(farm, farm.plan(3)))
+        result = json.loads(night.communicate()[0])
+    assert (night.returncode, result["runs"], result["failing"]) == (1, 2, 2)
+
+
 def test_on_one_machine_it_goes_on_past_each_bug_and_remembers_them(tmp_path: Path) -> None:
     target, folder = fragile_target(tmp_path / "target"), tmp_path / "night"
     command = [WINNOW, "fuzz", str(target), "-t", "ring:4", "--keep-going", "-o", str(folder)]

@@ -74,6 +74,22 @@ async def test_superseded_appends_go_later_and_at_the_same_version_everywhere(
     assert (laggard.head, versions(laggard, "job")) == (copy.head, [1, 4])
 
 
+async def test_a_late_repeat_is_told_that_it_landed_unless_it_was_superseded(
+    tmp_path: Path,
+) -> None:
+    """Either way it adds nothing. No write that a client has asked for is ever superseded."""
+    copy = await opened(tmp_path)
+    writes = [
+        Write("job", after, f"id{after}", (b"entry",), 1, keep_up_to)
+        for after, keep_up_to in enumerate([None, 1, 1, None])
+    ]
+    copy.apply([writes])
+    fill(copy, COMPACTION_LAG)
+    (reply,) = copy.apply([writes])
+    assert [answer.version for answer in reply.answers] == [1, None, 3, 4]
+    assert versions(copy, "job") == [1, 3, 4]
+
+
 async def test_case_2_copies_of_one_length_are_told_apart_by_content(tmp_path: Path) -> None:
     copy, other = await opened(tmp_path / "a"), await opened(tmp_path / "b")
     append(copy, "job", EMPTY, b"what three others have")
