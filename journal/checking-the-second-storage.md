@@ -1,0 +1,64 @@
+# What the check found on the second storage
+
+[The ledger](a-ledger-that-waits.md) and [the blobs](blobs-without-consensus.md) had passed their authors' tests, and a check that was written for the storage before them.
+An independent check then read their code, aimed new faults at it, and gave the load what the farm had gained since: nights, builds, jobs of replays and notes on bugs.
+[docs/guarantees.md](../docs/guarantees.md#results) has the promises, and the last round.
+
+## What was wrong in the farm
+
+The first six have a test that fails on the source before the cure. The first two lose acknowledged writes with one bad disk, where two are allowed.
+
+| | What happens | Cause | Cure, and its test |
+|---|---|---|---|
+| 1 | **A cold start empties the ledger on all five stores** | The store with the most advanced copy loses its disk after the fence, and is back before the copy is read. Everyone adopts what it has now | A copy is adopted only if it is still the one that was fenced. `test_a_source_that_loses_its_disk_during_a_start_…` |
+| 2 | **An old disk undoes a whole epoch** | An operator's word fails when one store has adopted it. The next start reserves a higher number, but with the old decree, and the decree ranks first | The decree is reserved with the number. `test_a_disk_from_a_word_that_failed_…` |
+| 3 | **A backup succeeds without some traces** | It takes any three stores' lists for the whole, though two of them may just have been wiped | Three must be whole, or all must answer. `test_a_list_is_refused_while_…` |
+| 4 | A wiped store is "whole" while a blob has two copies | It had stood in for a slow store, so the blob is not its share, and it lacks nothing | It is whole once every blob that was short at its start has three. `test_a_stand_in_…` |
+| 5 | A blob is given up, though each chunk is sound somewhere | A copy with one bad chunk was put aside whole | Such a copy still gives its good chunks. `test_a_blob_with_a_different_chunk_…` |
+| 6 | A frozen NATS server is never replaced | Its store looked for a server that lags only while it could commit | It is restarted after 30 s, if three others can let it back in. `test_a_server_that_hangs_alone_…` |
+| 7 | After a blackout, the stores took up to 171 s to be whole, with some 8,000 traces on a busy machine (seed 2001) | The scrub spent half a dozen hops between threads, and a sync, on each small file | It reads 64 in one hop. 20,000 files of 5 kB take 2.3 s where they took 29, on busy cores. `test_the_scrub_misses_no_flipped_bit_and_no_cut` |
+| 8 | For a moment after a blackout, stores said that four disks were damaged and that they waited for an operator (seed 2001) | A store that is still checking its disk has no head yet | It counts as absent. No test |
+| 9 | Under steady ingest, a sound store was now and then not "whole" | A pass of repair fell between the three copies of a put | A whole store has 2 s to fetch what it finds lacking. `test_a_blob_on_its_way_…`. The check used to wait that out, and no longer does |
+
+The cure of 3 broke an older test: a store that had been away a moment before was not asked, and the list was refused. It is now asked whenever the others will not do.
+
+Two listed defects were not mended, and are now stated as limits. Damage cannot be known before it is read. And the late repeat of a superseded append meets a conflict,
+but only counts of replays, the archive's cursor and the histories of ended jobs are ever superseded. Their writers then read again or stop, which is right whether or not the append had landed.
+To answer "unknown" would have made a deposed coordinator repeat it for ever. `test_a_late_repeat_…` shows that every other append is still told that it landed.
+
+## Were the new tests as strict as the old?
+
+Of the tests that went with the first storage, most were about parts that are gone: stamps, the roll call, NATS's files. The rest were compared one by one.
+
+| The old test | Had become | Now |
+|---|---|---|
+| A different chunk is damaged on every store | nothing, and the farm could no longer do it | back: 5 above |
+| A silent server is restarted | nothing, likewise | back: 6 above |
+| A store with a full disk has no vote | only the refusal of new work | back |
+| A disk that is wiped under a running store is refilled | the ledger, but not the blob | both again |
+| A worker's own password does not open the ledger | a guessed one does not | both |
+| Neither of two stores with dead ends is whole too soon | looked at one after the other | at both at once again |
+| Three stores come back from a power cut alone | they wait, go on at the word, take the other two back, and can lose any two again | as strict. That change was asked for |
+| One nearly full disk refuses new work | three do | as strict. A full store is like an absent one |
+| A store that is left alone has every trace | every trace that belongs on it | as strict, with `whole-stores-agree` to count three copies of all |
+| Every write is synced, says NATS's configuration | nothing in the suite that runs without root | the round `blackout` and two sabotages show it, as root |
+
+## Mistakes in the check
+
+Both showed as broken promises, in the first runs with the new clients. The check was mended, and the same histories were judged again.
+
+- It wanted news of bugs that it had muted itself. The documents say that there is none. Now only one bug in four may be muted, so that the rest are still held to it.
+- The client that replays did not tell the audit of its traces. One whose job was refused was never asked for, and so "could not be read back". Nothing is known against that trace, and nothing for it.
+
+The check's campaigns had 100 events, and piled up so that a night hardly got its turn. They have 40 now. No run had failed on that.
+
+## What is not checked among faults
+
+- A night's ending by the clock, and the reopening of a fixed bug, go by wall clocks. The check sets those days apart, so its nights end by their count or are cancelled,
+  and it holds a bug to staying fixed only until the first skew.
+- Retention, tokens, a rolling upgrade and TLS have tests of their own, and no place in the check.
+- The bucket is one SeaweedFS server, which is frozen but never loses its disk.
+
+## Every run
+
+RUNS
