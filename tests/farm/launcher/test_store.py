@@ -96,6 +96,20 @@ async def test_a_store_that_restarts_with_a_damaged_blob_is_whole_only_once_that
     await assert_saved(rig, blob_id)
 
 
+async def test_a_blob_that_is_lost_is_reported_until_it_is_put_again(rig: Rig) -> None:
+    blob_id = await save_things(rig)
+    await rig.whole(*STORES)
+    await rig.kill(*STORES)
+    for path in rig.farm.folder.glob(f"nodes/*/blobs/*/{blob_id}*"):
+        flip_bit(path, path.stat().st_size - 1)
+    await rig.up()
+    holder = by_preference(STORES, blob_id)[0]
+    await rig.wait_for(lambda report: "every copy of 1 of its blobs" in report.detail, holder)
+    await save_things(rig, "again")
+    await rig.wait_for(lambda report: report.is_whole and not report.detail, *STORES)
+    await assert_saved(rig, blob_id)
+
+
 async def test_a_damaged_copy_is_never_the_most_advanced(rig: Rig) -> None:
     await rig.kill("store4", "store5")
     blob_id = await save_things(rig)

@@ -56,6 +56,7 @@ class Stock(Struct, frozen=True):
     lacking: int | None = None
     unheard: tuple[str, ...] = ()  # in that pass. They may have copies that it should have too
     scarce: int = 0  # blobs that it may have lost, and of which there are not yet three copies
+    lost: int = 0  # blobs of which every copy is damaged, its own among them
     is_checked: bool = False  # it has read all its copies since it started, and none is scarce
 
 

@@ -99,6 +99,7 @@ class Repairer:
         # have been short of copies ever since it started or found damage. None until all are heard.
         self.scarce: set[Key] | None = None
         self._beyond_repair: set[Key] = set()
+        self.lost: dict[str, int] = {}  # by prefix: its damaged copies that nobody can mend
         self._has_scrubbed = False
         self._damage_seen_to = 0
         self._own = own
@@ -184,6 +185,7 @@ class Repairer:
         plan = await asyncio.to_thread(compare)
         if self.scarce == set():
             plan.scarce.clear()  # others' absence is no reason to compare again and again
+        self.lost[prefix] = len(plan.broken & self._beyond_repair)
         plan.broken -= self._beyond_repair
         if plan != RepairPlan():
             return plan

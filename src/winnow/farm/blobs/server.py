@@ -154,6 +154,7 @@ class BlobServer:
                 lacking=self.repairer.lacking,
                 unheard=self.repairer.unheard,
                 scarce=len(self.repairer.scarce or ()),
+                lost=sum(self.repairer.lost.values()),
                 is_checked=self.repairer.is_checked,
             )
         return web.Response(body=msgspec.json.encode(stock))

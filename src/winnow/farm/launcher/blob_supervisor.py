@@ -40,6 +40,14 @@ class BlobSupervisor:
             return "some blobs that it may have held do not have three copies yet"
         return "" if self.stock.is_checked else "it is reading its blobs back, to check them"
 
+    def loss(self) -> str:
+        """No waiting mends this, so it does not keep the store from being whole."""
+        if self.stock is None or not self.stock.lost:
+            return ""
+        return (
+            f"LOST: every copy of {self.stock.lost:,} of its blobs is damaged (its log names them)"
+        )
+
     async def keep_running(self) -> None:
         while True:
             async with child(self._command) as process:

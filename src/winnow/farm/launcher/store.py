@@ -88,7 +88,7 @@ def _application(
         own = Report(
             address.name,
             "serving",
-            blobs.complaint(),
+            blobs.complaint() or blobs.loss(),
             free_bytes(folder),
             config.reserve_bytes,
             in_touch=True,
