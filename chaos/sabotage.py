@@ -150,7 +150,7 @@ SABOTAGES = {
             Edit(
                 "farm/worker/performer.py",
                 "            attempt = answer.attempt\n",
-                "            answer = await self._ask(task, chore)\n"
+                "            answer = await self._ask(task, request)\n"
                 "            attempt = answer.attempt\n",
             ),
         ),

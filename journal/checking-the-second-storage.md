@@ -19,6 +19,7 @@ The first six have a test that fails on the source before the cure. The first tw
 | 7 | After a blackout, the stores took up to 171 s to be whole, with some 8,000 traces on a busy machine (seed 2001) | The scrub spent half a dozen hops between threads, and a sync, on each small file | It reads 64 in one hop. 20,000 files of 5 kB take 2.3 s where they took 29, on busy cores. `test_the_scrub_misses_no_flipped_bit_and_no_cut` |
 | 8 | For a moment after a blackout, stores said that four disks were damaged and that they waited for an operator (seed 2001) | A store that is still checking its disk has no head yet | It counts as absent. No test |
 | 9 | Under steady ingest, a sound store was now and then not "whole" | A pass of repair fell between the three copies of a put | A whole store has 2 s to fetch what it finds lacking. `test_a_blob_on_its_way_…`. The check used to wait that out, and no longer does |
+| 10 | With every copy of a trace damaged, `winnow stores` said nothing | The loss was only logged | Its stores say `LOST`. They still count as whole, or the farm could never be restarted. `test_a_blob_that_is_lost_…` |
 
 The cure of 3 broke an older test: a store that had been away a moment before was not asked, and the list was refused. It is now asked whenever the others will not do.
 
@@ -48,7 +49,9 @@ Of the tests that went with the first storage, most were about parts that are go
 Both showed as broken promises, in the first runs with the new clients. The check was mended, and the same histories were judged again.
 
 - It wanted news of bugs that it had muted itself. The documents say that there is none. Now only one bug in four may be muted, so that the rest are still held to it.
-- The client that replays did not tell the audit of its traces. One whose job was refused was never asked for, and so "could not be read back". Nothing is known against that trace, and nothing for it.
+- The client that replays did not tell the audit of its traces. One whose job was refused was never asked for, and so "could not be read back". That was so in two runs. In one, the last backup has the trace; the other's machines are gone.
+
+One sabotage got away: a variable had been renamed, so that it crashed the workers instead of making them replay twice. `tests/chaos/test_edits.py` now looks for undefined names.
 
 The check's campaigns had 100 events, and piled up so that a night hardly got its turn. They have 40 now. No run had failed on that.
 
@@ -61,4 +64,4 @@ The check's campaigns had 100 events, and piled up so that a night hardly got it
 
 ## Every run
 
-RUNS
+These are listed [with the results](../docs/guarantees.md#results).
