@@ -44,7 +44,7 @@ test: lint site
 # The documents as a site, in build/site. It needs no network, and fails on a broken link.
 site: dev
 	rm -rf build/pages && mkdir -p build/pages
-	git ls-files '*.md' LICENSE docs journal targets deploy | xargs cp --parents -t build/pages
+	cp -r --parents *.md LICENSE bench/README.md docs journal targets deploy build/pages
 	$(BIN)/mkdocs build --quiet --strict
 
 # The main job from start to finish, on a farm on this machine, in under three minutes.
