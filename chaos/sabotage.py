@@ -178,10 +178,10 @@ SABOTAGES = {
         ),
     ),
     "a-campaign-is-accepted-on-trust": Sabotage(
-        "no-work-without-quorum", ("lose-the-quorum",) * 3, _ANSWER_BEFORE_SAVING
+        "no-work-without-quorum", ("lose-the-quorum",) * 8, _ANSWER_BEFORE_SAVING
     ),
     "an-accepted-campaign-is-dropped": Sabotage(
-        "accepted-work-is-kept", ("lose-the-quorum",) * 3, _ANSWER_BEFORE_SAVING
+        "accepted-work-is-kept", ("lose-the-quorum",) * 8, _ANSWER_BEFORE_SAVING
     ),
     "keys-are-ignored": Sabotage(
         "requests-act-once",
