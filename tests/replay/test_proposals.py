@@ -57,5 +57,9 @@ def test_what_spoils_a_miss_is_held_though_no_hit_ever_shows_it() -> None:
     assert (best.rule, best.then) == ("before", Selector(receiver=0, contains="ack"))
 
 
+def test_nothing_is_proposed_if_no_hit_kept_its_history() -> None:
+    assert not propose_edges([Attempt("reproduced", "")], [attempt_of(0.003, 0.005)])
+
+
 def test_nothing_is_proposed_where_hits_and_misses_went_alike() -> None:
     assert not propose_edges([attempt_of(0.003, 0.02)], [attempt_of(0.004, 0.021)])

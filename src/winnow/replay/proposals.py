@@ -93,6 +93,8 @@ def propose_edges(hits: Sequence[Attempt], misses: Sequence[Attempt]) -> list[Ed
     of_hits, of_misses = (
         [each.history for each in some if each.history] for some in (hits, misses)
     )
+    if not (of_hits and of_misses):  # a long replay keeps no history
+        return []
     in_force = {_without_limit(edge) for hit in hits for edge in hit.edges or ()}
     tried: dict[Edge, Edge] = {}
     for history in of_hits[:_HITS_READ]:
@@ -111,7 +113,7 @@ def propose_edges(hits: Sequence[Attempt], misses: Sequence[Attempt]) -> list[Ed
                     tried.setdefault(_without_limit(held), held)
     scores = {}
     for plain, edge in tried.items():
-        if plain not in in_force and of_misses:
+        if plain not in in_force:
             scores[edge] = _share_broken(edge, of_misses) - 2 * _share_broken(edge, of_hits)
     # Of equals, those that name an input say more, and the last inputs are nearest to the failure.
     ranked = sorted(scores, key=lambda each: (-scores[each], each.rule == "race", -each.line))
