@@ -50,6 +50,24 @@ Feedback tripled the one bug whose path the controller announces in its log, and
 A move makes the controller say little, so it earned few turns: half as many moves went in. Nobody knows beforehand which kind of bug a controller has, so
 each run now draws its own share of variations, and pay changes a kind's weight by 1.4 at most (it was 3, and then 2).
 
+## Fuller bursts
+
+Later the fuzzer got more kinds of fault, and a run made 10 to 14 faults and recoveries a second where the old fuzzer makes 17. A third of its time went to pauses that
+we had chosen, and a sketch's recoveries had a settle to themselves. Fuzzing only, with all of Kestrel's bugs on and no steering, on `fat-tree:12`; one run of 880 core-seconds for each row:
+
+| Change | Failures | Geometric mean over the ten bugs, of a bug's failures plus a half |
+|---|---|---|
+| none | 79 | 4.4 |
+| recoveries open the next sketch's burst (as in all below) | 80 | 5.2 |
+| sketches twice as long (a slower machine) | 59 | 4.2 |
+| fewer long pauses, and less weight for the new kinds (a slower machine) | 69 | 4.2 |
+| **the last, and the same kinds for several sketches** | 100 | 6.2 |
+| the same with long sketches (a slower machine) | 67 | 4.1 |
+| the same with long sketches, and no feedback | 126 | 6.6 |
+
+Most of that is within the noise. We kept the best row that has feedback, with milder numbers, and stopped: tuning on ten bugs soon becomes fitting to them. All these runs also counted a
+variation that failed as a hundred tries of its situation, to lead feedback away from known bugs. The commonest crash kept its share of the failures, so that was taken out again.
+
 ## Wrong guesses
 
 - **That the shortest way to a situation is the best to keep.** It is mostly one that was lucky in what the sketch before it had left behind, and it then

@@ -44,5 +44,22 @@ Earlier link failures were part of the scenery too, until a test showed that thi
 
 Two searches of one group at once were mostly two searches of its commonest bug (in three groups of five), so a group's first search now runs alone.
 
-**What a duplicate does not prove.** A second bug with the very same violation, whose inputs lie outside the last burst and the ten likeliest suspects, is missed in that trace.
+## A night on one machine is short of cores for settling
+
+The first whole nights on eight cores fuzzed for a fifth of their time, and were mostly idle: the load was 2.3. After 1.7 core-hours, 58 of Kestrel's 70 failures were still waiting, and 64 of Heron's 84.
+
+| What we saw | Change |
+|---|---|
+| A search had a core to itself, and used a quarter of it. One took over ten minutes | It has up to three replays at once, and three probes share a core. A search then took 25 to 200 s. 4% of the probes' replays were short of CPU, and were discarded |
+| The shortest queue went first, so a group with 35 failures was never probed, and never steered round | Probes go first, and then the group that has had the fewest searches |
+| Failures that ended like a known bug, but that no probe could settle, were searched for 30 to 270 s each. On Kestrel, every one that we could name was that bug | They get a twentieth of the time of fuzzing, and the end of the night. So do crashes with a known error |
+| One crash that steering could not avoid piled up, and that stopped all fuzzing | A group counts towards the pile only up to the number of cores |
+
+Counting a search as a third of a core would have wasted fewer replays. But its result would have come no sooner, and until it comes, its bug keeps coming too.
+
+None of this is in the farm, whose scheduler already divides the workers among groups, and whose workers make one replay at a time.
+
+## What a duplicate does not prove
+
+A second bug with the very same violation, whose inputs lie outside the last burst and the ten likeliest suspects, is missed in that trace.
 The trace is kept.
