@@ -15,6 +15,7 @@ import multiprocessing
 import random
 import signal
 import time
+import traceback
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
@@ -327,6 +328,9 @@ def _timed(job: Job, cores: Fraction, work: Callable[..., Job], *arguments: obje
         job = work(job, *arguments)
     except BadInputError as error:
         job = replace(job, state="failed", reason=str(error))
+    except Exception as error:  # a fault of Winnow's own costs this failure, and not the night
+        traceback.print_exc()
+        job = replace(job, state="failed", reason=f"an error in Winnow: {error!r}")
     spent_s = cores * (time.monotonic() - began_s)
     return replace(job, owner=None, worker_s=round(job.worker_s + spent_s, 1))
 

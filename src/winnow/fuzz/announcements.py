@@ -7,8 +7,10 @@ whatever could lose the announcement waits until the controller has acted on it.
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from winnow.fuzz.terrain import Terrain
-from winnow.trace.scenarios.kinds import KINDS
+from winnow.trace.scenarios.kinds import KINDS, undo_of
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import EdgePort
 
@@ -47,7 +49,11 @@ class Announcements:
         self._burst += 1
         self._now_s = now_s
         if self._is_rough:
-            self._calm_from_s = now_s + self._grace_s / 3
+            # A replica that is paused or cut off still has its switches, and no settle shows it.
+            # It swallows their announcements until the others take over, which may take `grace`.
+            is_deaf = bool(_left_deaf(self._lines))
+            calm_from_s = now_s + self._grace_s / (1 if is_deaf else 3)
+            self._calm_from_s = max(self._calm_from_s, calm_from_s)
         if any(line.do == "drop" for line in self._lines):
             for line in filter(_reconnects, self._lines):
                 self._unsteady(line, _UNSTEADY_AFTER_LOSSY_RECONNECT)
@@ -110,6 +116,13 @@ class Announcements:
 
 def _is_move(line: Line) -> bool:
     return line.do == "host-move"
+
+
+def _left_deaf(lines: list[Line]) -> list[Line]:
+    """The pauses and partitions that these lines begin, and do not end."""
+    untimed = {replace(line, wait_s=0.0, after=None, within_s=None, orderings=()) for line in lines}
+    deafening = (line for line in lines if KINDS[line.do].cuts_off and KINDS[line.do].delays)
+    return [line for line in deafening if undo_of(line) not in untimed]
 
 
 def _reconnects(line: Line) -> bool:

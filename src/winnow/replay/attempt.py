@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from winnow.replay.graph import Edge
 from winnow.replay.history import History
-from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.lines import SETTLE, Line, Ordering
 from winnow.trace.topologies.topology import HostStart
 from winnow.trace.violation import Violation
 
@@ -54,11 +54,17 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
         return Line("settle", only=self.switches or (), starts=self.starts)
 
     def identity(self) -> str:
-        # A default is left out only if it is that very object, which a copied 0.0 is not. A
-        # rewritten line's own wait has no effect anyway.
-        rewrites = tuple((at, replace(line, wait_s=SETTLE.wait_s)) for at, line in self.rewrites)
+        rewrites = tuple((at, _with_default_waits(line)) for at, line in self.rewrites)
         encoded = msgspec.msgpack.encode(replace(self, rewrites=rewrites))
         return hashlib.sha256(encoded).hexdigest()[:32]
+
+
+def _with_default_waits(line: Line) -> Line:
+    """A default is left out of an encoding only if it is that very object, which a copied 0.0 is
+    not. A rewritten line's own wait has no effect anyway."""
+    no_wait_s = Ordering().wait_s
+    orderings = tuple(replace(each, wait_s=each.wait_s or no_wait_s) for each in line.orderings)
+    return replace(line, wait_s=SETTLE.wait_s, orderings=orderings)
 
 
 class Tally(Struct, frozen=True):
