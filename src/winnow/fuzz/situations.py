@@ -165,7 +165,8 @@ class SituationReader:
     def _take_sign(self, sign: Sign, record: Message | StateChange, answered: Sign | None) -> None:
         self._last_seen_us[sign] = record.time_us
         switch = max(record.source, record.dest) if type(record) is Message else -1
-        for cause in self._active:
+        # What happens at the switch of a failed link is no sign of the reload that came before.
+        for cause in [each for each in self._active if switch in each.switches] or self._active:
             cause.first_us.setdefault(sign, record.time_us)
             if switch in cause.switches:
                 cause.local.add(sign)
