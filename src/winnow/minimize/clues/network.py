@@ -26,6 +26,7 @@ Graph = dict[int, list[int]]
 _MOST_WAYS_ROUND = 40
 # A host that moves often needs a few ports to go round. `moves.py` sends the rest there.
 _MOVES_KEPT_IN_PLACE = 3
+_SOME_HOSTS = 5
 
 
 class SwitchPicker:
@@ -67,7 +68,9 @@ class SwitchPicker:
         """The same, with the witness's own path and hosts, and every move where it was."""
         named = self.fewest(lines) | self._known(line.switch for line in lines) | {*self._place}
         named |= self._known(hop.switch for hop in self._witness.path)
-        named |= self._known(self._home_of.get(host) for host in self._witness.hosts)
+        # A crash names no hosts, but a controller with nothing to route has little to get wrong.
+        hosts = self._witness.hosts or [each.name for each in self._topology.hosts[:_SOME_HOSTS]]
+        named |= self._known(self._home_of.get(host) for host in hosts)
         return self._joined(named, lines)
 
     def with_neighbours(self, lines: Sequence[Line]) -> set[int]:

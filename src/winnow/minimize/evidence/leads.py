@@ -55,9 +55,10 @@ def choose_lead(evidence: Evidence) -> Lead | None:
     smallest = [each for each in standing if each.size[:2] == standing[0].size[:2]]
     if standing[0].size[:2] == leads[0].size[:2] or not any(map(floor.trusts, standing)):
         hopeful = (each for each in smallest if not DEPENDABLE.rules_out(each))
+        # Of shaky ones, those that keep their orderings come first.
         clearly_best = (
             each
-            for each in smallest
+            for each in sorted(smallest, key=lambda each: not each.size.is_ordered)
             if all(proven_rate(other) <= measured_rate([each]) for other in smallest)
         )
         return Lead(next(hopeful, None) or next(clearly_best), floor, is_strict=False)

@@ -245,6 +245,9 @@ class InputPass:
         gaps = self._timeline.gaps_at_same_pace(lead, inputs, self._pace_s) if is_paced else ()
         ending_s = None if is_paced else _ample_ending_s(self._lead)
         cut = replace(lead, inputs=inputs, gaps=gaps, longest_ending_s=ending_s)
+        # A lead may have hit without its orderings by luck, and its cuts would all inherit that.
+        if self._lead.misses and not self._lead.size.is_ordered:
+            cut = replace(cut, orderings=None)
         return self._bench.candidates.tidied(cut)
 
 

@@ -49,7 +49,8 @@ def ask_for_no_orderings(bench: Workbench, lead: Trial, agenda: Agenda) -> bool:
     is_slow = bench.cost_s(lead) > _SLOW_IN_EMPTY_REPLAYS * bench.timeline.empty_hit_s
     unordered = (each for each in bench.evidence.input_trials if not each.size.is_ordered)
     misses = sum(each.misses for each in unordered if each.inputs >= lead.inputs)
-    is_steady = not any(each.misses for each in bench.evidence.leads if each.inputs == lead.inputs)
+    leads = bench.evidence.leads
+    is_steady = not any(each.misses for each in leads) or DEPENDABLE.trusts(lead)
     if not (is_slow and is_steady and lead.size.is_ordered) or misses >= _MOST_EARLY_MISSES:
         return False
     return agenda.want(bench.trial(replace(lead.subsequence, orderings=(), added=())), 1)

@@ -103,8 +103,12 @@ class Steadying:
         return agenda.want(lead, min(tries, DEPENDABLE.tries_to_build_on(lead)))
 
     def ask_for_guesses_again(self, agenda: Agenda) -> None:
-        """Now that the lead has missed, the one miss of each smaller guess means little."""
+        """Once the lead has missed, so does the one miss of a smaller guess mean little, and so
+        does its own hit without orderings."""
         lead = self._lead
+        if lead.misses and not lead.size.is_ordered:
+            ordered = self._bench.trial(replace(lead.subsequence, orderings=None))
+            agenda.want(ordered, _FIRST_TRIES)
         if lead.misses and not any(map(DEPENDABLE.trusts, self._bench.evidence.leads)):
             guesses = self._bench.evidence.input_trials[:_OPENING_TRIALS]
             for guess in sorted(guesses, key=lambda each: each.size):
