@@ -36,7 +36,7 @@ from winnow.minimize.passes.confining import ask_for_confined_faults
 from winnow.minimize.passes.delaying import ask_for_a_late_hit, ask_for_late_messages
 from winnow.minimize.passes.inputs import InputPass
 from winnow.minimize.passes.orderings import OrderingPass, ask_for_no_orderings
-from winnow.minimize.passes.rewriting import ask_for_simpler_faults
+from winnow.minimize.passes.rewriting import ask_for_simpler_faults, ask_for_simpler_faults_again
 from winnow.minimize.passes.steadying import Steadying
 from winnow.minimize.passes.switches import ask_for_far_fewer_switches, ask_for_fewer_switches
 from winnow.minimize.passes.workbench import Workbench
@@ -253,6 +253,7 @@ class Search:
         if not best.has_batch:
             if orderings.ask(agenda):
                 return self._busy("shrinking the orderings", best)
+            is_checking |= ask_for_simpler_faults_again(self._bench, trial, best, agenda)
             is_measured = best is trial and DEPENDABLE.rules_out(trial)
             standard = DEPENDABLE if best is trial else orderings
             if not is_measured and agenda.want(best, standard.tries_to_trust(best)):
@@ -286,7 +287,10 @@ class Search:
 
     def _make_do(self, lead: Lead, agenda: Agenda, reason: str) -> list[Entry]:
         """Certifies the smallest lead that is dependable as it stands."""
+        resort = self._last_resort()
         for trial in self._hopeful_leads():
+            if resort and trial.size.inputs > 2 * resort.size.inputs and not trial.has_batch:
+                continue  # it is slower to certify, and to read
             # A replay that is running has been counted in full.
             needed_s = self._time_to_certify_s(trial, self._slots) - self._bench.cost_s(trial)
             if needed_s + _SPARE_TIME * self._kept_s(trial, self._slots) > self._left_s:
@@ -295,7 +299,7 @@ class Search:
                 return self._busy(_MEASURING, trial)
             return self._conclude(trial, [], agenda, reason)
         # Nothing can come after this report, so one that is shaky stands in no later one's way.
-        if resort := self._last_resort():
+        if resort:
             return self._conclude(resort, [], agenda, reason)
         if self.ledger.best is None and self._left_s < math.inf:
             self._certifying.ask_for_a_log(lead.trial, agenda)

@@ -47,6 +47,10 @@ class Certifying:
         standing, evidence = self._ledger.standings[trial.subsequence], self._bench.evidence
         if trial.verdict is not None:
             return False
+        # Whether it may have one depends on the verdict of a batch that is still running.
+        running = (each for each in evidence.running.values() if each.inputs == trial.inputs)
+        if not trial.has_batch and any(each.has_batch for each in running):
+            return True
         may_start = len(evidence.flaky) < _MOST_FAILED_BATCHES and may_have_batch(trial, evidence)
         if not (trial.has_batch or may_start):
             return False

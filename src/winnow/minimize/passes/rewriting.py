@@ -49,6 +49,22 @@ def ask_for_simpler_faults(bench: Workbench, lead: Trial, agenda: Agenda) -> boo
     return is_open
 
 
+def ask_for_simpler_faults_again(
+    bench: Workbench, lead: Trial, narrowed: Trial, agenda: Agenda
+) -> bool:
+    """With only the orderings that the race needs.
+
+    A replica that is killed sends and gets less than one that is paused. To wait for all that the
+    recording had makes the next input late, so the first tries may have missed for that alone.
+    """
+    needed = narrowed.subsequence.orderings
+    if not needed or lead.size.inputs > _MOST_INPUTS or narrowed.misses:
+        return False
+    bare = replace(narrowed.subsequence, orderings=(), added=needed)
+    is_open = [agenda.want(bench.trial(each), 1) for each in _rewritten(bench, bare)]
+    return any(is_open)
+
+
 def _rewritten(bench: Workbench, lead: Subsequence) -> Iterator[Subsequence]:
     lines = bench.candidates.lines_of(lead)
     by_subject: dict[Hashable, list[int]] = defaultdict(list)
