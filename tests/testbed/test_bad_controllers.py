@@ -43,6 +43,12 @@ def test_garbage_gets_a_warning(tmp_path: Path) -> None:
     assert any("no OpenFlow message" in warning for warning in summary.warnings)
 
 
+def test_one_that_throws_every_switch_off_again_and_again_gets_no_verdict(tmp_path: Path) -> None:
+    target = toy(MODE="garbage", grace_s=0.5, startup_s=3)
+    only_crash = replace(target, check=replace(target.check, invariants=("crash",)))
+    assert "could not stay connected" in run(tmp_path, only_crash, LINK_DOWN).summary.unjudged
+
+
 def test_a_flood_stops_the_run(tmp_path: Path) -> None:
     with pytest.raises(FloodError):
         run(tmp_path, toy(MODE="flood", startup_s=300))

@@ -15,6 +15,7 @@ from winnow.testbed.settling.quiet import Quiet
 from winnow.trace.events import Connection
 
 _RETRY_S = 0.003
+_FLAPS, _FLAPS_WITHIN_S = 4, 1.0  # for each switch
 _REDIAL_S = 0.05
 
 
@@ -44,6 +45,7 @@ class ControlPort:
         self._connections: dict[int, _Connection] = {}
         self._waiting: dict[int, None] = {}
         self._hung_up: deque[tuple[float, int]] = deque()
+        self._hang_ups_s: deque[float] = deque()  # the latest
         self._wanted: set[int] = set()
         self._has_answered = False
         self.last_opened_s = 0.0
@@ -52,6 +54,12 @@ class ControlPort:
     @property
     def has_any(self) -> bool:
         return bool(self._connections) or not self._wanted
+
+    @property
+    def is_flapping(self) -> bool:
+        """The switches connect, but are thrown off again and again."""
+        is_often = len(self._hang_ups_s) >= _FLAPS * len(self._wanted) > 0
+        return is_often and self.poller.now_s - self._hang_ups_s[0] < _FLAPS_WITHIN_S
 
     @property
     def has_been_reached(self) -> bool:
@@ -82,6 +90,9 @@ class ControlPort:
         """The connection has been closed, or made useless. The switch will dial again."""
         self._close(switch, reset=True)
         self._hung_up.append((self.poller.now_s + _REDIAL_S, switch))
+        self._hang_ups_s.append(self.poller.now_s)
+        while len(self._hang_ups_s) > _FLAPS * len(self._wanted):
+            self._hang_ups_s.popleft()
 
     def dial(self, now_s: float) -> None:
         """One refusal holds back the rest, so a replica that is not up yet costs little."""

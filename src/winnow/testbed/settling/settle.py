@@ -190,6 +190,8 @@ def _why_unconnected(testbed: Testbed) -> str:
         for member in testbed.supervisor.unready():
             return f"{member} was not ready: {member.why_unready}"
         return "the switches could not stay connected to a majority of the replicas"
+    if 2 * sum(port.is_flapping for port in testbed.control_ports) > len(testbed.control_ports):
+        return "the switches could not stay connected to a majority of the replicas"
     has_spoken = any(port.has_spoken for port in testbed.control_ports)
     if not (has_spoken or testbed.target.openflow.own_switches):
         return "the controller has said nothing in OpenFlow 1.3"
