@@ -8,12 +8,14 @@ from itertools import combinations, pairwise
 
 import pytest
 
-from tests.minimize.planted import ANOTHER, Bug, Run
+from tests.minimize.planted import ANOTHER, AT_START_UP, Bug, Run
 from winnow.minimize.entries import Certificate, Ended, Lost, Reported, Sealed, Started
 from winnow.minimize.passes import delaying, workbench
 from winnow.minimize.search import Limits, Search
+from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.graph import END, Edge
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.topologies.topology import HostStart
 
 INPUTS = 200
 
@@ -397,3 +399,13 @@ def test_more_slots_shorten_the_wait() -> None:
         return sum(run.now_s for run in runs)
 
     assert wait_s(100) < 0.7 * wait_s(15) < 0.3 * wait_s(2)
+
+
+def test_a_network_that_fails_as_soon_as_its_hosts_start_elsewhere_is_no_lead() -> None:
+    """As with a controller whose own configuration says where the hosts are."""
+    search = Run(planted(1), seed=1).search
+    candidate = Subsequence((3,), starts=(HostStart("h1", 2, 9),))
+    search.record(Started(0, candidate))
+    search.record(Ended(0, Attempt("reproduced", candidate.identity(), violation=AT_START_UP)))
+    search.plan(1)
+    assert search.progress().lead_inputs == INPUTS

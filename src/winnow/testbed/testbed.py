@@ -95,7 +95,9 @@ class Testbed:
         self.cut_channels: set[tuple[int, int]] = set()  # by switch and replica
         self.crash: Violation | None = None
         self._crashed: list[ProcessId] = []
-        self._overlooked: set[tuple[str, str]] = set()  # the kinds and places of witnesses
+        self._overlooked: dict[
+            tuple[str, str], str
+        ] = {}  # invariants, by a witness's kind and place
         self.excused_exit = ""  # the latest, if `crash` is not among the invariants
         # Everything was idle, with nothing to read, at the end of the last iteration.
         self.is_still = False
@@ -385,13 +387,20 @@ class Testbed:
         if not self._overlooked:
             return found
         witnesses = found.witnesses if found else ()
-        self._overlooked &= {(each.kind, each.place) for each in witnesses}
+        still = {(each.kind, each.place) for each in witnesses}
+        # Only one invariant is found at a time, and behind it another may be as broken as before.
+        self._overlooked = {
+            fault: invariant
+            for fault, invariant in self._overlooked.items()
+            if found and (fault in still or invariant != found.invariant)
+        }
         news = tuple(each for each in witnesses if (each.kind, each.place) not in self._overlooked)
         return replace(found, witnesses=news) if found and news else None
 
     def overlook(self, violation: Violation) -> None:
         """So that a run can go on: until it is mended, it is not found. What crashed is started."""
-        self._overlooked |= {(each.kind, each.place) for each in violation.witnesses}
+        for each in violation.witnesses:
+            self._overlooked[each.kind, each.place] = violation.invariant
         crashed, self._crashed, self.crash = self._crashed, [], None
         for member in crashed:
             self.supervisor.start(member.machine, member.name)

@@ -142,13 +142,11 @@ class Evidence:
     def _count(self, trial: Trial, attempt: Attempt) -> None:
         self._by_identity[attempt.subsequence] = trial
         self.spent_s += attempt.seconds
-        if (
-            trial.subsequence.switches
-            and attempt.violation
-            and attempt.violation.after_input is None
-        ):
-            # Whatever it looks like, that is the small network's doing and not the bug's.
-            self.unsound_switches = max(self.unsound_switches, trial.size.switches)
+        is_other_network = trial.subsequence.switches or trial.subsequence.starts
+        if is_other_network and attempt.violation and attempt.violation.after_input is None:
+            # Whatever it looks like, that is the changed network's doing and not the bug's.
+            if trial.subsequence.switches:
+                self.unsound_switches = max(self.unsound_switches, trial.size.switches)
             trial.is_unsound = True
             return
         if attempt.outcome == "inconclusive":
