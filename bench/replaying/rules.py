@@ -1,12 +1,10 @@
 """Measures what each rule of replay is worth, by leaving it out.
 
-    python -m bench.replaying.rules find out/races --seeds 1-20
-    python -m bench.replaying.rules run out/races --last-bursts 2 --times 2 -o rules.jsonl
+    python -m bench.replaying.rules run out/found --bugs lost-update torn-write -o rules.jsonl
     python -m bench.replaying.rules report rules.jsonl
 
-Most failures are no races, and come back whatever the rules. So `find` fuzzes the sample controller
-with one of its races on at a time. `run` also takes a folder of `bench.found`. Each replay has one
-core. With `--hasty`, runs do without the gate's discipline, as they did before there was one.
+The folder is one of `bench.found`. Most failures are no races, and come back whatever the rules, so
+name the bugs that are. Each replay has one core.
 """
 
 import argparse
@@ -22,9 +20,8 @@ import msgspec
 from msgspec import Struct
 
 from bench.alternatives.replay_by_timing import TimedReplayer
-from bench.corpus import kestrel
+from bench.found.records import failures_in
 from bench.replaying.seats import Answer, in_processes
-from winnow.fuzz.campaign import fuzz
 from winnow.replay import study
 from winnow.replay.attempt import Subsequence
 from winnow.replay.derive import cuts, limits, planner, races, timers, writing
@@ -34,10 +31,6 @@ from winnow.testbed.gate import gate
 from winnow.testbed.testbed import Testbed
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF, subject_of
-from winnow.trace.topologies.topology_file import load_topology
-
-RACES = ("half-handshake", "lost-update", "stuck-handover", "takeover-gap")
-_MOST_EVENTS = 15_000
 
 
 def _without(*rules: planner.BurstRule) -> Callable[[], None]:
@@ -48,6 +41,13 @@ def _without(*rules: planner.BurstRule) -> Callable[[], None]:
 
 def _setting(module: object, name: str, value: object) -> Callable[[], None]:
     return partial(setattr, module, name, value)
+
+
+def _be_hasty() -> None:
+    """An input goes in without the controller having read the last, and is flushed at once."""
+    tend = Testbed.tend
+    _setting(gate, "_TIME_TO_READ_S", 0.0)()
+    _setting(Testbed, "tend", lambda testbed, flushes=True: tend(testbed))()
 
 
 def _without_time() -> None:
@@ -80,6 +80,7 @@ CHANGES: dict[str, Callable[[], None]] = {
     "no aim nor after": _without(cuts.aim, cuts.after),
     "no order": _without(cuts.aim, cuts.after, cuts.before, *_RACE_RULES),
     "no time": _without_time,
+    "no waiting for idle": _be_hasty,
     "timing alone": lambda: None,
 }
 
@@ -92,27 +93,8 @@ class Row(Struct, frozen=True):
     seconds: float
 
 
-def _be_hasty() -> None:
-    """An input goes in without the controller having read the last, and is flushed at once."""
-    tend = Testbed.tend
-    _setting(gate, "_TIME_TO_READ_S", 0.0)()
-    _setting(Testbed, "tend", lambda testbed, flushes=True: tend(testbed))()
-
-
-def _fuzz(folder: Path, bug: str, seed: int, is_hasty: bool) -> str:
-    if is_hasty:
-        _be_hasty()
-    path = folder / f"{bug}-{seed}.trace"
-    summary = fuzz(kestrel([bug]), load_topology("fat-tree:16"), seed, _MOST_EVENTS, path)
-    if summary.violation is None:
-        path.unlink()
-    return f"{bug} {seed} {'found' if summary.violation else 'none'} {summary.inputs} inputs"
-
-
-def _replay(path: Path, change: str, last_bursts: int | None, is_hasty: bool) -> Row:
+def _replay(path: Path, change: str, last_bursts: int | None) -> Row:
     CHANGES[change]()
-    if is_hasty:
-        _be_hasty()
     trace = read_trace(path)
     replayer = (TimedReplayer if change == "timing alone" else Replayer)(trace)
     attempt = replayer.attempt(_ending_of(replayer, last_bursts) if last_bursts else None)
@@ -140,21 +122,11 @@ def _on_all_cores(tasks: list[Callable[[], Answer]]) -> Iterator[Answer]:
     return in_processes(tasks, len(os.sched_getaffinity(0)), pins=True, own_session=True)
 
 
-def _find(arguments: argparse.Namespace) -> None:
-    arguments.folder.mkdir(parents=True, exist_ok=True)
-    first, last = map(int, arguments.seeds.split("-"))
-    runs = product(RACES, range(first, last + 1))
-    for line in _on_all_cores(
-        [partial(_fuzz, arguments.folder, *run, arguments.hasty) for run in runs]
-    ):
-        print(line, flush=True)
-
-
 def _run(arguments: argparse.Namespace) -> None:
-    runs = product(arguments.folder.glob(f"{arguments.named}*.trace"), arguments.changes)
-    tasks: list[Callable[[], Row]] = [
-        partial(_replay, *run, arguments.last_bursts, arguments.hasty) for run in runs
-    ]
+    failures = (each for each in failures_in(arguments.folder) if each.bug in arguments.bugs)
+    traces = (arguments.folder / f"{each.name}.trace" for each in failures)
+    runs = product(filter(Path.exists, traces), arguments.changes)
+    tasks: list[Callable[[], Row]] = [partial(_replay, *run, arguments.last_bursts) for run in runs]
     tasks *= arguments.times
     random.shuffle(tasks)
     with arguments.output.open("ab", buffering=0) as output:
@@ -193,18 +165,10 @@ def main() -> None:
     run.add_argument("--changes", nargs="+", choices=CHANGES, default=list(CHANGES))
     run.add_argument("--times", type=int, default=1)
     run.add_argument("--last-bursts", type=int, help="replay only so many, which is far quicker")
-    run.add_argument("--named", default="", help="only the traces whose names begin so")
-    find = commands.add_parser("find")
-    find.add_argument("folder", type=Path)
-    find.add_argument("--seeds", default="1-10", help="FIRST-LAST")
-    for command in (run, find):
-        command.add_argument("--hasty", action="store_true")
+    run.add_argument("--bugs", nargs="+", required=True)
     run.add_argument("-o", "--output", type=Path, required=True, help="added to, a line a replay")
     commands.add_parser("report").add_argument("files", nargs="+", type=Path)
     arguments = parser.parse_args()
-    if arguments.command == "find":
-        _find(arguments)
-        return
     if arguments.command == "run":
         _run(arguments)
     _report(arguments.files if arguments.command == "report" else [arguments.output])
