@@ -19,7 +19,7 @@ from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
-from winnow.trace.events import Input
+from winnow.trace.events import Input, Settle
 from winnow.trace.file import read_trace, skim_trace
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.scenarios.scenario import load_scenario
@@ -170,6 +170,21 @@ def test_an_exported_scenario_names_parts_keeps_ids_and_triggers_the_bug(tmp_pat
 
     _, numbered = winnow("export", tmp_path / "first.trace", "--format", "scenario", "--numbered")
     assert json.loads(numbered.splitlines()[0])["replica"] in range(3)
+
+
+def test_an_export_settles_for_as_long_as_its_replay_did(case: Case, tmp_path: Path) -> None:
+    trace = read_trace(case.path)
+    trace = replace(trace, summary=replace(trace.summary, quiet_s=0.5))
+    replayer = Replayer(trace)
+    first, last = replayer.planner.numbers[0], replayer.planner.numbers[-1]
+    replayer.attempt(Subsequence((first, last), orderings=()), tmp_path / "log")
+    scenario = tmp_path / "scenario.jsonl"
+    winnow("export", tmp_path / "log", "--format", "scenario", "-o", scenario)
+    lines = load_scenario(scenario, trace.header.topology, 3)
+    record(trace.header.target, trace.header.topology, lines, tmp_path / "again")
+    records = read_trace(tmp_path / "again").records
+    settle = [each for each in records if isinstance(each, Settle)][1]
+    assert settle.time_us - settle.began_us >= 500_000
 
 
 def test_replicas_with_shares_of_their_own_are_never_swapped(tmp_path: Path) -> None:

@@ -48,11 +48,24 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     # Every scenario ends with a settle anyway.
     while lines[-1:] == [SETTLE] and lines[-2:-1] and lines[-2].do == "settle":
         lines.pop()
+    if plan:
+        lines = _as_brief_as_replayed(lines, plan.habits.quiet_s)
     # On the whole network, the controller might choose a path that the bug does not lie on.
     certificate = read_certificate(trace.attachments)
     if certificate and (opening := certificate.subsequence.opening).sets_the_network:
         lines.insert(0, opening)
     return lines
+
+
+def _as_brief_as_replayed(lines: list[Line], quiet_s: float) -> list[Line]:
+    """A run that is new to its controller settles patiently, and a timer may fire meanwhile."""
+    last_input = max((at for at, line in enumerate(lines) if line.do != "settle"), default=0)
+    return [
+        replace(line, quiet_s=line.quiet_s or round(quiet_s, 4))
+        if line.do == "settle" and at < last_input
+        else line
+        for at, line in enumerate(lines)
+    ]
 
 
 def _as_written(trace: Trace) -> tuple[Cue, ...]:

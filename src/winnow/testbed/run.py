@@ -158,7 +158,7 @@ class Run:
         is_watched = is_last and testbed.options.watches_out_grace
         settled = settle(
             testbed,
-            self._patient_s() if is_last else self.quiet_s,
+            self._patient_s() if is_last else line.quiet_s or self.quiet_s,
             grace_s=grace_s,
             # Once a run can no longer be called clean, more waiting would only make it slow.
             patience_s=grace_s if self._unjudged else patience_s,

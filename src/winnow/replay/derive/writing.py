@@ -44,7 +44,8 @@ def cues_of(
                 line = replace(line, selector=_trap_for(window, burst, switches, habits))
             is_armed = step.had_effect or step.number in rewrites or line.selector is None
             cues.append(Cue(line, step.number, master=step.master, is_armed=is_armed))
-        cues.append(Cue(replace(SETTLE, id=burst[-1].line.id), master=burst[-1].master))
+        settle = replace(SETTLE, id=burst[-1].line.id, quiet_s=burst[-1].line.quiet_s)
+        cues.append(Cue(settle, master=burst[-1].master))
     return [*cues, Cue(SETTLE, is_last=True)]
 
 

@@ -114,6 +114,8 @@ class Line(Struct, frozen=True, omit_defaults=True):
     # Of a scenario's opening settle: the switches that it runs on, and hosts that start elsewhere.
     only: tuple[int, ...] = ()
     starts: tuple[HostStart, ...] = ()
+    # Of a settle: the controller's batching delay, if it is not to be learned. "quiet" in a file.
+    quiet_s: float | None = None
 
     @property
     def sets_the_network(self) -> bool:

@@ -5,10 +5,10 @@ import math
 import re
 from collections.abc import Collection
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
-from msgspec import Struct, field, structs
+from msgspec import Meta, Struct, field, structs
 
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, convert, listing, read_text, suggestion
@@ -91,6 +91,7 @@ class _WrittenLine(Struct, omit_defaults=True):
     orderings: tuple[_WrittenOrdering, ...] = field(default=(), name="order")
     only: tuple[int, ...] = ()
     starts: tuple[HostStart, ...] = ()
+    quiet_s: Annotated[float, Meta(gt=0, le=3600)] | None = field(default=None, name="quiet")
 
 
 def load_scenario(
@@ -176,7 +177,7 @@ def _parse_line(text: str) -> Line:
     required = tuple(_KEY_OF_FIELD.get(name, name) for name in kind.required)
     optional = tuple(_KEY_OF_FIELD.get(name, name) for name in kind.optional)
     own_keys = _SELECTOR_KEYS if kind.has_selector else required + optional
-    own_keys += ("only", "starts") if action == "settle" else ()
+    own_keys += ("only", "starts", "quiet") if action == "settle" else ()
     for key in document:
         if key not in own_keys and key not in _COMMON_KEYS:
             raise _flaw(f'{action} takes no "{key}"', suggestion(key, own_keys + _COMMON_KEYS))
