@@ -29,6 +29,7 @@ from tests.replay.stage import (
 from winnow.replay.attempt import Subsequence
 from winnow.trace.events import Fate, Input, Message, Settle
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
+from winnow.trace.topologies.topology import HostStart
 
 UPDATES = Selector(contains="update")
 
@@ -275,6 +276,7 @@ def test_all_that_changes_a_replay_is_in_its_identity() -> None:
         "orderings": (),
         "switches": (1, 2),
         "added": (edge,),
+        "starts": (HostStart("h1", 2, 9),),
     }
     changes |= {"gaps": ((1, 1.0),), "rewrites": ((1, link_down(3)),), "longest_ending_s": 1.0}
     assert set(changes) == set(Subsequence.__struct_fields__)

@@ -95,9 +95,7 @@ class Testbed:
         self.cut_channels: set[tuple[int, int]] = set()  # by switch and replica
         self.crash: Violation | None = None
         self._crashed: list[ProcessId] = []
-        self._overlooked: dict[
-            tuple[str, str], str
-        ] = {}  # invariants, by a witness's kind and place
+        self._overlooked: dict[tuple[str, str], str] = {}  # invariants, by kind and place
         self.excused_exit = ""  # the latest, if `crash` is not among the invariants
         # Everything was idle, with nothing to read, at the end of the last iteration.
         self.is_still = False
