@@ -14,10 +14,20 @@ from winnow.farm.worker.performer import MAX_EXPLANATION_BYTES
 from winnow.report.page.explanation import Explanation, explain
 from winnow.report.page.render import page_of
 from winnow.report.why.wording import Wording
-from winnow.trace.events import NO_CAUSE, Connection, Fate, Input, Message, Record, Trace
+from winnow.trace.events import (
+    NO_CAUSE,
+    Connection,
+    Fate,
+    Input,
+    Message,
+    MessageRoute,
+    Record,
+    Trace,
+)
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.output import OUTPUT, OutputLine, pack_output
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.processes import ChannelSpec, ProcessSpec
 from winnow.trace.violation import Hop, Violation, Witness
 
 BLANK = trace_of()
@@ -231,3 +241,24 @@ def test_an_old_entry_in_a_loop_is_shown_however_much_was_written_on_the_way_to_
     blame = explain(run_of(DOWN, write(1, switch=3), *on_the_way, violation=loop)).blame
     assert blame and blame.earlier
     assert blame.history[0].switch == 3
+
+
+def test_talk_among_the_members_of_a_store_is_left_out_unless_it_is_lost() -> None:
+    def sent(text: str, sender: str, fate: Fate = Fate.DELIVERED) -> Message:
+        return replace(peer(text), fate=fate, route=MessageRoute("rpc", sender, "store", 0, False))
+
+    messages = [
+        sent("append", "store"),
+        sent("vote", "store", Fate.LOST),
+        sent("put", "controller"),
+    ]
+    run = run_of(DOWN, *messages)
+    store = ProcessSpec("store", ("store",), ports={"rpc": ChannelSpec("lines")})
+    target = replace(run.header.target, command=("x", "{openflow_port}"), processes=(store,))
+    page = page_of(explain(replace(run, header=replace(run.header, target=target))), "")
+    in_sight = page[page.index("Step by step") : page.index("periodic message")]
+    assert [f"<code>{word}" in in_sight for word in ("append", "vote", "put")] == [
+        False,
+        True,
+        True,
+    ]

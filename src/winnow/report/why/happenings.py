@@ -22,6 +22,7 @@ from winnow.trace.events import (
     Trace,
 )
 from winnow.trace.output import OutputLine, output_of
+from winnow.trace.targets.layout import Layout
 
 Kind = Literal["input", "settle", "openflow", "peer", "log", "state", "connection"]
 Ending = Literal["delivered", "held", "lost", "arrives"]
@@ -74,6 +75,7 @@ class ToldRun:
         )
         self.wording = Wording(trace, between_replicas)
         self._polls = {name for name, is_periodic in self._types.values() if is_periodic}
+        self._controller = Layout(trace.header.target).controller
         self._handshakes: Counter[frozenset[Node]] = Counter()  # messages to come, by connection
         self._last_said: dict[object, str] = {}
         self._caught = {
@@ -189,7 +191,16 @@ class ToldRun:
                 " bytes)"
             )
             happening.is_changed = happening.is_periodic and is_news
+            if self._is_among_stores(happening):
+                happening.is_periodic, happening.is_changed = True, False
         return happening
+
+    def _is_among_stores(self, message: Happening) -> bool:
+        """A store's members never stop talking, and the controller hears what comes of it."""
+        sender, receiver = message.processes
+        is_untouched = message.ending == "delivered" and message.input_number is None
+        is_beside = bool(self._controller) and sender not in ("", self._controller)
+        return is_untouched and is_beside and sender == receiver
 
     def text_at(self, position: int) -> str:
         """Of any message, also one that is periodic or came before the start."""

@@ -183,7 +183,8 @@ def who_of(happenings: Sequence[Happening]) -> str:
     sender, receiver = first.processes
     if not sender:
         return f"{sources} → {dests}"
-    dests = f"its {receiver}" if sources == dests else f"{receiver} of {dests}"
+    is_at_home = all(each.source == each.dest for each in happenings)
+    dests = f"its {receiver}" if is_at_home else f"{receiver} of {dests}"
     return f"{sender} of {sources} → {dests}"
 
 
