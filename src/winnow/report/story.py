@@ -26,6 +26,7 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
     return [
         f"Inputs ({certificate.inputs} of {original.inputs:,}, on {switches}):",
         *(_input_lines(result) or ["  none: it happens at start-up"]),
+        *(f"  {each}" for each in starts_in_words(certificate)),
         "",
         "Order and timing:" if orderings else _without_orderings(result),
         *(f"  - {ordering}" for ordering in orderings),
@@ -41,6 +42,13 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
         f"  Check the proof:  winnow verify {path}",
         f"  Make it a test:   winnow export {path} --format scenario",
     ]
+
+
+def starts_in_words(certificate: Certificate) -> list[str]:
+    """Moves that were pruned may still decide where a host is, so the reader must be told."""
+    starts = certificate.subsequence.starts
+    places = ", ".join(f"{each.host} at port {each.switch}:{each.port}" for each in starts)
+    return [f"Hosts start elsewhere than in the original: {places}."] if starts else []
 
 
 def rate_in_words(certificate: Certificate) -> list[str]:

@@ -1,0 +1,105 @@
+# Hunting for false answers
+
+**The problem.** Version 0.1 gave ten kinds of wrong answer. Each was mended, and then replay and the search were written anew. So an independent check
+tried all ten again from outside, and then tried to get a false one of every verdict that Winnow gives. It ran on three cores of a busy machine.
+Farm trials used `winnow up`, the tests' toy controller, and a real worker that was patched to lie.
+
+## The ten, tried again
+
+| | Tried | Came of it |
+|---|---|---|
+| 1 | a one-master result against unfixed Kestrel with `invariants = ["crash"]`, and against Heron: `fixed`, `replay --target`, `bisect`, `regress` | still there, reproduced, bad, back. Heron is refused; by `regress` as inconclusive |
+| 2 | Faucet 1.9.51 with a dead root and a lone leaf in one violation, both dropped by table 3 | the dead root's three inputs were certified, and the lone leaf was a finding of its own. **But `fixed` doubted release 1.9.52**: see below |
+| 3 | `lone-leaf` five times each on 12, 20 and 40 switches, on one core | found 5, 5 and 0 times; on 40, "No verdict" 5 times. Never "No violation". `check` said "Not ready" on all three |
+| 4 | etcd with three partitions among 20 kB writes, ten runs; a host that moves to a late port of Faucet | no panic in 10; no blame |
+| 5 | a plan with no orderings; each field of a candidate in its identity | nothing waits, and every field counts. **But a result did not tell that its hosts start elsewhere.** Now it does |
+| 6 | nights of a controller that fails at its start, is mute, or hangs up; and one of no length | each `failed`, with exit status 3. The page says how many runs came to no verdict, and why |
+| 7 | one liar among four workers: false hits, false misses, unrelated results, audits that always pass | 3 jobs of 3 ended with the one input, and verified. **But see forged logs, outlines and forms below** |
+| 8 | all three workers killed in mid-replay, nine times running | `done`, with the right result |
+| 9 | a spy for a controller, under bubblewrap and `unshare`: passwords, the host's files, `/tmp`, a Unix socket, a port, a process, the environment | it got none of them. With neither tool, the worker refuses to start |
+| 10 | an empty or blank secret, in the file and through the API; empty headers and cookies | refused; 401, or the sign-in page |
+
+The tests that send SIGINT also pass when the suite is started with that signal ignored.
+
+## False answers that were found
+
+Each is mended, and has a test. The first five rows come from an earlier round of the same hunt.
+
+| Verdict | How it was false | The mend |
+|---|---|---|
+| no violation; fixed | a timer brought the violation within `grace`, but after the network had gone quiet | the last settle watches until `grace` is over (c82df26) |
+| not certified | a search's replays, which do not watch, then missed such a violation | the trace says when it came (4d1fa33) |
+| fixed, back, duplicate | they rested on replays that nobody checked, and a worker's misses were taken on trust | another machine checks those logs too (8a74b70) |
+| a clean campaign | a worker that did no work said so | another machine checks its trace, and a shift must last its time (028de76) |
+| none at all | with that rule, a worker's own runs could wait for ever for their check | with two of them waiting, it makes way for another (d5824e0) |
+| not certified | a worker that forged logs was found out, but its hits that were still being checked then counted. 13 of 40 seeds | they are discarded. 0 of 60, as for each other lie |
+| not certified | a worker gave the outline of another trace: 1 job of 4 on a real farm, 4 of 20 seeds | it must have the job's symptom and count of inputs, or another worker is asked. 0 of 60 |
+| certified | pruning put a host's move right behind its master's pause. The result failed 4 times of 4 on Heron with no bug | see the next section |
+| fixed | unchanged code, with a longer `warmup` in its target file, "fixed" a crash of the first seconds | the old build gets the same start and clock, and then misses too |
+| clean | a crash cut an input's command short, so it counted as failed, and was excused on a build that had lost its script | such a command has not failed |
+| inconclusive, for a true fix | the original ended in two bugs, and the second was still there: 0 clean replays of 4 on Faucet 1.9.52 | a second cause of that same violation counts as clean. Faucet 1.9.52 is now `fixed` |
+| no violation; Ready | a controller threw every switch off some 25 times a second, and so had a connection at most moments | that gets no verdict |
+| whole | every copy of a trace was damaged, and `winnow stores` said nothing of it | it says LOST (840bb04) |
+
+These were found by reading, and not brought about from outside. Each has a test too.
+
+| Verdict | How it could be false | The mend |
+|---|---|---|
+| duplicate | to a probe, every declared input was alike, as was every command, and a fault of any process. Steering never knew a declared input again | both name an input in one way, with its name, command or process |
+| one bug | to kill a database and to kill an agent had one shape | a shape has the process, port and way that the search could not take away |
+| one bug | a result's form was its assembler's word | the worker that checks the result works the form out too |
+| still there | after `minimize --cause 2`, `fixed --original` followed the first cause | it follows the result's |
+| `regress` passes | a renamed build that could not be compared was left out as another controller | that is inconclusive |
+| reproduced | a long replay forgot a violation that it had passed, while another stood in front, and could then take it for the recorded one | it forgets one only once it is mended |
+| certified | a network could fail at once with its hosts started elsewhere, and that was a hit | it is no lead, as a small network that fails at once is none |
+
+## A move that nobody heard
+
+The fuzzer takes care that no fault of its own loses a host's one announcement. The search knew nothing of that, and to lose the announcement is the shortest way to
+the symptom of every bug that forgets a move.
+
+| Option | |
+|---|---|
+| give candidates the fuzzer's rules, as waits that cannot be pruned | a second copy of a dozen rules, which would also bind scenarios that break them on purpose. Not built |
+| have the host announce itself again | it would hide the real bugs, and an export would no longer be what was replayed. Not built |
+| **mark the witness if the replica that was told was down, or fell before it had acted** | chosen. A marked witness is not the recorded one, unless that was marked too |
+
+Our first try counted any replica that got the packet-in. Heron's all do, and only the switch's master takes notice, so that marked nothing. With the mark, the same trace shrank to
+"master killed, host moves, master starts", which is the planted bug, and came back in 0 of 3 replays without it. The mark does not see an announcement that an election loses by itself.
+
+## What held
+
+| Verdict | Tried |
+|---|---|
+| no violation | a violation after a timer, after toil, and after long thought; a controller that exits with 0, is mute, or hangs up. Each gave the violation, or "No verdict" |
+| violation | the etcd runs of item 4; a result of Kestrel's, Heron's and Faucet's on a build without its bug |
+| fixed, regress | a "fix" that is mute, hangs up, does not start, exits with 0 or never finishes: inconclusive. The same build of a 60% bug: still there, 3 times of 3. A liar's hits and misses: no change |
+| bisect | a build in the middle that does not start: both it and the next are named, with exit status 4. A newest build that is good: 4 |
+| verify | a missing log, one log five times, fewer inputs, another target, records cut off: refused |
+| a clean night | `--keep-going` with a broken or mute controller, or no time: exit status 2 or 4. A liar's clean campaigns: all four found the crash |
+| whole | two copies of three damaged: whole once they are mended |
+
+## Where answers are still soft
+
+- **A rate flatters.** A toy that crashes by a throw of dice was minimized three times at each of 30%, 60% and 85%. The rates given were 8 of 16 (and twice no certificate);
+  14 of 22, 21 of 33 and 11 of 20; and 12 of 12 twice and 26 of 28. What is certified has been lucky, and twelve replays cannot tell 85% from 100%.
+- **`verify` does not check the rate,** since only the batch's logs are kept.
+- A store whose files are deleted under it says that it is whole for the two to four seconds that it takes to notice.
+- `bisect` and `regress` have no control, so a build that only asks for a longer `warmup` can look good to them.
+
+## Tests that had been loosened
+
+The tests that were changed or removed since version 0.1 were gone through, and where one looked weaker, its old form was run.
+
+| Test | What had happened | Now |
+|---|---|---|
+| a trace that kills its workers | its bound of 30 deaths was dropped (c93313c) when they had become 71 | the bound is back. A job whose workers all fall silent gets one at a time: 23. To stop only its guesses gave 38 |
+| a flaky bug is nearly always exact | 60 inputs and 20 seeds in place of 200 and 40, and 85% exact in place of 90% | as it was: 39, 40 and 36 of 40 are exact. At 50%, 38 are certified and not all 40, since the same inputs no longer get a second batch |
+| every kind of fault comes | it was held against the fuzzer's own list | against the table of kinds again |
+| feedback opens a lock | three kinds of fault were taken out of its alphabet | back in. On three sets of seeds it opens 42 to 90 times, and never by chance |
+| a missed aim costs little | ten times the limit | as it was |
+| a fix is checked on each shape; a starved hit has no place in a batch | lost with the code around them | written again |
+
+These were rightly changed. A miss on one core counts if Winnow waited only for its own controller ([why](runs-with-no-verdict.md)). A late deletion spares a trace that was submitted
+again, where the submission used to be refused. The corpus's noise must still have every kind that it had. The watcher of etcd is started again only after "no leader".
+A timer of under 0.1 s needs no edge, since the last settle waits longer than that.
