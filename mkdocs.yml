@@ -52,6 +52,8 @@ nav:
       - docs/case-studies/README.md
       - docs/case-studies/an-hour-of-faucet.md
       - docs/case-studies/faucet-reports.md
+      - docs/case-studies/ovn.md
+      - docs/case-studies/ovn-reports.md
   - The project:
       - CONTRIBUTING.md
       - bench/README.md

@@ -49,6 +49,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [Noise that looks like the cause and is not one](corpus-noise.md)
 - [What a second controller showed](second-controller.md)
 - [What real controllers needed that the sample did not](real-controllers.md)
+- [What OVN needed](ovn.md)
 
 ## Storage
 

@@ -19,7 +19,8 @@ _STAGES = {
     64: "output",
     66: "the helper tables",
 }
-_STATISTICS = re.compile(r"(duration|n_packets|n_bytes)=\S+ ")
+# The last is the number of an ECMP route's next hop, which ovn-northd gives in any order.
+_INCIDENTAL = re.compile(r"(duration|n_packets|n_bytes|cookie)=\S+ |(?<=reg8=0x)\w(?=\w{4},)")
 
 
 def leader():
@@ -161,7 +162,7 @@ def _flows():
 
 
 def _flows_of(chassis):
-    listing = _STATISTICS.sub("", call(f"{chassis}/vswitchd.ctl", "bridge/dump-flows", "br-int"))
+    listing = _INCIDENTAL.sub("", call(f"{chassis}/vswitchd.ctl", "bridge/dump-flows", "br-int"))
     # Table 254 is Open vSwitch's own.
     return [flow for flow in listing.splitlines() if not flow.startswith("table_id=254")]
 
