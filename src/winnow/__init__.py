@@ -1,3 +1,3 @@
 """Winnow fuzzes network controllers, and shrinks failing runs to the events that matter."""
 
-__version__ = "0.2.0"
+__version__ = "1.0.0"
