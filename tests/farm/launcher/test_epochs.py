@@ -6,8 +6,10 @@ import os
 import signal
 import time
 from collections.abc import AsyncGenerator, AsyncIterator
+from typing import Any
 
 import pytest
+from msgspec import structs
 
 from bench.storage.rig import STORES, Rig, patiently
 from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_things
@@ -133,6 +135,32 @@ async def test_after_a_power_cut_three_stores_go_on_only_at_the_operator_s_word(
 
     # The two that come late get a vote too, and the farm can lose any two again.
     rig.start("store1", "store4")
+    await rig.whole(*STORES)
+    await rig.kill("store2", "store3")
+    await assert_saved(rig, blob_id)
+
+
+async def test_the_word_starts_three_stores_though_the_operator_reaches_two_more(rig: Rig) -> None:
+    """Those two are cut off from the three. They freeze as the epoch starts, to stand for that."""
+    access, cut_off = rig.farm.config().store.access, {"store1", "store4"}
+    blob_id = await save_things(rig)
+
+    class Operator(Caller):
+        async def ask(self, store: StoreAddress, path: str, *rest: Any) -> Any:
+            if path == "start":
+                rig.signal(signal.SIGSTOP, *cut_off)
+                if store.name in cut_off:
+                    return True
+            answer = await super().ask(store, path, *rest)
+            if isinstance(answer, Fenced):
+                side = cut_off if store.name in cut_off else set(STORES) - cut_off
+                return structs.replace(answer, hears=tuple(side.intersection(answer.hears)))
+            return answer
+
+    async with contextlib.aclosing(Operator(access)) as caller:
+        await start_epoch(caller, access.stores, is_decreed=True)
+    await assert_saved(rig, blob_id)
+    rig.signal(signal.SIGCONT, *cut_off)
     await rig.whole(*STORES)
     await rig.kill("store2", "store3")
     await assert_saved(rig, blob_id)

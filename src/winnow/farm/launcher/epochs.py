@@ -24,6 +24,7 @@ three stores, and raises the epoch's decree, so that no disk that was absent can
 import asyncio
 import collections
 import contextlib
+import itertools
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Iterable, Mapping, Sequence
@@ -53,6 +54,7 @@ class Fence(Struct, frozen=True):
 class Fenced(Struct, frozen=True):
     head: Head | None
     reserved: Epoch
+    hears: tuple[str, ...] = ()  # the stores that answer it. Only asked for an operator's word
 
 
 class Start(Struct, frozen=True):
@@ -92,6 +94,16 @@ def most_advanced(heads: Mapping[str, Head | None]) -> str | None:
         return held[name].epoch, held[name].version, holders[held[name]]
 
     return max(held, key=rank, default=None)
+
+
+def founders_among(fenced: Mapping[str, Fenced]) -> tuple[str, ...]:
+    """The most that all hear each other. An operator may reach both sides of a partition, and a new
+    NATS cluster elects nobody until it has met every founder."""
+    for size in range(len(fenced), QUORUM - 1, -1):
+        for group in itertools.combinations(fenced, size):
+            if all(set(group) <= set(fenced[name].hears) for name in group):
+                return group
+    return tuple(fenced)
 
 
 def has_voting_quorum(reports: Mapping[str, Report]) -> bool:
@@ -156,7 +168,10 @@ async def start_epoch(
 
     await ask_each("reserve", epoch, bool)
     await _from_each(caller, stores, map(adopt, stores))
-    await ask_each("start", Start(epoch, names), bool)
+    # The rest return to the epoch once they can, like any store that was away.
+    founders = founders_among(dict(zip(names, fenced, strict=True))) if is_decreed else names
+    stores = [store for store in stores if store.name in founders]
+    await ask_each("start", Start(epoch, founders), bool)
     return EpochStarted(epoch, best, heads)
 
 

@@ -99,7 +99,8 @@ class Voter:
         async with self._between_lives():
             self._fence = fence
             await self.copy.open()
-            return Fenced(self.copy.head, self.copy.reserved())
+            heard = await self._caller.reports(self._voters) if fence.is_decreed else {}
+            return Fenced(self.copy.head, self.copy.reserved(), tuple(heard))
 
     async def reserve(self, epoch: Epoch) -> None:
         async with self._between_lives(epoch):
