@@ -65,7 +65,9 @@ the symptom of every bug that forgets a move.
 | **mark the witness if the replica that was told was down, or fell before it had acted** | chosen. A marked witness is not the recorded one, unless that was marked too |
 
 Our first try counted any replica that got the packet-in. Heron's all do, and only the switch's master takes notice, so that marked nothing. With the mark, the same trace shrank to
-"master killed, host moves, master starts", which is the planted bug, and came back in 0 of 3 replays without it. The mark does not see an announcement that an election loses by itself.
+"master killed, host moves, master starts", which is the planted bug, and came back in 0 of 3 replays without it. One more slip showed when 33 results of the fuzzer's failures were replayed on builds with no bug, and one failed. Its
+recording was marked, since Heron had let a cut-off replica be master, and so the search was free to kill the master instead. Now a move that only a cut-off replica heard has a milder mark of its own.
+The mark does not see an announcement that an election loses by itself.
 
 ## What held
 

@@ -38,3 +38,13 @@ def test_it_is_no_hit_unless_the_recording_was_just_as_unfair() -> None:
 def test_a_move_after_the_takeover_is_heard() -> None:
     trace = api.record(HERON, "ring:4", [PAUSE, {"do": "settle", "wait": 1}, MOVE])
     assert trace.summary.violation is None
+
+
+def test_a_move_that_a_dead_master_missed_is_not_one_that_a_cut_off_master_heard() -> None:
+    cut_off, dead = (
+        api.record(HERON, "ring:4", [PAUSE | {"do": fault}, MOVE]).summary.violation
+        for fault in ("partition", "controller-crash")
+    )
+    assert cut_off is not None and dead is not None
+    assert cut_off.witnesses[0].is_heard_by_minority
+    assert not same_violation(cut_off, dead)

@@ -82,6 +82,7 @@ class Run:
                 each,
                 made_by=self._makers.get((each.kind, each.place)),
                 is_unheard=is_due_to_moves(each, self._unheard.hosts),
+                is_heard_by_minority=is_due_to_moves(each, self._unheard.by_minority),
             )
             for each in violation.witnesses
         )

@@ -24,6 +24,7 @@ class _Announcement:
 class UnheardMoves:
     def __init__(self, testbed: Testbed) -> None:
         self.hosts: set[str] = set()
+        self.by_minority: set[str] = set()  # of those, the ones that a cut-off replica heard
         self._testbed = testbed
         self._has_masters = False
         self._in_this_burst: dict[str, _Announcement] = {}
@@ -33,6 +34,7 @@ class UnheardMoves:
         testbed = self._testbed
         if line.host is not None and line.do in ("host-move", "host-send"):
             self.hosts.discard(line.host)
+            self.by_minority.discard(line.host)
             self._in_this_burst.pop(line.host, None)
             if line.switch is not None and self._is_announced_once(line):
                 told = self._told_since(position)
@@ -42,9 +44,11 @@ class UnheardMoves:
                 self._in_this_burst[line.host] = announcement
         # Until the controller has acted, the news is lost with the replicas that have it.
         for host, each in self._in_this_burst.items():
-            is_pending = each.changes == testbed.network.changes
-            if is_pending and not any(self._can_hear(each.switch, one) for one in each.told):
-                self.hosts.add(host)
+            if each.changes == testbed.network.changes:
+                awake = [one for one in each.told if self._is_listening(each.switch, one)]
+                if not any(map(testbed.is_reachable, awake)):
+                    self.hosts.add(host)
+                    self.by_minority = self.by_minority - {host} | ({host} if awake else set())
 
     def end_burst(self) -> None:
         self._has_masters |= self._testbed.network.leading_replica() is not None
@@ -62,6 +66,6 @@ class UnheardMoves:
             ~each.dest for each in sent if each.source >= 0 and type_of(each.data) == "PACKET_IN"
         }
 
-    def _can_hear(self, switch: int, replica: int) -> bool:
-        testbed = self._testbed
-        return testbed.is_reachable(replica) and testbed.control_ports[replica].is_connected(switch)
+    def _is_listening(self, switch: int, replica: int) -> bool:
+        is_connected = self._testbed.control_ports[replica].is_connected(switch)
+        return is_connected and self._testbed.machines[replica].is_running

@@ -93,7 +93,7 @@ def _are_one_cause(one: Witness, other: Witness, violation: Violation) -> bool:
 
 
 def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation) -> _Likeness:
-    if manner_of(one) != manner_of(other) or (other.is_unheard and not one.is_unheard):
+    if manner_of(one) != manner_of(other) or _deafness(other) > _deafness(one):
         return _Likeness.NONE
     share_a_host = not _hosts_hurt(one).isdisjoint(_hosts_hurt(other))
     if one.kind in _SEEKS_A_HOST and other.kind in _SEEKS_A_HOST:
@@ -122,6 +122,11 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
     return (
         _Likeness.SAME_BURST if is_on_a_path and _is_same_burst(recorded, seen) else _Likeness.NONE
     )
+
+
+def _deafness(witness: Witness) -> int:
+    """To let a cut-off replica be master may be a bug. To miss what a dead one was told is none."""
+    return 0 if not witness.is_unheard else 1 if witness.is_heard_by_minority else 2
 
 
 def is_due_to_moves(witness: Witness, hosts: Set[str]) -> bool:

@@ -26,6 +26,7 @@ class Witness(Struct, frozen=True, omit_defaults=True):
     made_by: int | None = None
     # Faults had kept the controller from hearing where its addressees are.
     is_unheard: bool = False
+    is_heard_by_minority: bool = False  # if so: only a replica that was cut off did hear
 
 
 class Violation(Struct, frozen=True, omit_defaults=True):
