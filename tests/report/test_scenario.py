@@ -59,3 +59,14 @@ def test_a_recovery_names_the_replica_that_failed_and_not_the_new_master() -> No
     first, second, last = scenario_of(trace)
     assert (first.replica, second.replica, last) == ("master", first.alias, SETTLE)
     assert [line.replica for line in scenario_of(trace, numbered=True)] == [2, 2, None]
+
+
+def test_a_results_replicas_are_named_by_what_they_were_in_its_own_run() -> None:
+    """The recording had no master just then, and an election that was pruned changed the roles."""
+    lines = [Line("channel-down", switch=1, replica=2), Line("channel-up", switch=1, replica=2)]
+    plan = plan_of(recording(lines, answers()), orderings=())
+    cues = tuple(replace(cue, master=None) for cue in plan.cues)
+    played = msgpack.encode(replace(plan, cues=cues, casts={0: (0, 1, 2), 1: (2, 0, 1)}))
+    log = _trace("replay", *(Input(1, at, line, 2, True) for at, line in enumerate(lines)))
+    down, up, *_ = scenario_of(replace(log, attachments={PLAN: played}))
+    assert (down.replica, up.replica) == ("master", down.alias)

@@ -32,7 +32,7 @@ _SHORTEST_TIMER_S = 0.02
 
 def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     if plan := stored_plan(trace):
-        cues, has_leader = as_played(plan).cues, plan.habits.has_leader
+        cues, has_leader = _as_they_went_in(as_played(plan).cues, trace), plan.habits.has_leader
     else:
         study = study_of(trace, trace.header.target.fingerprints)
         has_leader = study.habits.has_leader
@@ -55,6 +55,19 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     if certificate and (opening := certificate.subsequence.opening).sets_the_network:
         lines.insert(0, opening)
     return lines
+
+
+def _as_they_went_in(cues: Sequence[Cue], log: Trace) -> tuple[Cue, ...]:
+    """Only the log says who was master in this run, and whom a recovery reached."""
+    went_in = {each.number: each for each in log.records if isinstance(each, Input)}
+
+    def as_logged(cue: Cue, logged: Input) -> Cue:
+        line = replace(cue.line, replica=logged.line.replica, peer=logged.line.peer)
+        return replace(cue, line=line, master=logged.master)
+
+    return tuple(
+        as_logged(cue, went_in[cue.number]) if cue.number in went_in else cue for cue in cues
+    )
 
 
 def _as_brief_as_replayed(lines: list[Line], quiet_s: float) -> list[Line]:
