@@ -38,3 +38,15 @@ def test_the_framing_that_wrote_a_stream_is_the_one_suggested(expected: str) -> 
         reads.append(Message(0, ~0, ~1, data, NO_CAUSE, Fate.DELIVERED, route))
     suggestion = suggest_framing(reads)
     assert (as_toml(suggestion) if suggestion else "") == expected
+
+
+def test_http_is_known_though_a_server_writes_the_head_and_the_body_apart() -> None:
+    asking, answering = (MessageRoute("web", "client", "server", 0, way) for way in (False, True))
+    talk = [
+        (asking, b"GET / HTTP/1.1\r\nHost: x\r\n\r\n"),
+        (answering, b"HTTP/1.0 200 OK\r\nContent-Length: 2\r\n\r\n"),
+        (answering, b"ok"),
+    ]
+    reads = [Message(0, ~0, ~1, data, NO_CAUSE, Fate.DELIVERED, route) for route, data in talk]
+    suggestion = suggest_framing(reads)
+    assert suggestion and suggestion.framing == "http1"

@@ -72,11 +72,13 @@ def fits(spec: ChannelSpec, reads: Sequence[Message]) -> bool:
 def _count(spec: ChannelSpec, reads: Sequence[Message]) -> int:
     """How many messages the framing finds. 0 if it does not fit."""
     messages, ragged = 0, 0
+    # Nothing parses as HTTP by chance, and many a server writes a head and its body apart.
+    most_ragged = len(reads) if spec.framing == "http1" else (1 - _ALIGNED_SHARE) * len(reads)
     try:
         for found, is_aligned in _split(spec, reads):
             messages += found
             ragged += not is_aligned
-            if ragged > (1 - _ALIGNED_SHARE) * len(reads):
+            if ragged > most_ragged:
                 return 0
     except FramingError:
         return 0
