@@ -11,12 +11,13 @@ from msgspec.structs import replace
 from bench.corpus import make_case
 from tests.farm.store.memory import MemoryStorage
 from tests.minimize.test_certificate import CLAIM, LOGS
-from winnow.farm.jobs import Campaign, CampaignPlan
+from winnow.farm.jobs import Campaign, CampaignPlan, Receipt
 from winnow.farm.messages import (
     Audit,
     Audited,
     Failed,
     Fuzz,
+    Fuzzed,
     Outcome,
     Replay,
     Replayed,
@@ -83,6 +84,32 @@ def test_a_replay_runs_with_its_study_and_also_if_that_is_lost_or_unreadable(
             await performer.close()
 
     assert [type(each) for each in asyncio.run(replay_with_each())] == [Replayed] * 3
+
+
+@pytest.mark.parametrize("is_taken", [True, False])
+def test_a_campaign_that_is_stopped_while_it_hands_in_a_failure_ends_if_it_can(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_taken: bool
+) -> None:
+    receipt = Receipt("trace", "its job")
+
+    async def stopped_by_its_own_failure() -> Outcome:
+        async def send(_outbox: Outbox, _campaign: str, _trace: bytes) -> Receipt:
+            fuzzing.cancel()
+            await asyncio.sleep(0.05 if is_taken else math.inf)
+            return receipt
+
+        monkeypatch.setattr(Outbox, "send", send)
+        # It listens until a switch connects, and then exits.
+        listen = "import socket; socket.create_server(('', {openflow_port})).accept(); exit(3)"
+        fuzzing = asyncio.create_task(_fuzz(f'{{python}} -c "{listen}"', tmp_path))
+        return await fuzzing
+
+    if is_taken:
+        outcome = asyncio.run(stopped_by_its_own_failure())
+        assert isinstance(outcome, Fuzzed) and outcome.receipt == receipt
+    else:
+        with pytest.raises(asyncio.CancelledError):
+            asyncio.run(stopped_by_its_own_failure())
 
 
 def test_a_controller_that_does_not_start_is_blamed_with_its_last_words(tmp_path: Path) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
@@ -58,6 +58,7 @@ MAX_OUTLINE_BYTES = MAX_APPEND_BYTES - 2**12
 MAX_EXPLANATION_BYTES = 2**20
 MAX_REASON_LENGTH = 2000
 SAVE_PATIENCE_S = 20.0
+HAND_IN_PATIENCE_S = 3.0
 ROOM_CHECK_S = 0.25
 _HIDDEN_FILES_ADVICE = (
     "(Workers show a controller only its own files and the system's. "
@@ -213,6 +214,9 @@ class SandboxedPerformer:
         answer = await self._ask(
             task, child_requests.RunFuzzer(plan, campaign.seed, campaign.events)
         )
+        return await _seen_through(self._hand_in_run(task, answer))
+
+    async def _hand_in_run(self, task: Task, answer: ChildAnswer) -> Fuzzed:
         outcome = await self._hand_in(task, answer.file, answer.events, answer.unjudged)
         return await self._with_log(outcome, answer)
 
@@ -226,7 +230,9 @@ class SandboxedPerformer:
         with suppress(StoreError):  # then this one shift starts from nothing
             book = await self._blobs.get(work.book or "")
         shift = child_requests.WorkShift(plan, work.campaign, book, work.seconds, work.is_one_run)
-        answer = await self._ask(task, shift)
+        return await _seen_through(self._hand_in_shift(task, work, await self._ask(task, shift)))
+
+    async def _hand_in_shift(self, task: Task, work: Fuzz, answer: ChildAnswer) -> Fuzzed:
         lesson = answer.lesson
         if lesson is None:
             raise ChildFailedError("it did not say what it had done")
@@ -326,3 +332,21 @@ class SandboxedPerformer:
         if lacks:
             raise lacks[0]
         self._sandbox.require_room()
+
+
+async def _seen_through(handing_in: Awaitable[Fuzzed]) -> Fuzzed:
+    """Carries on for a moment if it is cancelled.
+
+    A failure's own job wants workers at once, and may take the one that is still handing it in.
+    The campaign would then be run again, and the night would count one failure more than runs.
+    """
+    finishing = asyncio.ensure_future(handing_in)
+    try:
+        await asyncio.wait([finishing])
+    except asyncio.CancelledError:
+        await asyncio.wait([finishing], timeout=HAND_IN_PATIENCE_S)
+        if not finishing.done():
+            raise
+    finally:
+        finishing.cancel()
+    return finishing.result()
