@@ -4,8 +4,10 @@ import math
 
 from msgspec.structs import replace
 
+from winnow.farm.coordinator.screening import Screening
 from winnow.farm.jobs import Job, Lane, Ranking
 from winnow.farm.solo_night import in_turn
+from winnow.minimize.causes import Cause, CauseInput
 
 ALIKE = Ranking(line="alike", why="")
 
@@ -22,7 +24,7 @@ def _order(admitted: dict[str, Lane], *jobs: Job, alike_s: float = 0.0) -> list[
 
 
 def test_probes_go_first_and_then_the_group_that_has_had_no_search() -> None:
-    jobs = [_failure("earlier", "served", state="done"), _failure("second", "served")]
+    jobs = [_failure("earlier", "served", state="done", worker_s=30), _failure("second", "served")]
     jobs += [_failure("first", "starved"), _failure("probe", "served")]
     admitted: dict[str, Lane] = {"second": "ordinary", "first": "ordinary", "probe": "probing"}
     assert _order(admitted, *jobs) == ["probe", "first", "second"]
@@ -39,3 +41,16 @@ def test_look_alikes_of_a_known_bug_are_searched_one_at_a_time_within_their_allo
     assert _order(admitted, *waiting, tonight, alike_s=70) == ["one"]
     assert _order(admitted, *waiting, last_night, alike_s=50) == ["one"]
     assert _order(admitted, *waiting, tonight, alike_s=math.inf) == ["one", "two"]
+
+
+def test_a_search_whose_turn_is_over_waits_for_other_groups_but_not_for_its_own() -> None:
+    hit = Cause((CauseInput("link-down"),))
+    jobs = [
+        _failure("fresh", "hard", may_be_duplicate=True),
+        _failure("begun", "hard", may_be_duplicate=True, suspected=hit, worker_s=120),
+        _failure("other", "other", may_be_duplicate=True),
+    ]
+    screening = Screening()
+    for job in jobs:
+        screening.take_job(job)
+    assert _order(screening.admit([], 1, 1), *jobs) == ["other", "begun"]

@@ -16,7 +16,7 @@ import random
 import signal
 import time
 import traceback
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
 from contextlib import closing, suppress
@@ -64,6 +64,9 @@ _FIRST_SHIFT_S = 4.0
 # A failure that ends like a known bug, but that no probe could settle, is nearly always that bug.
 # To search such gets this much time for each second of fuzzing, and what is left at the end.
 _ALIKE_SHARE = 0.05
+# After so long a search gives up its core, or a few hard ones would keep all others waiting. Later
+# turns are half as long as all before them, so that even the slowest replay fits into one.
+_FIRST_TURN_S = 120.0
 
 
 @dataclass(frozen=True)
@@ -83,7 +86,7 @@ _stop: Any
 _suspicions: Any  # a queue, from the searches that are under way
 
 
-class _NightIsOverError(Exception):
+class _TurnIsOverError(Exception):
     pass
 
 
@@ -272,14 +275,16 @@ class SoloNight:
 def in_turn(
     admitted: dict[str, Lane], jobs: dict[str, Job], alike_s: float, since_unix_s: float
 ) -> list[tuple[str, Lane]]:
-    """Probes first, which are cheap. Then the group that has had the fewest searches.
+    """Probes first, which are cheap. Then the group whose searches have had the least time.
 
     Failures that end like a known bug are searched one at a time, until `alike_s` is spent.
     """
     searched = [
         job
         for job in jobs.values()
-        if job.state in ("done", "not-certified") or (job.owner and job.lane != "probing")
+        if job.state in ("done", "not-certified")
+        or (job.is_open and job.suspected)
+        or (job.owner and job.lane != "probing")
     ]
     spent_s = sum(
         math.inf if job.owner else job.worker_s
@@ -293,8 +298,10 @@ def in_turn(
         elif spent_s <= alike_s:
             due.append((job_id, lane))
             spent_s = math.inf
-    turns = Counter(job.group for job in searched)
-    return sorted(due, key=lambda each: (each[1] != "probing", turns[jobs[each[0]].group]))
+    had_s: dict[str, float] = defaultdict(float)  # by group
+    for job in searched:
+        had_s[job.group] += job.worker_s + _FIRST_TURN_S * bool(job.owner)
+    return sorted(due, key=lambda each: (each[1] != "probing", had_s[jobs[each[0]].group]))
 
 
 def _ends_like_a_known_bug(job: Job) -> bool:
@@ -358,20 +365,23 @@ def _probe(job: Job, path: Path, known: list[Known]) -> Job:
 
 
 def _search(job: Job, path: Path, result: Path, slots: int) -> Job:
-    """If the night ends first, the next one carries on from the search's folder."""
+    """Its next turn, in this night or another, carries on from the search's folder."""
+    end_s = time.monotonic() + max(_FIRST_TURN_S, job.worker_s / 2)
     trace, suspicion = read_trace(path), Suspicion()
     search = Search(outline_of(trace), Limits())
 
     def watch() -> None:
         if suspicion.follow(search.outline, search.ledger.smallest_hit):
             _suspicions.put((job.job, suspicion.cause))
-        if _stop.is_set():
-            raise _NightIsOverError
+        running = search.ledger.running
+        is_certifying = any(each.running[number].in_batch for number, each in running.items())
+        if _stop.is_set() or (time.monotonic() > end_s and not is_certifying):
+            raise _TurnIsOverError
 
     with closing(WorkFolder(result.with_suffix(".work"), trace.header.run_id)) as folder:
         try:
             Driver(search, folder, Replayer(trace).attempt, result).run(slots, None, watch)
-        except _NightIsOverError:
+        except _TurnIsOverError:
             return replace(job, suspected=suspicion.cause)
         folder.remove()
     assert search.ledger.finished is not None

@@ -109,7 +109,9 @@ class Screening:
                     if probes_left > 0:
                         admitted[job], probes_left = "probing", probes_left - 1
                 else:
-                    probed.append((_TURNS.index(ranking.line if ranking else "unprobed"), job))
+                    turn = _TURNS.index(ranking.line if ranking else "unprobed")
+                    has_a_hit = job in self._suspected.get(group, ())  # its search was interrupted
+                    probed.append((-1 if has_a_hit else turn, job))
             probed.sort(key=lambda each: each[0])
             # A group's first failures are mostly all of its commonest bug.
             room = most_searches if group in self._searched else max(most_searches // 4, 1)
