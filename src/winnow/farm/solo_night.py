@@ -19,7 +19,7 @@ import traceback
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from fractions import Fraction
 from functools import partial
@@ -141,9 +141,9 @@ class SoloNight:
         processes = multiprocessing.get_context("fork")
         _plan, _stop, _suspicions = self._plan, processes.Event(), processes.SimpleQueue()
         began_s = time.monotonic()
-        with ProcessPoolExecutor(
-            cores * _MOST_REPLAYS_A_CORE, processes, _ignore_interrupts
-        ) as pool:
+        pool = ProcessPoolExecutor(cores * _MOST_REPLAYS_A_CORE, processes, _ignore_interrupts)
+        with pool, ExitStack() as on_leaving:
+            on_leaving.callback(_stop.set)  # after an error too, or the pool would wait for hours
             while True:
                 elapsed_s = time.monotonic() - began_s
                 is_hopeless = len(self.complaints) >= _COMPLAINTS_TO_GIVE_UP and not self.book.runs
