@@ -22,6 +22,7 @@ from winnow.trace.events import (
 from winnow.trace.file import encode_trace
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import HostStart
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.violation import Hop, Violation, Witness
 
@@ -53,11 +54,11 @@ def trace_of(*lines: Line, words: str = "plain", topology: str = "leaf-spine:6")
     return Trace(header, records, summary)
 
 
-def result_of(trace: Trace, last: Trace | None = None) -> bytes:
+def result_of(trace: Trace, last: Trace | None = None, starts: tuple[HostStart, ...] = ()) -> bytes:
     """As if all five replays had gone just like the trace; or the last of them like `last`."""
     violation = trace.summary.violation
     assert violation is not None
-    kept = Subsequence(tuple(range(trace.summary.inputs)))
+    kept = Subsequence(tuple(range(trace.summary.inputs)), starts=starts)
     attempts, logs = [], {}
     for number in range(1, 6):
         attempt = Attempt("reproduced", kept.identity(), f"{number:032}", violation=violation)

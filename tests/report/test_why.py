@@ -28,6 +28,7 @@ from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.output import OUTPUT, OutputLine, pack_output
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.targets.processes import ChannelSpec, ProcessSpec
+from winnow.trace.topologies.topology import HostStart
 from winnow.trace.violation import Hop, Violation, Witness
 
 BLANK = trace_of()
@@ -262,3 +263,8 @@ def test_talk_among_the_members_of_a_store_is_left_out_unless_it_is_lost() -> No
         True,
         True,
     ]
+
+
+def test_the_page_says_when_a_host_starts_elsewhere_than_in_the_original() -> None:
+    result = result_of(FAILING, starts=(HostStart("h3", 3, 4),))
+    assert "than in the original: h3 at port 3:4." in page_of(explain(parse_trace(result)), "")

@@ -21,7 +21,7 @@ from winnow.report.page.sketch import Sketch, sketch_of, switches_of
 from winnow.report.page.timeline import Timeline, timeline_of
 from winnow.report.shape import shape_of
 from winnow.report.stack import crash_output_of
-from winnow.report.story import rate_in_words
+from winnow.report.story import rate_in_words, starts_in_words
 from winnow.report.why.blame import Blame, blame_of
 from winnow.report.why.chatter import Chatter
 from winnow.report.why.comparison import Comparer, Comparison
@@ -71,6 +71,7 @@ class Proof(Struct, frozen=True):
     orderings: int
     logs: list[ShownReplay]
     rate: list[str]  # sentences
+    starts: list[str]  # a sentence, if hosts start elsewhere than in the original
 
     @property
     def reproduced(self) -> int:
@@ -113,7 +114,12 @@ def explain_result(checked: Verified, beside: Trace | None = None) -> Explanatio
     claims = sorted(certificate.attempts, key=attrgetter("number"))
     logs = [_log_of(checked.logs[claim.number], claim) for claim in claims]
     proof = Proof(
-        original.inputs, original.events, certificate.orderings, logs, rate_in_words(certificate)
+        original.inputs,
+        original.events,
+        certificate.orderings,
+        logs,
+        rate_in_words(certificate),
+        starts_in_words(certificate),
     )
     failing, passing = [], [*_passing_runs(checked.result)]
     for claim in claims:
