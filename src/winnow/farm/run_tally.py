@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from itertools import takewhile
 
 from msgspec import Struct
 
@@ -36,19 +37,27 @@ class RunTally(Struct, frozen=True):
         return ""
 
 
-def tally_runs(runs: Iterable[Job]) -> RunTally:
+def tally_runs(runs: Iterable[Job], nights: Iterable[Job], since_unix_s: float) -> RunTally:
+    """`runs` are the campaigns since then. One of a night makes many runs, which the night counts.
+
+    Of a night that began earlier, each campaign counts as one. `nights` are the newest first.
+    """
     counts: Counter[str] = Counter()
+    done: Counter[str | None] = Counter()  # by night
     alike: dict[tuple[str, str], list[Job]] = {}
     for run in runs:
         if run.is_open:
             counts["open"] += 1
         elif run.state == "done":
             counts["clean" if run.invariant is None else "failing"] += 1
+            done[run.part_of] += 1
         elif run.reason != NIGHT_IS_OVER:
             counts["unjudged"] += 1
             # A reason ends with the controller's log, whose last line is the part that repeats.
             last_line = run.reason.strip().rpartition("\n")[2]
             alike.setdefault((run.target, last_line), []).append(run)
+    for job in takewhile(lambda job: job.submitted_unix_s >= since_unix_s, nights):
+        counts["clean"] += max((job.night.runs if job.night else 0) - done[job.job], 0)
     setbacks = tuple(
         Setback(len(some), some[0].target, some[0].reason or some[0].state, some[0].job)
         for some in sorted(alike.values(), key=len, reverse=True)[:MOST_REASONS]

@@ -56,7 +56,8 @@ async def list_bugs(
     triage = farm.coordinator.triage
     await farm.prove(triage.refresh())
     since_unix_s = time.time() - RECENT_S if since_unix_s is None else since_unix_s
-    runs = tally_runs(farm.coordinator.catalog.runs_since(since_unix_s))
+    catalog = farm.coordinator.catalog
+    runs = tally_runs(catalog.runs_since(since_unix_s), catalog.nights(), since_unix_s)
     return answer(BugListing(since_unix_s, triage.bugs(since_unix_s, wanted), runs))
 
 

@@ -58,7 +58,9 @@ async def night(
         "night.html",
         visitor=visitor,
         bugs=bugs,
-        runs=tally_runs(coordinator.catalog.runs_since(since_unix_s)),
+        runs=tally_runs(
+            coordinator.catalog.runs_since(since_unix_s), coordinator.catalog.nights(), since_unix_s
+        ),
         nights=[
             job
             for job in islice(coordinator.catalog.nights(), LISTED)
