@@ -20,6 +20,7 @@ The first six have a test that fails on the source before the cure. The first tw
 | 8 | For a moment after a blackout, stores said that four disks were damaged and that they waited for an operator (seed 2001) | A store that is still checking its disk has no head yet | It counts as absent. No test |
 | 9 | Under steady ingest, a sound store was now and then not "whole" | A pass of repair fell between the three copies of a put | A whole store has 2 s to fetch what it finds lacking. `test_a_blob_on_its_way_…`. The check used to wait that out, and no longer does |
 | 10 | With every copy of a trace damaged, `winnow stores` said nothing | The loss was only logged | Its stores say `LOST`. They still count as whole, or the farm could never be restarted. `test_a_blob_that_is_lost_…` |
+| 11 | **After an operator's word, nothing was written for all 36 s** of a partition (seed 2004). Nothing was lost | The operator reached both sides, so all five were made founders. A new NATS cluster elects nobody until it has met them all | All adopt the epoch, but only stores that hear each other found it. `test_the_word_starts_three_stores_…`, which fails without that |
 
 The cure of 3 broke an older test: a store that had been away a moment before was not asked, and the list was refused. It is now asked whenever the others will not do.
 
@@ -52,6 +53,7 @@ Both showed as broken promises, in the first runs with the new clients. The chec
 - The client that replays did not tell the audit of its traces. One whose job was refused was never asked for, and so "could not be read back". That was so in two runs. In one, the last backup has the trace; the other's machines are gone.
 
 One sabotage got away: a variable had been renamed, so that it crashed the workers instead of making them replay twice. `tests/chaos/test_edits.py` now looks for undefined names.
+Another, which accepts campaigns without a quorum, broke nothing in three outages, though the same edit was caught in another run. It has eight now.
 
 The check's campaigns had 100 events, and piled up so that a night hardly got its turn. They have 40 now. No run had failed on that.
 
@@ -59,9 +61,29 @@ The check's campaigns had 100 events, and piled up so that a night hardly got it
 
 - A night's ending by the clock, and the reopening of a fixed bug, go by wall clocks. The check sets those days apart, so its nights end by their count or are cancelled,
   and it holds a bug to staying fixed only until the first skew.
+- Stores that are lost in the moment between the start of an epoch and its first election leave no running quorum. The farm then waits, as after a power cut.
 - Retention, tokens, a rolling upgrade and TLS have tests of their own, and no place in the check.
 - The bucket is one SeaweedFS server, which is frozen but never loses its disk.
 
-## Every run
+## The runs before the last round
 
-These are listed [with the results](../docs/guarantees.md#results).
+"Light" is `--light`, on five cores that two or three runs shared: a small load, and no deadline is judged. The others had the full load. A commit with a plus had changes that landed just after it.
+
+| Where | Options of `python -m chaos` | Commit | Faults | Traces acknowledged | Losses of two; the longest standstill | Broken |
+|---|---|---|---|---|---|---|
+| light | `--seed 201 --minutes 14 --restore` | `4d1fa33`+ | 107 | 2,579 | 2; 10.8 s | nothing |
+| light | `--seed 202 --bucket`, seven rounds | `4d1fa33`+ | 11 | 315 | | nothing |
+| light | `--seed 203 --minutes 22 --bucket --restore` | `b95e0bb` | 158 | 3,842 | 7; 22.1 s | the check's two mistakes |
+| an 8-core VM | `--seed 2001 --minutes 18 --restore` | `b95e0bb`+ | 68 | 16,409 | 2; 20.3 s | the check's first mistake |
+| 12 VMs | `chaos.apart`, seed 2002 | `b95e0bb`+ | 28 | 9,110 | 4; 28.8 s | the check's two mistakes |
+| light | `--seed 2003 --minutes 25 --stores 7` | `00f8975` | 160 | 4,967 | 5; 24.7 s | nothing |
+| an 8-core VM | `--seed 2004 --minutes 16 --flood --short-turns` | `176d20e` | 94 | 10,914 | 3; **over 36 s** | **`resumption-within-30-s`**: 11 above |
+| light | `--seed 2005 --minutes 18 --no-plots` | `176d20e`+ | 209 | 3,336 | | nothing |
+| light | `--seed 2006 --minutes 9 --no-plots` | `a5ad47b` | 104 | 1,819 | | nothing |
+| light | `--seed 2016 --rounds go-on-with-three go-on-with-three` | `404f00e` | 6 | 427 | 2; 19.0 s | nothing. At `a5ad47b`, nothing was written in either 36 s |
+| in all | | | 945 | 53,718 | | |
+
+A first start of seed 2003 was stopped after four minutes and not judged, to take in the mended check. The 28.8 s was one job that had resumed after 15 s, and then waited for its next
+turn: 9 workers on 6 cores had some 40 jobs.
+
+All 27 sabotages were caught, at `176d20e` or near it. Two of them got away at first, and were caught once they were mended.
