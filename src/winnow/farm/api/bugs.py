@@ -10,7 +10,7 @@ from fastapi import APIRouter, Depends, Query, Request, Response
 from winnow.farm.api.common import Context, Farm, Reader, Submitter, answer, gives, takes
 from winnow.farm.api.ingest import Intake, Key
 from winnow.farm.api.reading import Id
-from winnow.farm.run_tally import tally_runs
+from winnow.farm.run_tally import tally_since
 from winnow.farm.triage.records import (
     Bug,
     BugDetail,
@@ -56,8 +56,7 @@ async def list_bugs(
     triage = farm.coordinator.triage
     await farm.prove(triage.refresh())
     since_unix_s = time.time() - RECENT_S if since_unix_s is None else since_unix_s
-    catalog = farm.coordinator.catalog
-    runs = tally_runs(catalog.runs_since(since_unix_s), catalog.nights(), since_unix_s)
+    runs = tally_since(farm.coordinator.catalog, since_unix_s)
     return answer(BugListing(since_unix_s, triage.bugs(since_unix_s, wanted), runs))
 
 

@@ -11,7 +11,7 @@ from fastapi import APIRouter, Depends, Query, Request, Response
 from winnow.farm.api.common import Farm
 from winnow.farm.api.reading import Id, IdFilter, send_file, view_of
 from winnow.farm.jobs import CAMPAIGNS, Job, State
-from winnow.farm.run_tally import tally_runs
+from winnow.farm.run_tally import tally_since
 from winnow.farm.triage.records import BugEdit, BugFilter, BugState
 from winnow.farm.web.drawings import Drawings
 from winnow.farm.web.html import PageRoute, form_of, page, see
@@ -58,9 +58,7 @@ async def night(
         "night.html",
         visitor=visitor,
         bugs=bugs,
-        runs=tally_runs(
-            coordinator.catalog.runs_since(since_unix_s), coordinator.catalog.nights(), since_unix_s
-        ),
+        runs=tally_since(coordinator.catalog, since_unix_s),
         nights=[
             job
             for job in islice(coordinator.catalog.nights(), LISTED)
