@@ -9,6 +9,12 @@ that only cleared a port stayed, as did a flap that only steered a path. The gro
 that has nothing to do with the bug. At first a move went to any free port. On a small network that made a host go straight back to where it had been, which is the trigger of
 another bug, and the small network was lost. It now goes back only if there is no other port.
 
+**A host starts where the pruned moves had put it.** In failure after failure on 400 switches, a move stayed only because the failing link or switch had no host otherwise. Aiming the fault at
+the host's home would have renamed the witness, and a dead link's place is what tells two bugs apart. So the topology is changed instead, in every candidate: only for hosts that the witness or a kept input
+concerns, so that a result stays close to the network that was fuzzed. Two such searches went from 6 inputs in 50 s to 5 in 27, and from 3 in 60 s to 2 in 49. A host that only steers routes, and that nothing names, still keeps its move.
+
+**A fault is rewritten twice.** A pause would not become a crash, since the recorded orderings waited for messages that a dead replica never gets. It is tried again once the orderings are few.
+
 **Paths are steered by the topology, not by renaming links.** To aim a failure at "the link that is in use anyway", its orderings and its witness would have to be renamed, and
 a controller that picks at random has no such link. So the small network is built around the dead link, with a way round that is longer. Switches used to be cut by
 the same group testing as inputs, after the result, for up to 90 replays: a median of 5 were left, and 293 at worst. Most random sets of switches are not even connected.
