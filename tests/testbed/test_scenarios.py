@@ -50,6 +50,14 @@ def test_a_settle_waits_for_a_batching_timer_even_after_it_has_learned(tmp_path:
         assert flow_mod.time_us < settle.time_us
 
 
+def test_a_settle_waits_for_what_comes_of_a_message_that_it_released(tmp_path: Path) -> None:
+    """The time for which a message was held is no sign that the controller is done with it."""
+    hold = {"do": "hold", "switch": 1, "direction": "to-controller", "type": "PORT_STATUS"}
+    holds = hold, hold | {"switch": 2}
+    trace = run(tmp_path, toy(DELAY="0.03"), *holds, LINK_DOWN, SETTLE | {"wait": 0.4}, LINK_UP)
+    assert flow_mods(trace, 1)[0].time_us < all_of(trace, Settle)[1].time_us
+
+
 def test_a_drop_loses_one_message_and_lapses_at_the_settle(tmp_path: Path) -> None:
     drop = {"do": "drop"} | TO_SWITCH_1
     trace = run(tmp_path, toy(), drop, LINK_DOWN, LINK_UP, SETTLE, drop, SETTLE, LINK_DOWN)

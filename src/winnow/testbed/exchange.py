@@ -160,6 +160,7 @@ class Exchange:
             fate = _LOST
         self._recording.add(Outcome(self.now_us, position, fate))
         if fate is _DELIVERED:
+            self._quiet.released()
             self._deliver(position, channel, data)
         else:
             self._lose(channel)

@@ -79,6 +79,10 @@ class Quiet:
         self._pause_before_write_s = max(self._pause_before_write_s or 0.0, self.pause_s)
         self.worked()
 
+    def released(self) -> None:
+        """A message that was held has been delivered. Its wait was no pause of the controller's."""
+        self._worked_at_s = self.idle_clock_s
+
     def heard_peer(self, source: int, dest: int, data: bytes, now_s: float) -> None:
         self._heard(shape_of(data), (source, dest), now_s)
 
