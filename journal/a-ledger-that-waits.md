@@ -78,3 +78,18 @@ give them other ids. So only counts of replays supersede each other. The bulk is
 - A store that had returned, and had not yet joined the stream, counted as running. When two others died just then, and came back, the farm sat out the 20 s of a stall, for 33 s in all. It no longer counts.
 - **`bench.storage.faults --seed 141 --rounds 40` lost one blob of 4,321.** Round 35 flipped a bit in one copy and restarted its store, which then called itself whole. Round 36 wiped the other two.
   That is three bad disks, but the run could not know: the scrub then took a week for a pass. Now a store that starts serves at once, and is whole only when it has read all its copies back. After that the scrub takes a twentieth of the time.
+
+## The first runs
+
+These came before [the independent check](checking-the-second-storage.md).
+
+| Run | Commit | Faults | Acknowledged | Broken |
+|---|---|---|---|---|
+| `python -m chaos --seed 141 --minutes 14`, on an 8-core VM | `8caa4b3` | 89 | 9,826 traces | nothing. With two machines lost, work stood still for 13.1 and 22.2 s |
+| `--light --seed 142 --stores 7`: `split-then-lose-two` three times, `destroy-the-holders`, `kill-a-catch-up` | `b2a8802` | 19 | 791 traces | nothing. The longest standstill was 13.6 s |
+| `python -m bench.storage.faults --seed 141 --rounds 40` | `a74b1a2` | 40 rounds | 60,791 appends, 4,321 blobs | **one blob was lost**: [a store with a damaged copy had called itself whole](#what-failed). That is mended |
+| The same, once, with that fix. Victims depend on who leads, so the rounds were not quite the same | before `b2a8802` | 40 rounds | 72,048 appends, 5,158 blobs | nothing |
+| The five sabotages of the stores | before `b2a8802` | | | each was caught |
+
+A fault is one act, on one machine or several. Every refusal that was timed came within 1 s. In the 22.2 s, two coordinators were out of reach, and each of
+the check's writers was waiting for one of them.
