@@ -76,6 +76,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 ## The repository
 
 - [One word, one meaning](one-word-one-meaning.md)
+- [First tries, from the documents alone](first-tries.md)
 
 ## Designs that have been replaced
 

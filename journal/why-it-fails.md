@@ -63,7 +63,7 @@ result or a best trace. One (`early-repair`) had no certificate.
 | `inherited-key` | right | the key's old `create_revision` under a new lease |
 | `lost-update` | **wrong** | the right window and effect. But the answer was "the report is compared with the committed state", and the truth is that a commit clears a dirty mark. The two look alike from outside |
 | `stuck-handover` | **wrong** | "the second move cancels the first one's clean-up". The truth is that the handover never ends, because the host is back at its origin |
-| `thin-digest` | **wrong** | "a packet-in is lost while its switch's owner is paused". That is true of this result, which is no longer that bug: it fails in 4 of 4 replays with no bug switched on. The search had put a host's move right after a pause, which the fuzzer never does |
+| `thin-digest` | **wrong** | "a packet-in is lost while its switch's owner is paused". That is true of this result, which is no longer that bug: it fails in 4 of 4 replays with no bug switched on. The search had put a host's move right after a pause, which the fuzzer never does. Since then, a move that Winnow's own faults hide counts as no hit |
 
 Two things could flatter the score. Six of the ten bugs were among those on which the pages were developed (they gave three right answers, and the other four gave four). And the reader
 had seen the *names* `inherited-key` and `early-repair`, though not what they meant.
