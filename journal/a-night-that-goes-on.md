@@ -51,13 +51,14 @@ The first whole nights on eight cores fuzzed for a fifth of their time, and were
 | What we saw | Change |
 |---|---|
 | A search had a core to itself, and used a quarter of it. One took over ten minutes | It has up to three replays at once, and three probes share a core. A search then took 25 to 200 s. 4% of the probes' replays were short of CPU, and were discarded |
-| The shortest queue went first, so a group with 35 failures was never probed, and never steered round | Probes go first, and then the group that has had the fewest searches |
+| The shortest queue went first, so a group with 35 failures was never probed, and never steered round | Probes go first, and then the group whose searches have had the least time |
 | Failures that ended like a known bug, but that no probe could settle, were searched for 30 to 270 s each. On Kestrel, every one that we could name was that bug | They get a twentieth of the time of fuzzing, and the end of the night. So do crashes with a known error |
+| On Osprey, five long searches kept every other group waiting for half an hour | A search gives way after two minutes, and later after half the time that it has had |
 | One crash that steering could not avoid piled up, and that stopped all fuzzing | A group counts towards the pile only up to the number of cores |
 
 Counting a search as a third of a core would have wasted fewer replays. But its result would have come no sooner, and until it comes, its bug keeps coming too.
 
-None of this is in the farm, whose scheduler already divides the workers among groups, and whose workers make one replay at a time.
+Hardly any of this is in the farm, whose scheduler already divides the workers among groups, and whose workers make one replay at a time.
 
 ## What a duplicate does not prove
 
