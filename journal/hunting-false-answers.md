@@ -19,6 +19,9 @@ Farm trials used `winnow up`, the tests' toy controller, and a real worker that 
 | 9 | a spy for a controller, under bubblewrap and `unshare`: passwords, the host's files, `/tmp`, a Unix socket, a port, a process, the environment | it got none of them. With neither tool, the worker refuses to start |
 | 10 | an empty or blank secret, in the file and through the API; empty headers and cookies | refused; 401, or the sign-in page |
 
+After the last mends (7c41d9c and cde3db1) the trials of `fixed` in 1 and 2, and all of 3 and 6 to 10, were made again, with the same outcomes but for two things. `lone-leaf` was found 4, 4 and 0 times, and
+the other seven runs gave no verdict. And the liar's nine jobs all ended right.
+
 The tests that send SIGINT also pass when the suite is started with that signal ignored.
 
 ## False answers that were found
@@ -68,6 +71,9 @@ Our first try counted any replica that got the packet-in. Heron's all do, and on
 "master killed, host moves, master starts", which is the planted bug, and came back in 0 of 3 replays without it. One more slip showed when 33 results of the fuzzer's failures were replayed on builds with no bug, and one failed. Its
 recording was marked, since Heron had let a cut-off replica be master, and so the search was free to kill the master instead. Now a move that only a cut-off replica heard has a milder mark of its own.
 The mark does not see an announcement that an election loses by itself.
+
+Of 119 further results for Kestrel and Heron, 118 were clean on builds with no bug. The other had the same shape as that one, and a marked recording too. It was made before the milder mark,
+and its trace was not kept, so we could not show that the mend covers it.
 
 ## What held
 
