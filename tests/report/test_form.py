@@ -57,6 +57,12 @@ def test_only_holds_may_be_added_to_a_short_cause() -> None:
     assert form_of(run(ELSEWHERE, KILL, DOWN)) != form_of(run(KILL, DOWN))
 
 
+def test_a_reset_of_a_switchs_channel_has_the_form_of_a_redial_and_no_other_reset_has() -> None:
+    reset = Line("channel-reset", switch=3, replica=0)
+    assert form_of(run(reset, DOWN)) == form_of(run(*REDIAL, DOWN))
+    assert form_of(run(replace(reset, switch=None), DOWN)) != form_of(run(*REDIAL, DOWN))
+
+
 def test_a_stale_route_is_one_bug_however_it_ends_and_a_missing_one_is_another() -> None:
     def ending_in(kind: str) -> str:
         violation = Violation("blackhole", (Witness(kind, "", "", ("h1", "h3")),))

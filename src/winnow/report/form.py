@@ -13,11 +13,14 @@ link A down", while "master killed, link A down" and a link that flaps twice are
 
 import hashlib
 
+from msgspec.structs import replace
+
 from winnow.report.shape import effects_of, shape_of_effects
 from winnow.report.stack import stack_of
 from winnow.trace.events import Input, Trace
 from winnow.trace.sameness import manner_of
 from winnow.trace.scenarios.kinds import touched_by
+from winnow.trace.scenarios.lines import Line
 from winnow.trace.violation import Witness
 
 FORM_LENGTH = 12
@@ -30,13 +33,23 @@ def form_of(result: Trace) -> str:
     assert violation is not None
     witness = violation.witnesses[0]
     # A hold only arranges the timing, which another run of the bug gets by an ordering.
-    steps = [each for each in effects_of(result) if each.line.do != "hold"]
+    effects = (each for each in effects_of(result) if each.line.do != "hold")
+    steps = [step for each in effects for step in _spelt_out(each)]
     on_the_hurt = [each for each in steps if _is_hurt_by(witness, each)]
     telling = on_the_hurt if len(on_the_hurt) >= _TELLING_STEPS else steps
     error = witness.place if violation.invariant == "crash" else ""
     cause = stack_of(result) or shape_of_effects(telling)
     essence = violation.invariant, manner_of(witness), error, cause
     return hashlib.sha256(ascii(essence).encode()).hexdigest()[:FORM_LENGTH]
+
+
+def _spelt_out(step: Input) -> list[Input]:
+    """To reset a switch's channel is to take it down and bring it up, and a form has no timing."""
+    line = step.line
+    if line.do != "channel-reset" or line.switch is None:
+        return [step]
+    down = Line("channel-down", switch=line.switch, replica=line.replica)
+    return [replace(step, line=each) for each in (down, replace(down, do="channel-up"))]
 
 
 def _is_hurt_by(witness: Witness, step: Input) -> bool:
