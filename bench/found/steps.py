@@ -57,7 +57,11 @@ class Bench:
             )
             violation = answer.fields["violation"]
             invariant = violation and violation["invariant"]
-            bug = subject.culprit(seed, invariant, notes) if invariant else UNKNOWN
+            bug = UNKNOWN
+            if invariant:
+                witness = violation["witnesses"][0]
+                hurt = [*witness.get("addressees", ()), witness["place"].removeprefix("link ")]
+                bug = subject.culprit(seed, invariant, notes, hurt)
         if not invariant:
             trace.unlink()
         events, inputs = answer.fields["events"], answer.fields["inputs"]

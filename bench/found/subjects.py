@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -40,7 +41,8 @@ class Subject:
         """The environment in which the controller notes its bugs in this file."""
         return {}
 
-    def culprit(self, seed: int, invariant: str, notes: Path) -> str:
+    def culprit(self, seed: int, invariant: str, notes: Path, hurt: Collection[str] = ()) -> str:
+        """`hurt` has the names of what the followed witness is about: "h7", "2-16"."""
         return UNKNOWN
 
 
@@ -64,15 +66,21 @@ class NotingSubject(Subject):
     def noting(self, notes: Path) -> dict[str, str]:
         return {f"{self.prefix}_NOTES": str(notes)}
 
-    def culprit(self, seed: int, invariant: str, notes: Path) -> str:
-        """The bug that most often did lasting harm to this invariant. Of equals, the latest."""
+    def culprit(self, seed: int, invariant: str, notes: Path, hurt: Collection[str] = ()) -> str:
+        """The bug that most often did lasting harm to this invariant. Of equals, the latest.
+
+        One run may hold two bugs, so the notes on what is hurt go first.
+        """
         harm: Counter[str] = Counter()
+        harm_to_the_hurt: Counter[str] = Counter()
         lines = notes.read_text().splitlines() if notes.exists() else []
         for note in map(json.loads, reversed(lines)):
             bug = self.bugs[note["bug"]]
             if invariant in (bug.invariant, *bug.also_breaks):
-                harm[note["bug"]] += 1 if note["what"] == "fired" else -1
-        lasting = +harm
+                change = 1 if note["what"] == "fired" else -1
+                harm[note["bug"]] += change
+                harm_to_the_hurt[note["bug"]] += change * (note.get("subject") in hurt)
+        lasting = +harm_to_the_hurt or +harm
         return lasting.most_common(1)[0][0] if lasting else UNKNOWN
 
 
@@ -85,7 +93,7 @@ class Heron(Subject):
         case = Case(bug, self.topology, noise_inputs=0, seed=seed // len(self.bugs))
         return case.write_target(folder, [] if bug == without else [bug])
 
-    def culprit(self, seed: int, invariant: str, notes: Path) -> str:
+    def culprit(self, seed: int, invariant: str, notes: Path, hurt: Collection[str] = ()) -> str:
         bug = self._bug_of(seed)
         return bug if self.bugs[bug].invariant == invariant else UNKNOWN
 

@@ -18,6 +18,17 @@ def test_the_culprit_is_the_bug_whose_harm_to_that_invariant_lasted(tmp_path: Pa
     assert SUBJECTS["kestrel16"].culprit(1, "loop", path) == UNKNOWN
 
 
+def test_of_two_bugs_in_one_run_the_culprit_is_the_one_that_the_witness_is_about(
+    tmp_path: Path,
+) -> None:
+    notes = [("tenth-move", "h7"), ("stale-retirement", "h17")]
+    lines = (json.dumps({"bug": bug, "subject": host, "what": "fired"}) for bug, host in notes)
+    path = tmp_path / "notes"
+    path.write_text("\n".join(lines))
+    for bug, host in notes:
+        assert SUBJECTS["kestrel16"].culprit(1, "blackhole", path, [host]) == bug
+
+
 def test_a_mended_build_lacks_that_bug_and_no_other(tmp_path: Path) -> None:
     subject = SUBJECTS["kestrel16"]
     mended = load_target(subject.write_target(tmp_path, 1, without="tenth-move"))
