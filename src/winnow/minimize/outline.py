@@ -35,6 +35,7 @@ class Outline(Struct, frozen=True):
     topology: Topology
     doubt: str = ""  # as in the trace's summary
     processes: tuple[str, ...] = ()  # of a replica, if it has several
+    late_violation_s: float | None = None  # as in the summary, but since the end of the start-up
 
 
 def outline_of(trace: Trace) -> Outline:
@@ -73,4 +74,5 @@ def outline_of(trace: Trace) -> Outline:
         topology=header.topology,
         doubt=summary.doubt,
         processes=tuple(each.name for each in header.target.processes if not each.on),
+        late_violation_s=summary.late_violation_s and summary.late_violation_s - summary.startup_s,
     )

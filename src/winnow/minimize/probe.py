@@ -9,6 +9,9 @@ It is novel if it fails without a part of each known cause. Many a race that was
 neither. Such a trace is alike if it ends as a known cause does, and otherwise unexplained. Only a
 duplicate may go without a search of its own. The other findings say which to minimize first.
 
+Nor is it a duplicate if the cause does its harm at once, and the trace's harm is a timer's work
+(`clues/onset.py`).
+
 A probe's attempts are entries of the trace's own search, which takes a hit as its first lead. As
 with the search, what comes next depends only on the entries so far.
 """
@@ -21,6 +24,7 @@ from typing import Literal
 from msgspec import Struct
 
 from winnow.minimize.causes import Cause, CauseMatcher
+from winnow.minimize.clues.onset import OnsetTest, history_of_the_fault
 from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.entries import Ended, Entry
 from winnow.minimize.ledger import SearchLedger
@@ -54,12 +58,20 @@ class Probe:
         self._matches: dict[Cause, list[Subsequence]] = {}
         self._likelihoods: dict[Cause, float] = {}
         self._answers: Counter[Subsequence] = Counter()  # inconclusive ones too, so that it ends
+        history = history_of_the_fault(outline, self._timeline)
+        self._onset = history and OnsetTest(self._matcher.with_host_moves(history), outline.grace_s)
+        self._has_sudden_hit = self._is_history_late = False
 
     def record(self, entry: Entry) -> None:
         standing = self.ledger.running.get(entry.number) if isinstance(entry, Ended) else None
         self.ledger.record(entry)
-        if standing is not None:
-            self._answers[standing.subsequence] += 1
+        if standing is None or not isinstance(entry, Ended):
+            return
+        self._answers[standing.subsequence] += 1
+        if self._onset and entry.attempt.outcome == "reproduced":
+            self._has_sudden_hit |= self._onset.is_sudden(entry.attempt)
+            if standing.subsequence == self._onset.history:
+                self._is_history_late |= self._onset.is_late(entry.attempt)
 
     def next_step(self, causes: Sequence[Cause]) -> Subsequence | Conclusion:
         """One replay at a time: a second worker would have to load the trace first."""
@@ -110,6 +122,14 @@ class Probe:
             yield self._without[kinds]
 
     def _confirm(self, match: Subsequence, position: int) -> Subsequence | Conclusion:
+        if self._onset and self._has_sudden_hit:
+            if self._is_history_late:
+                return Conclusion("unexplained")
+            history = self._onset.history
+            standing = self.ledger.standings.get(history)
+            if not (standing and (standing.hits or standing.misses)):
+                is_due = self._is_due(history, _MOST_INCONCLUSIVE)
+                return history if is_due else Conclusion("alike", position)
         for number in self._matcher.essentials(match):
             without = self._matcher.without(match, number)
             standing = self.ledger.standings.get(without)

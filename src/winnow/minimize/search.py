@@ -37,6 +37,7 @@ from winnow.minimize.passes.delaying import ask_for_a_late_hit, ask_for_late_mes
 from winnow.minimize.passes.inputs import InputPass
 from winnow.minimize.passes.orderings import OrderingPass, ask_for_no_orderings
 from winnow.minimize.passes.rewriting import ask_for_simpler_faults, ask_for_simpler_faults_again
+from winnow.minimize.passes.slipping import ask_whether_it_slipped
 from winnow.minimize.passes.steadying import Steadying
 from winnow.minimize.passes.switches import ask_for_far_fewer_switches, ask_for_fewer_switches
 from winnow.minimize.passes.workbench import Workbench
@@ -182,6 +183,8 @@ class Search:
             entries = self._look_for_first_hit(agenda, reason)
         elif reason is not None:
             entries = self._make_do(lead, agenda, reason)
+        elif ask_whether_it_slipped(self._bench, lead.trial, agenda):
+            entries = self._busy("checking that it is the recorded bug", lead.trial)
         else:
             entries = self._report_along_the_way(lead, agenda) or self._improve(lead, agenda)
         is_spent = not ledger.running and ledger.replays >= self._limits.replays

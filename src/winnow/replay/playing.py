@@ -126,6 +126,9 @@ class ReplayPlayer(Player):
 
     def _as_a_hit(self, attempt: Attempt) -> Attempt:
         seen_s = self._run.violation_seen_s or self._testbed.now_s
+        if attempt.violation and attempt.violation.witnesses[0].made_by is not None:
+            # Nobody looks during a wait, but such harm comes only with a change to the network.
+            seen_s = min(seen_s, self._testbed.changed_s)
         late_s = round(max(seen_s - self.last_input_s, 0.0), 3)
         attempt = replace(attempt, outcome="reproduced", late_s=late_s)
         if self._passed:

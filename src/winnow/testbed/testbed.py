@@ -104,6 +104,7 @@ class Testbed:
         self.has_started = False
         self._wait_s = _FIRST_LOOK_S
         self._changes = 0
+        self.changed_s = 0.0  # when the network last did
         self.inputs = 0
         self.failed_commands = 0  # of inputs
         self.options = options
@@ -252,7 +253,7 @@ class Testbed:
             self.poller.flush()
         self.proxy.tend()
         if network.changes != self._changes:
-            self._changes = network.changes
+            self._changes, self.changed_s = network.changes, now_s
             self.quiet.wrote()
         return has_acted
 

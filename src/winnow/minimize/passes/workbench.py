@@ -1,6 +1,8 @@
 """What every pass works with."""
 
 from winnow.minimize.candidates import Candidates
+from winnow.minimize.clues.network import SwitchPicker
+from winnow.minimize.clues.onset import OnsetTest, history_of_the_fault
 from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.cutting.bits import Bits
 from winnow.minimize.cutting.input_groups import InputFacts
@@ -22,8 +24,16 @@ class Workbench:
         self.facts = InputFacts(outline)
         self.timeline = Pacing(outline)
         self.candidates = Candidates(outline)
-        self.evidence = Evidence(self.candidates.size_of)
+        self.evidence = Evidence(self.candidates.size_of, self._onset_test(outline))
         self._lessons: dict[tuple[int, int], tuple[int, Lessons]] = {}
+
+    def _onset_test(self, outline: Outline) -> OnsetTest | None:
+        history = history_of_the_fault(outline, self.timeline)
+        if history is None:
+            return None
+        if self.shrinks_topology:
+            history = self.candidates.on_switches(history, SwitchPicker.as_recorded)
+        return OnsetTest(self.candidates.tidied(history), outline.grace_s)
 
     def trial(self, candidate: Subsequence, inputs: Bits | None = None) -> Trial:
         return self.evidence.trial(candidate, inputs)
