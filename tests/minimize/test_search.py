@@ -8,13 +8,13 @@ from itertools import combinations, pairwise
 
 import pytest
 
-from tests.minimize.planted import ANOTHER, AT_START_UP, Bug, Run
+from tests.minimize.planted import ANOTHER, AT_START_UP, GRACE_S, Bug, Run
 from winnow.minimize.entries import Certificate, Ended, Lost, Reported, Sealed, Started
 from winnow.minimize.passes import delaying, workbench
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.graph import END, Edge
-from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.topologies.topology import HostStart
 
 INPUTS = 200
@@ -409,3 +409,17 @@ def test_a_network_that_fails_as_soon_as_its_hosts_start_elsewhere_is_no_lead() 
     search.record(Ended(0, Attempt("reproduced", candidate.identity(), violation=AT_START_UP)))
     search.plan(1)
     assert search.progress().lead_inputs == INPUTS
+
+
+def test_a_race_that_its_own_orderings_spoil_is_aimed_at_one_event_alone(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The recorded wait and limit fit only an election that takes as long as the recorded one."""
+    election = Edge("after", END, first=Selector(state="leader"), seconds=0.4)
+    of_hit = Edge("wait", END, seconds=0.3), election
+    monkeypatch.setattr(workbench, "edges_of_hit", lambda hit: of_hit)
+    patient = Edge("after", END, first=election.first, seconds=GRACE_S / 2)
+    for seed in range(10):
+        bug = replace(planted(seed, 2, inputs=12), unrecorded_race=patient)
+        best = result_of(Run(bug, seed))
+        assert (best.inputs, bug.true_rate(best.subsequence)) == (2, 1.0)

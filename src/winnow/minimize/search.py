@@ -31,6 +31,7 @@ from winnow.minimize.evidence.rates import DEPENDABLE, measured_rate, proven_rat
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.ledger import SearchLedger, Standing
 from winnow.minimize.outline import Outline
+from winnow.minimize.passes.awaiting import ask_for_awaited_events
 from winnow.minimize.passes.certifying import REPLAYS_TO_CERTIFY, Certifying
 from winnow.minimize.passes.confining import ask_for_confined_faults
 from winnow.minimize.passes.delaying import ask_for_a_late_hit, ask_for_late_messages
@@ -227,7 +228,9 @@ class Search:
         is_open |= ask_for_no_orderings(bench, trial, agenda)
         steadying.ask_for_guesses_again(agenda)
         is_confining = ask_for_confined_faults(bench, self.outline.processes, agenda)
-        if is_confining or ask_for_late_messages(bench, agenda):
+        if is_confining or ask_for_awaited_events(bench, agenda):
+            return self._busy("making it dependable", trial)
+        if ask_for_late_messages(bench, agenda):
             return self._busy("making it dependable", trial)
         is_first = steadying.is_first_trouble
         if steadying.ask_for_proof(agenda) or (is_first and steadying.ask_for_remedies(agenda)):

@@ -26,6 +26,7 @@ class Workbench:
         self.candidates = Candidates(outline)
         self.evidence = Evidence(self.candidates.size_of, self._onset_test(outline))
         self._lessons: dict[tuple[int, int], tuple[int, Lessons]] = {}
+        self._edges_of_hits: dict[tuple[str, str], tuple[Edge, ...]] = {}
 
     def _onset_test(self, outline: Outline) -> OnsetTest | None:
         history = history_of_the_fault(outline, self.timeline)
@@ -55,6 +56,14 @@ class Workbench:
             lessons = edges_of_hit(hits[0]), propose_edges(hits, misses)
             self._lessons[alike[0].faults] = len(attempts), lessons
         return lessons
+
+    def edges_of_first_hit(self, trial: Trial) -> tuple[Edge, ...]:
+        """Taken as a recording. Only for a lead with few inputs."""
+        hit = next(each for each in trial.attempts if each.outcome == "reproduced")
+        key = hit.subsequence, hit.run_id
+        if key not in self._edges_of_hits:
+            self._edges_of_hits[key] = edges_of_hit(hit)
+        return self._edges_of_hits[key]
 
     def cost_s(self, trial: Trial) -> float:
         """Of one more replay of it."""
