@@ -15,6 +15,7 @@ import signal
 import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from multiprocessing.connection import Connection, wait
 from pathlib import Path
 from typing import Annotated
@@ -111,12 +112,15 @@ class Shift:
         began_s, cpu_before_s = time.monotonic(), _children_cpu_s()
         count = min(max(self._briefing.side_by_side, 1), MOST_SIDE_BY_SIDE)
         traces = [folder / f"{seed}-{number}.trace" for number in range(count)]
-        pipes, processes = [], []
+        pipes: list[Connection] = []
+        processes = []
         for trace in traces:
             ours, theirs = self._processes.Pipe(duplex=False)
             chance = random.Random(trace.name)
             processes.append(
-                self._processes.Process(target=self._serve, args=(chance, trace, theirs))
+                self._processes.Process(
+                    target=self._serve, args=(chance, trace, theirs, [*pipes, ours])
+                )
             )
             processes[-1].start()
             theirs.close()
@@ -148,7 +152,11 @@ class Shift:
         except EOFError:
             return _Report(Lesson(), False, "a fuzzing process ended with no report")
 
-    def _serve(self, chance: random.Random, trace: Path, pipe: Connection) -> None:
+    def _serve(
+        self, chance: random.Random, trace: Path, pipe: Connection, inherited: list[Connection]
+    ) -> None:
+        for reading_end in inherited:  # or a report to a shift that was killed would wait for ever
+            reading_end.close()
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # the shift says when to stop
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
         parent, end_s = os.getppid(), time.monotonic() + self._briefing.seconds
@@ -167,7 +175,8 @@ class Shift:
             self._stop[0] = True  # until it is handed in, it would be lost with this worker
         elif not self._briefing.keeps_clean_trace:
             trace.unlink(missing_ok=True)
-        pipe.send_bytes(msgspec.msgpack.encode(_Report(lesson, has_failed, complaint)))
+        with suppress(BrokenPipeError):
+            pipe.send_bytes(msgspec.msgpack.encode(_Report(lesson, has_failed, complaint)))
 
     def _run(
         self, chance: random.Random, trace: Path, has_time: Callable[[], bool], lesson: Lesson
