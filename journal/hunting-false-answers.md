@@ -38,7 +38,7 @@ Each is mended, and has a test. The first five rows come from an earlier round o
 | not certified | a worker that forged logs was found out, but its hits that were still being checked then counted. 13 of 40 seeds | they are discarded. 0 of 60, as for each other lie |
 | not certified | a worker gave the outline of another trace: 1 job of 4 on a real farm, 4 of 20 seeds | it must have the job's symptom and count of inputs, or another worker is asked. 0 of 60 |
 | certified | pruning put a host's move right behind its master's pause. The result failed 4 times of 4 on Heron with no bug | see the next section |
-| fixed | unchanged code, with a longer `warmup` in its target file, "fixed" a crash of the first seconds | the old build gets the same start and clock, and then misses too |
+| fixed | unchanged code, with a longer `warmup` in its target file, "fixed" a crash of the first seconds | the old build gets the same start and clock, and then misses too. `regress` and `bisect` run that control as well, but only for a build that asks for another start or clock |
 | clean | a crash cut an input's command short, so it counted as failed, and was excused on a build that had lost its script | such a command has not failed |
 | inconclusive, for a true fix | the original ended in two bugs, and the second was still there: 0 clean replays of 4 on Faucet 1.9.52 | a second cause of that same violation counts as clean. Faucet 1.9.52 is now `fixed` |
 | no violation; Ready | a controller threw every switch off some 25 times a second, and so had a connection at most moments | that gets no verdict |
@@ -93,7 +93,6 @@ and its trace was not kept, so we could not show that the mend covers it.
   14 of 22, 21 of 33 and 11 of 20; and 12 of 12 twice and 26 of 28. What is certified has been lucky, and twelve replays cannot tell 85% from 100%.
 - **`verify` does not check the rate,** since only the batch's logs are kept.
 - A store whose files are deleted under it says that it is whole for the two to four seconds that it takes to notice.
-- `bisect` and `regress` have no control, so a build that only asks for a longer `warmup` can look good to them.
 
 ## Tests that had been loosened
 

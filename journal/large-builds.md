@@ -42,5 +42,7 @@ machine, and a build that does not compress. The blobs were still in NATS then.
 | export as one file | 0.8 |
 | three replays of that file, on a machine that never had the build | 13.2 |
 
+With blobs out of NATS, and the whole farm on three cores (`--workers 3`), the submission took 10.3 s and the minimization 64 s. The rest was within two seconds of that.
+
 The trace has 22 kB. Not measured: 75 machines fetching one new build at once. At 1 GB that is 25 GB
 from each of three stores, so minutes on a 1 Gbit/s link, once a night.

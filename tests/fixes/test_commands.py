@@ -120,3 +120,16 @@ def test_a_longer_warm_up_does_not_fix_a_bug_of_the_first_moments(tmp_path: Path
     trace = crash_trace(old, tmp_path / "young.trace")
     check = as_json("fixed", trace, "--target", new, "--times", "5", "-j", "4", status=4)
     assert "the old build reproduced it in only 0" in check["reason"]
+
+    (bug,) = as_json("regress", new, tmp_path, "--times", "2", status=4)["bugs"]
+    assert "the old build does not show the bug either" in bug["reason"]
+    assert as_json("bisect", trace, new, old, "-j", "4", status=4)["first_bad"] is None
+
+
+def test_a_longer_warm_up_is_no_doubt_of_a_bug_that_it_does_not_hide(tmp_path: Path) -> None:
+    old, new = toy_build(tmp_path / "old", "young"), toy_build(tmp_path / "new", "")
+    target = new / "target.toml"
+    target.write_text(target.read_text().replace("[env]", "warmup = 0.01\n[env]"))
+    crash_trace(old, tmp_path / "young.trace")
+    (bug,) = as_json("regress", new, tmp_path, "--times", "2")["bugs"]
+    assert bug["verdict"] == "clean"

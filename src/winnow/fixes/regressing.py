@@ -1,9 +1,9 @@
 """Looks for many fixed bugs in one build, in a limited time.
 
-This is not the check of a fix, and needs no old build as a control: each bug has been through that
-already. One hit shows that it is back. A result reproduces at least three times in five, so five
-clean replays would miss a bug that is wholly back about once in a hundred checks, and mostly far
-more seldom.
+This is not the check of a fix, and as a rule needs no old build as a control: each bug has been
+through that already. One hit shows that it is back. A result reproduces at least three times in
+five, so five clean replays would miss a bug that is wholly back about once in a hundred checks, and
+mostly far more seldom.
 
 The replays go in rounds, each with every trace that is still undecided. So when time runs out,
 every bug has been tried, and all about equally.
@@ -19,7 +19,7 @@ from msgspec import Struct
 from winnow.fixes.checking import MOST_BATCHES
 from winnow.fixes.comparable import comparable_build
 from winnow.fixes.counts import Counts, count
-from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
+from winnow.fixes.replaying import ControlledReplays, FailingTrace, ReplayOrder, ReplaySite
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Target
@@ -49,7 +49,7 @@ def look_for(
     budget_s: float = float("inf"),
 ) -> dict[str, Regression]:
     """No round but the first begins after `budget_s`."""
-    deadline_s = time.monotonic() + budget_s
+    deadline_s, site = time.monotonic() + budget_s, ControlledReplays(site)
     attempts: dict[FailingTrace, list[Attempt]] = defaultdict(list)
     undecided = []
     for trace in (trace for traces in bugs.values() for trace in traces):

@@ -19,11 +19,16 @@ from winnow.replay.driver import Replayer
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
 from winnow.trace.sameness import has_only_other_causes
+from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
 
 _WHOLE = Subsequence(())
 # A build's first replay may have to install it.
 _LEAST_PATIENCE_S = 900
+_MOST_CONTROLS = 5
+_HIDDEN = (
+    "with this build's `warmup`, `quiet` and `speed`, the old build does not show the bug either"
+)
 
 
 @dataclass(frozen=True, eq=False)
@@ -57,6 +62,37 @@ class ReplaySite(Protocol):
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
         """One attempt for each. One that hangs, dies or cannot be made is inconclusive."""
+
+
+class ControlledReplays:
+    """Does not count a miss that the build's target file may have caused by itself.
+
+    A longer `warmup` or a slower clock can hide a bug. So if a build asks for one and misses, the
+    old build gets the same, and must still show the bug.
+    """
+
+    def __init__(self, site: ReplaySite) -> None:
+        self.at_once = site.at_once
+        self._site = site
+        self._is_hidden: dict[tuple[FailingTrace, Build], bool] = {}
+
+    def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
+        return [
+            replace(attempt, outcome="inconclusive", reason=_HIDDEN, has_run=False)
+            if attempt.outcome == "missed" and self._hides_the_bug(order)
+            else attempt
+            for order, attempt in zip(orders, self._site.run(orders), strict=True)
+        ]
+
+    def _hides_the_bug(self, order: ReplayOrder) -> bool:
+        control = order.build and control_for(order.trace.cover.header.target, order.build)
+        if control is None:
+            return False
+        key, again = (order.trace, build_of(control)), [ReplayOrder(order.trace, control, True)]
+        if key not in self._is_hidden:
+            outcomes = (self._site.run(again)[0].outcome for _ in range(_MOST_CONTROLS))
+            self._is_hidden[key] = "reproduced" not in outcomes
+        return self._is_hidden[key]
 
 
 def default_jobs() -> int:

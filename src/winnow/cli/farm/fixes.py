@@ -153,11 +153,11 @@ def bisect(
 def _bisect_here(bug: str, builds: list[Path], jobs: int | None, as_json: bool) -> Bisection:
     from winnow.fixes import bisecting
     from winnow.fixes.comparable import comparable_build
-    from winnow.fixes.replaying import ReplayOrder
+    from winnow.fixes.replaying import ControlledReplays, ReplayOrder
     from winnow.trace.targets.target_file import load_target
 
     trace = _traces_of(bug, as_json, with_original=False, other_shapes=0)[0][0]
-    targets, site = [*map(load_target, builds)], replays_here(jobs)
+    targets, site = [*map(load_target, builds)], ControlledReplays(replays_here(jobs))
     for target in targets:
         comparable_build(trace.cover.header.target, target)  # refuses it before any replay
 

@@ -12,7 +12,7 @@ from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
 from winnow.replay.attempt import Attempt
-from winnow.trace.targets.build import Build, build_of
+from winnow.trace.targets.build import Build, build_of, decode_build
 from winnow.trace.targets.target import Target
 
 LOOK_EVERY_S = 0.5
@@ -49,8 +49,10 @@ class FarmReplays:
         answers = dict(zip(times, self._run_jobs(requests), strict=True))
         return [answers[each].pop(0) for each in wanted]
 
-    def run_stored(self, trace: FailingTrace, build: StoredBuild, times: int) -> list[Attempt]:
-        return self._run_jobs([ReplayRequest(self._blob_of(trace), times, build)])[0]
+    def fetch(self, stored: StoredBuild) -> Target:
+        target = decode_build(self._client.fetch(stored.blob))
+        self._builds[build_of(target)] = stored
+        return target
 
     def _store(self, target: Target) -> StoredBuild:
         build = build_of(target)

@@ -12,6 +12,7 @@ and verdicts already there.
 
 import time
 from collections.abc import Callable, Sequence
+from functools import cache
 from multiprocessing.pool import ThreadPool
 from typing import Literal, TypeVar
 
@@ -23,7 +24,8 @@ from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.triage.records import Bug, BugFilter, FixCheck, FixVerdict, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.regressing import DEFAULT_TIMES, look_for
-from winnow.fixes.replaying import FailingTrace, check_build
+from winnow.fixes.replaying import ControlledReplays, FailingTrace, ReplayOrder, check_build
+from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Target
@@ -146,9 +148,12 @@ def bisect_stored(
 ) -> tuple[Origin, Bisection]:
     """Finds the first of `builds` that has the bug, and records that on the farm."""
     trace: FailingTrace = traces_of_bug(client, bug, with_original=False, other_shapes=0)[0]
-    found = bisect(
-        len(builds), lambda at, times: site.run_stored(trace, builds[at], times), PROBES_AT_ONCE
-    )
+    controlled, fetch = ControlledReplays(site), cache(site.fetch)
+
+    def replay(at: int, times: int) -> list[Attempt]:
+        return controlled.run([ReplayOrder(trace, fetch(builds[at]))] * times)
+
+    found = bisect(len(builds), replay, PROBES_AT_ONCE)
     if not found.suspects:
         return Origin(bug.bug, [], "the newest stored build does not show it"), found
     if 0 in found.suspects:
