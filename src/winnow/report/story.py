@@ -19,12 +19,13 @@ from winnow.trace.words import (
 def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[str]:
     """The lines of the story. Inputs keep the numbers that they have in the original trace."""
     original = certificate.original
-    switches = counted(len(result.header.topology.switches), "switch", "switches")
+    switches = len(result.header.topology.switches)  # none, if the controller brings its own
+    where = f", on {counted(switches, 'switch', 'switches')}" if switches else ""
     orderings = orderings_in_words(result)
     violation = result.summary.violation or original.violation
     path = shlex.quote(file_name)
     return [
-        f"Inputs ({certificate.inputs} of {original.inputs:,}, on {switches}):",
+        f"Inputs ({certificate.inputs} of {original.inputs:,}{where}):",
         *(_input_lines(result) or ["  none: it happens at start-up"]),
         *(f"  {each}" for each in starts_in_words(certificate)),
         "",
