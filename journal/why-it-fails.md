@@ -47,7 +47,7 @@ row is now a line of HTML with a narrow strip of lanes beside it. Text wraps, fo
 
 ## The blind measure
 
-**7 of 10, where the aim was 8.** `python -m bench.morning.blind` makes numbered pages with the planted bugs' names struck out. A reader who had seen no controller's source or
+**7 of 10, and 6 of 10 in [a second reading](#the-second-reading), where the aim was 8.** `python -m bench.morning.blind` makes numbered pages with the planted bugs' names struck out. A reader who had seen no controller's source or
 README wrote down each faulty mechanism in two sentences, from the page alone, and only then opened the key. An answer counts if it says what the controller does wrong.
 
 The pages were of failures that the fuzzer found in three controllers: the lowest seed of each bug, for 12 bugs drawn at random of 16, and of those the first ten that gave a
@@ -68,7 +68,7 @@ result or a best trace. One (`early-repair`) had no certificate.
 Two things could flatter the score. Six of the ten bugs were among those on which the pages were developed (they gave three right answers, and the other four gave four). And the reader
 had seen the *names* `inherited-key` and `early-repair`, though not what they meant.
 
-What misled the reader was then mended, and the score was not taken again:
+What misled the reader was then mended:
 
 | Seen | Change |
 |---|---|
@@ -78,3 +78,32 @@ What misled the reader was then mended, and the score was not taken again:
 | "In full" hid the same id in a log line again | it shows the line as it was printed |
 
 An earlier look at such pages had changed one more thing. A result with no ordering said "timing does not matter", also when its two inputs go in at one instant and that is the whole race.
+
+## The second reading
+
+**6 of 10**, at 680e176, with those mends in. The pages were of ten bugs drawn at random of 20, with one result of each that the fuzzer found on a fresh seed.
+The reader read mostly the pages' text, and of five long pages only the first 28,000 characters.
+
+| | Bugs |
+|---|---|
+| right | `takeover-gap`, `tenth-move`, `late-watch`, `cached-trees`, `stale-reply`, and weakly `thin-digest` |
+| **wrong**: the right race and effect, but the wrong fault inside | `lost-update`, `inherited-key`, `stuck-handover` |
+| **wrong** | `early-move` |
+
+The reading also found things on the pages that were false or misleading. They were mended as follows. **The score has not been taken since.**
+
+| Seen | Cause | Change |
+|---|---|---|
+| "Step 2 comes just after this", on rows long after step 2 | the plan's orderings were told as facts, but a replay waits only so long for a message | each is checked against the run. One that was not kept says so, and marks no row |
+| A host started on a switch that the network did not have | the host had been pruned | only hosts of the network are named |
+| A passing run began with a host at another port, unsaid | | its heading says so |
+| A line was *missing* that the failing run had a step earlier | another replica logged it before the step in both runs, which hid the twin | twins are counted. Any difference also says if the other run has it after another step |
+| "Must arrive second" stood above "must arrive first" | rows are in the order of sending, and a short hold is not drawn | the row says that it was held back |
+| "The entry at fault" was a correct entry | it is only the last that the frame met | it is called that, unless it sends the frame to a dead link, a dead switch or an empty port |
+| `delete table=all match=any` read as a wipe | its cookie was not shown | cookies and groups that narrow a delete are shown, and a cookie of one entry is given as that entry |
+| "From replica 2 to replica 2", and short values in base64 | | "between the processes of replica 2". Short values are decoded beside a long one |
+| "The step was another", of the same step | it had nothing to do, as a start with no crash before it | the page says that, and that all which the step sets off then counts as extra |
+| A store's log of its own restart came first, and the deciding write was in a fold | | such lines weigh least, a message that names a switch with no master counts as bearing on it, and the gaps between marked rows no longer count against them |
+
+Two things remain. The result of `tenth-move` holds one passing run, which has no input at all, so its page compares nothing. And where the only passing run goes without a
+fault, as for `inherited-key`, the differences are the whole recovery, and the page cannot tell which part of it is wrong.

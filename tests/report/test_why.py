@@ -13,6 +13,7 @@ from tests.report.test_page import report
 from winnow.farm.worker.performer import MAX_EXPLANATION_BYTES
 from winnow.report.page.explanation import Explanation, explain
 from winnow.report.page.render import page_of
+from winnow.report.why.rows import Row, with_gaps
 from winnow.report.why.wording import Wording
 from winnow.trace.events import (
     NO_CAUSE,
@@ -223,7 +224,7 @@ def test_a_step_that_fell_elsewhere_in_the_passing_run_is_not_shown_as_the_same(
     failing, passing = run_of(there, write(4)), run_of(elsewhere, write(5), violation=None)
     page = page_of(explain(parse_trace(with_passing(result_of(failing), passing))), "")
     assert "where step 1 fell elsewhere" in page
-    assert "the step was another: host h3 moves to port 3:5" in page
+    assert "is not as in the heading. Instead, host h3 moves to port 3:5" in page
 
 
 def test_what_a_replica_prints_at_every_start_is_left_out() -> None:
@@ -263,6 +264,94 @@ def test_talk_among_the_members_of_a_store_is_left_out_unless_it_is_lost() -> No
         True,
         True,
     ]
+
+
+def page_beside(failing: Trace, passing: Trace) -> str:
+    return page_of(explain(parse_trace(with_passing(result_of(failing), passing))), "")
+
+
+def test_a_host_that_is_not_in_the_network_is_not_said_to_start_anywhere() -> None:
+    result = result_of(FAILING, starts=(HostStart("h3", 3, 4), HostStart("h99", 11, 3)))
+    assert "h99" not in page_of(explain(parse_trace(result)), "")
+
+
+def test_the_page_says_when_a_host_starts_elsewhere_in_the_passing_run() -> None:
+    topology = BLANK.header.topology.with_hosts_at([HostStart("h3", 3, 9)])
+    passing = replace(PASSING, header=replace(BLANK.header, topology=topology))
+    assert f"h3 starts at port 3:9, not at {H3.switch}:{H3.port}" in page_beside(FAILING, passing)
+    assert "starts at port" not in page_beside(FAILING, PASSING)
+
+
+def test_a_line_that_the_failing_run_has_a_step_earlier_is_not_missing() -> None:
+    failing = run_of(UP, "members are 0,1", "members are 0,1", DOWN, write(1))
+    passing = run_of(UP, "members are 0,1", DOWN, "members are 0,1", write(1), violation=None)
+    told = explain(parse_trace(with_passing(result_of(failing), passing)))
+    assert differences(told) == [("reordered", 1, "members are 0,1")]
+
+
+def test_a_line_that_the_other_run_has_steps_away_is_said_to_be_there() -> None:
+    failing = run_of(DOWN, "resync", UP, DOWN, write(1))
+    passing = run_of(DOWN, UP, DOWN, "resync", write(1), violation=None)
+    page = page_beside(failing, passing)
+    assert "The one that fails has it after step 1, but not here" in page
+    assert "The one that passes has it after step 3, but not here" in page
+
+
+def test_a_step_with_nothing_to_do_is_not_called_another_step() -> None:
+    start = Line("controller-start", replica=1)
+    idle = replace(run_of(start, violation=None), records=[Input(100, 0, start, 1, False)])
+    page = page_beside(run_of(start, write(1)), idle)
+    assert "step 1 changes nothing" in page
+    assert "fell elsewhere" not in page
+
+
+def test_the_entry_that_delivers_a_leak_is_not_called_at_fault() -> None:
+    leak = Violation("isolation", (replace(DEAD_LINK.witnesses[0], kind="leak"),))
+    pages = [page_of(explain(run_of(DOWN, write(1), violation=v)), "") for v in (DEAD_LINK, leak)]
+    assert ["The entry at fault" in page for page in pages] == [True, False]
+
+
+def test_a_delete_by_cookie_names_its_entry_and_is_no_wipe() -> None:
+    def add(port: int, cookie: int) -> Message:
+        data = write(port).data
+        return replace(write(port), data=data[:8] + cookie.to_bytes(8) + data[16:])
+
+    def delete(cookie: int) -> Message:
+        fields = (cookie, 2**64 - 1, 255, 3, 0, 0, 0, *[2**32 - 1] * 3, 0, 1, 4)
+        return replace(write(0), data=struct.pack("!BBHIQQBBHHHIIIH2xHH4x", 4, 14, 56, 1, *fields))
+
+    run = run_of(add(1, cookie=7), add(2, cookie=8), delete(7), delete(8), delete(9))
+    wording = Wording(run, ())
+    old, new, unknown = (
+        wording.of_message(each) for each in run.records[2:] if type(each) is Message
+    )
+    assert old.endswith("an add has since replaced")
+    assert new.startswith("FLOW_MOD delete by cookie: table=0") and "(h3) actions=output:2" in new
+    assert unknown.endswith("match=any cookie=0x9/0xffffffffffffffff")
+
+
+def test_marked_rows_stay_in_sight_though_the_gaps_between_them_make_too_many() -> None:
+    rows = [Row("peer", 0.0, at, mark="" if at % 5 else "extra") for at in range(75)]
+    assert sum(row.mark == "extra" for row in with_gaps(rows, 20)) == 15
+
+
+def test_a_short_value_is_decoded_only_beside_a_long_one() -> None:
+    texts = ('{"key": "L2xpbmtzLzEtMw==", "value": "WzgsIDRd"}', '{"value": "WzgsIDRd"}')
+    assert [Wording(BLANK, ()).of_message(peer(text)) for text in texts] == [
+        "key: /links/1-3 value: [8, 4]",
+        "value: WzgsIDRd",
+    ]
+
+
+def test_what_names_a_switch_with_no_master_comes_before_a_stores_own_log() -> None:
+    noise = [f"store: lost stream {'x' * length}" for length in range(1, 9)]
+    lost = Violation("one-master", (Witness("no-master", "switch 3", "No master."),))
+    run = run_of(DOWN, *noise, peer('claim {"dpid": 3}'), peer("hello"), violation=lost)
+    store = ProcessSpec("store", ("store",), ports={"rpc": ChannelSpec("lines")})
+    target = replace(run.header.target, command=("x", "{openflow_port}"), processes=(store,))
+    run = replace(run, header=replace(run.header, target=target))
+    told = explain(run, beside=run_of(DOWN, violation=None))
+    assert [each[2] for each in differences(told)][-2:] == ["claim {dpid: 3}", "hello"]
 
 
 def test_the_page_says_when_a_host_starts_elsewhere_than_in_the_original() -> None:

@@ -7,13 +7,14 @@ from msgspec.structs import replace
 
 from winnow.replay.plan import PlacedEdge, ReplayPlan, as_played, stored_plan
 from winnow.replay.words import describe_duration, describe_edge
-from winnow.trace.events import Caught, Input, Message, Outcome, Record, Settle, Trace
+from winnow.trace.events import Caught, Fate, Input, Message, Outcome, Record, Settle, Trace
 from winnow.trace.scenarios.lines import WAVE_S, Line, Selector
 from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.scenarios.selecting import selects
 from winnow.trace.words import describe_line, describe_node, describe_selector
 
 _SHORTEST_TIMER_S = 0.05
+_NOT_KEPT = " (not so in the run that is shown, which fails all the same)"
 
 
 class OrderingMark(Struct, frozen=True):
@@ -22,12 +23,13 @@ class OrderingMark(Struct, frozen=True):
     words: str
     first: int | None
     then: int | None
+    is_kept: bool = True  # a replay waits only so long, and then goes on without
 
 
 def orderings_in_words(trace: Trace) -> list[str]:
-    """One sentence for each."""
-    planned = _planned(trace)
-    return [*(each.words for each in (*planned, *_in_flight(trace))), *_last_timer(trace)]
+    """One sentence for each, those that the run kept first."""
+    marks = sorted((*_planned(trace), *_in_flight(trace)), key=lambda each: not each.is_kept)
+    return [*(each.words for each in marks), *_last_timer(trace)]
 
 
 def has_a_burst(trace: Trace) -> bool:
@@ -82,7 +84,24 @@ def _mark(
     if not (edge.first or edge.then):
         return OrderingMark(words, start, line)
     first = _find(edge.first, records, start or 0) if edge.first else line
-    return OrderingMark(words, first, _find(edge.then, records, start or 0) if edge.then else line)
+    then = _find(edge.then, records, start or 0) if edge.then else line
+    if first is None or then is None:
+        return OrderingMark(words, first, then)
+    # An input waits only for a message to be sent. Between two messages, their arrival counts.
+    is_kept = (_arrival(first, records) if edge.then else first) <= _arrival(then, records)
+    return OrderingMark(words if is_kept else words + _NOT_KEPT, first, then, is_kept)
+
+
+def _arrival(position: int, records: Sequence[Record]) -> int:
+    record = records[position]
+    if not (isinstance(record, Message) and record.fate is Fate.HELD):
+        return position
+    outcomes = (
+        at
+        for at in range(position, len(records))
+        if isinstance(each := records[at], Outcome) and each.message == position
+    )
+    return next(outcomes, len(records))
 
 
 def _find(selector: Selector, records: Sequence[Record], start: int) -> int | None:
@@ -127,6 +146,12 @@ def _message(message: Message, line: Line) -> str:
     is_openflow = max(message.source, message.dest) >= 0
     noun = type_of(message.data) if is_openflow else describe_selector(Selector())
     owner = "its" if is_own else f"{describe_node(message.source)}'s"
+    if message.source == message.dest:
+        sender, receiver = (
+            ("", "") if (route := message.route) is None else (route.sender, route.receiver)
+        )
+        between = f" from {sender} to {receiver}" if sender else ""
+        return f"a {noun}{between} within {describe_node(message.source)}"
     return f"{owner} {noun} to {describe_node(message.dest)}"
 
 

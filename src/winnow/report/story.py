@@ -27,7 +27,7 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
     return [
         f"Inputs ({certificate.inputs} of {original.inputs:,}{where}):",
         *(_input_lines(result) or ["  none: it happens at start-up"]),
-        *(f"  {each}" for each in starts_in_words(certificate)),
+        *(f"  {each}" for each in starts_in_words(certificate, result)),
         "",
         "Order and timing:" if orderings else _without_orderings(result),
         *(f"  - {ordering}" for ordering in orderings),
@@ -45,9 +45,10 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
     ]
 
 
-def starts_in_words(certificate: Certificate) -> list[str]:
+def starts_in_words(certificate: Certificate, result: Trace) -> list[str]:
     """Moves that were pruned may still decide where a host is, so the reader must be told."""
-    starts = certificate.subsequence.starts
+    hosts = {host.name for host in result.header.topology.hosts}  # others went with their switch
+    starts = [each for each in certificate.subsequence.starts if each.host in hosts]
     places = ", ".join(f"{each.host} at port {each.switch}:{each.port}" for each in starts)
     return [f"Hosts start elsewhere than in the original: {places}."] if starts else []
 

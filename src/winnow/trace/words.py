@@ -72,10 +72,15 @@ def describe_selector(selector: Selector) -> str:
     if selector.state is not None:
         return _phrase(f'change of "{selector.state}"', ("at", replica))
     if (selector.sender, selector.receiver, selector.contains, selector.channel) != (None,) * 4:
+        sender, receiver = (
+            None if each is None else describe_replica(each)
+            for each in (selector.sender, selector.receiver)
+        )
+        is_within = isinstance(selector.sender, int) and sender == receiver
+        ends = [("from", sender), ("to", receiver)]
         return _phrase(
             f"{selector.channel or 'peer'} message",
-            ("from", None if selector.sender is None else describe_replica(selector.sender)),
-            ("to", None if selector.receiver is None else describe_replica(selector.receiver)),
+            *([("between the processes of", sender)] if is_within else ends),
             ("containing", selector.contains and _quoted(selector.contains)),
         )
     noun = selector.type or "message"

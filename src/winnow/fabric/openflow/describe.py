@@ -86,9 +86,8 @@ def _features(data: bytes) -> str:
 
 
 def _flow_mod(data: bytes) -> str:
-    _, _, table, command, idle_s, hard_s, priority, _, out_port, *_ = tables.FLOW_MOD.unpack_from(
-        data
-    )
+    cookie, mask, table, command, *rest = tables.FLOW_MOD.unpack_from(data)
+    idle_s, hard_s, priority, _, out_port, out_group, _ = rest
     match, end = read_match(data, tables.FLOW_MOD.size)
     words = [
         _word(("add", "modify", "modify-strict", "delete", "delete-strict"), command),
@@ -101,6 +100,10 @@ def _flow_mod(data: bytes) -> str:
         words.append(f"actions={parse_instructions(data[end:])}")
     elif out_port != wire.PORT_ANY:
         words.append(f"out_port={_port(out_port)}")
+    if command >= tables.DELETE and out_group != wire.GROUP_ANY:
+        words.append(f"out_group={out_group}")
+    if command != tables.ADD and mask:
+        words.append(f"cookie={cookie:#x}/{mask:#x}")
     timeouts = {"idle_timeout": idle_s, "hard_timeout": hard_s}
     words += [f"{name}={seconds}" for name, seconds in timeouts.items() if seconds]
     return " ".join(words)

@@ -119,7 +119,7 @@ def explain_result(checked: Verified, beside: Trace | None = None) -> Explanatio
         certificate.orderings,
         logs,
         rate_in_words(certificate),
-        starts_in_words(certificate),
+        starts_in_words(certificate, checked.result),
     )
     failing, passing = [], [*_passing_runs(checked.result)]
     for claim in claims:

@@ -19,6 +19,8 @@ def races_of(run: ToldRun, steps: Mapping[int, int]) -> list[dict[int, str]]:
     for mark in marks_of(run.trace):
         if mark.first is None or mark.then is None or min(mark.first, mark.then) < run.start:
             continue
+        if not mark.is_kept:
+            continue
         first, then = records[mark.first], records[mark.then]
         if isinstance(first, Input) and not isinstance(then, Input):
             remark = f"must not arrive before step {steps.get(first.number, 0)}"
@@ -27,8 +29,9 @@ def races_of(run: ToldRun, steps: Mapping[int, int]) -> list[dict[int, str]]:
             remark = f"step {steps.get(then.number, 0)} comes just after this"
             around_inputs[mark.then] |= {mark.then: "", mark.first: remark}
         elif not isinstance(first, Input):
-            among_messages.append(
-                {mark.first: "must arrive first", mark.then: "must arrive second"}
-            )
+            second = "must arrive second"
+            if mark.then < mark.first:
+                second = "is sent first, but held back so that it arrives second"
+            among_messages.append({mark.first: "must arrive first", mark.then: second})
     has_few = len(among_messages) <= _MOST_MESSAGE_RACES
     return [*(among_messages if has_few else ()), *around_inputs.values()]

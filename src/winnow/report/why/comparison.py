@@ -15,7 +15,7 @@ No two runs of a real controller are alike, so a plain diff is all noise. Two th
 """
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
@@ -39,6 +39,7 @@ class Difference(Struct, frozen=True):
     failing: Said | None
     passing: Said | None
     passing_step: int = 0  # if it is reordered
+    other_step: int = 0  # after which the run that lacks it here does have it
 
 
 class StepPair(Struct, frozen=True):
@@ -57,6 +58,8 @@ class Comparison(Struct, frozen=True):
     failing_runs: int
     moved_steps: list[int]  # that fell on something else in the passing run
     merit: tuple[int, ...]  # of several comparisons, the one with the greatest is shown first
+    idle_steps: list[int] = []  # that do nothing in the passing run alone
+    other_starts: list[str] = []  # of hosts, in words
 
 
 class _Class(NamedTuple):
@@ -100,7 +103,8 @@ class Comparer:
         compared = {step for step in own.keys() & theirs.keys() if step > min(without, default=0)}
         if not compared:
             return None
-        partings = [*self._partings(self._classes_of(passing), compared)]
+        classes = self._classes_of(passing)
+        partings = [*self._partings(classes, compared)]
         partings.sort(key=lambda each: (each.step, _since_step_s(each, own, theirs)))
         weightiest = sorted(partings, key=self._weight_of, reverse=True)[:_MOST_DIFFERENCES]
         chosen = [each for each in partings if each in weightiest]
@@ -132,12 +136,20 @@ class Comparer:
             without_steps=without,
             has_other_inputs=any(each.number not in self._steps for each in inputs),
             masters=(self._shown.first_master, passing.first_master),
-            differences=[self._in_words(each, _since_step_s(each, own, theirs)) for each in chosen],
+            differences=[
+                self._in_words(each, _since_step_s(each, own, theirs), classes) for each in chosen
+            ],
             pairs=pairs,
             failing_runs=len(self._failing),
             moved_steps=sorted(instead),
             merit=tuple(map(int, merit)),
+            idle_steps=sorted(self._idle_steps(passing) - self._idle_steps(self._shown)),
+            other_starts=_other_starts(self._shown, passing),
         )
+
+    def _idle_steps(self, run: ToldRun) -> set[int]:
+        inputs = (each for each in run.trace.records if type(each) is Input and not each.changed)
+        return {self._steps[each.number] for each in inputs if each.number in self._steps}
 
     def _moved_steps(self, passing: ToldRun) -> dict[int, str]:
         """A replay sends a host elsewhere if it is at its port already, and may miss the master."""
@@ -147,6 +159,7 @@ class Comparer:
             for each in passing.trace.records
             if type(each) is Input
             and each.number in self._steps
+            and (each.changed or each.line != own[each.number].line)
             and _aim_of(each) != _aim_of(own[each.number])
         }
 
@@ -172,7 +185,20 @@ class Comparer:
                 missing = [each for each in missing if each != twin]
                 yield _Parting("reordered", like.step, shown[like], twin.step, passing[twin])
         for like in missing:
-            yield _Parting("missing", like.step, [], like.step, passing[like])
+            yield self._come_early(like, passing) or _Parting(
+                "missing", like.step, [], like.step, passing[like]
+            )
+
+    def _come_early(self, like: _Class, passing: _Classes) -> _Parting | None:
+        """What is missing after a step may be what every failing run has in excess before it."""
+        before = like._replace(step=like.step - 1)
+        usual = len(passing.get(before, []))
+        if not usual or any(len(run.get(before, [])) <= usual for run in self._failing):
+            return None
+        early = self._failing[0][before][usual:]
+        if not _contents(early) & _contents(passing[like]):
+            return None
+        return _Parting("reordered", before.step, early, like.step, passing[like])
 
     def _other_values(
         self,
@@ -208,9 +234,11 @@ class Comparer:
             "reordered",
             "different",
         )
-        return 1 + 2 * any(map(self._suspects.includes, events)) + is_telling
+        is_named = any(map(self._suspects.includes, events))
+        # A store says much at every restart, and little of it is about the controller.
+        return 0 if events[0].is_a_stores and not is_named else 1 + 2 * is_named + is_telling
 
-    def _in_words(self, parting: _Parting, time_s: float) -> Difference:
+    def _in_words(self, parting: _Parting, time_s: float, theirs: _Classes) -> Difference:
         def said(events: list[Happening]) -> Said | None:
             if not events:
                 return None
@@ -223,8 +251,13 @@ class Comparer:
             return Said(who_of(copies), shortened(events[0].text, self._suspects) + ending + more)
 
         failing, passing = said(parting.failing), said(parting.passing)
+        event = (parting.failing or parting.passing)[0]
+        ours = self._failing[0]
+        has, lacks = (ours, theirs) if parting.failing else (theirs, ours)
+        other_steps = _steps_with(event, lacks) - _steps_with(event, has)
+        other_step = min(other_steps, key=lambda step: abs(step - parting.step), default=0)
         return Difference(
-            parting.mark, parting.step, time_s, failing, passing, parting.passing_step
+            parting.mark, parting.step, time_s, failing, passing, parting.passing_step, other_step
         )
 
     def _rows(self, run: ToldRun, happenings: list[Happening], marks: dict[int, Mark]) -> list[Row]:
@@ -272,6 +305,27 @@ class Comparer:
             return each.text.partition(" actions=")[0]
         # Paths are chosen at random, so of other writes only this counts: whether there are any.
         return each.type
+
+
+def _steps_with(event: Happening, classes: _Classes) -> Counter[int]:
+    return Counter(
+        like.step
+        for like, events in classes.items()
+        for each in events
+        if (each.switch, each.text) == (event.switch, event.text)
+    )
+
+
+def _other_starts(failing: ToldRun, passing: ToldRun) -> list[str]:
+    ours, theirs = (
+        {host.name: f"{host.switch}:{host.port}" for host in run.trace.header.topology.hosts}
+        for run in (failing, passing)
+    )
+    return [
+        f"{host} starts at port {port}, not at {ours[host]}"
+        for host, port in theirs.items()
+        if ours.get(host, port) != port
+    ]
 
 
 def _aim_of(step: Input) -> tuple[object, ...]:

@@ -50,6 +50,7 @@ class Happening(Struct, gc=False):
     # Periodic, but it says something else than the last one on its channel did.
     is_changed: bool = False
     is_handshake: bool = False
+    is_a_stores: bool = False  # a log line of a process beside the controller
     processes: tuple[str, str] = ("", "")  # that sent and got it, where a replica has several
     input_number: int | None = None  # of an input; of a message, the drop or hold that caught it
 
@@ -76,6 +77,8 @@ class ToldRun:
         self.wording = Wording(trace, between_replicas)
         self._polls = {name for name, is_periodic in self._types.values() if is_periodic}
         self._controller = Layout(trace.header.target).controller
+        names = (each.name for each in trace.header.target.processes if self._controller)
+        self._stores = tuple(f"{name}: " for name in names if name != self._controller)
         self._handshakes: Counter[frozenset[Node]] = Counter()  # messages to come, by connection
         self._last_said: dict[object, str] = {}
         self._caught = {
@@ -132,7 +135,9 @@ class ToldRun:
 
     def _of_line(self, line: OutputLine) -> Happening:
         node, text = ~line.replica, self.wording.of_log_line(line.text)
-        return Happening(line.before, line.time_us, "log", node, node, "log", text, line.text)
+        told = Happening(line.before, line.time_us, "log", node, node, "log", text, line.text)
+        told.is_a_stores = text.startswith(self._stores)
+        return told
 
     def _of_record(self, position: int) -> Happening | None:
         record = self.trace.records[position]

@@ -203,6 +203,9 @@ def with_gaps(rows: list[Row], most_rows: int) -> list[Row]:
         shown = list(_with_gaps(rows, head, keeps_logs))
         if len(shown) <= most_rows:
             return shown
+    # A longer list is better than one that folds away the very rows that are marked.
+    if sum(not row.is_plain for row in rows) <= most_rows:
+        return shown
     # Then there are too many marks for them to tell anything. The end is nearest to the violation.
     early, late = rows[: -most_rows // 2], rows[-most_rows // 2 :]
     by_step = groupby(early, key=lambda row: row.kind == "input")

@@ -35,6 +35,13 @@ class Suspects:
             words += ["-".join(named), "-".join(reversed(named))]
         elif is_placed and witness.place.startswith(("port ", "switch ")):
             words.append(witness.place.removeprefix("port "))
+        if self.is_about_roles:  # as a message between replicas would name the switch
+            words += [
+                f"{key}{sign}{each}"
+                for key in ("dpid", "switch")
+                for sign in (":", ": ", "=")
+                for each in named
+            ]
         if witness.kind == "leak" and witness.path:  # which is let in as much as it is let out
             words += [*witness.hosts[:1], f"{witness.path[0].switch}:{witness.path[0].in_port}"]
         self._words = _any_of(words)

@@ -18,6 +18,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from winnow.fabric.openflow.describe import describe_message
+from winnow.report.why.cookies import Cookies
 from winnow.trace.events import Input, Message, Trace
 from winnow.trace.words import describe_line
 
@@ -31,6 +32,7 @@ _PORT = re.compile(r"(?:output:|\bport |in_port=)(\d{1,10})\b")
 _PRINTABLE = re.compile(rb"[ -~]+")
 _WORD = re.compile(rb"[A-Za-z]{4}")
 _BASE64 = re.compile(r'"([A-Za-z0-9+/]{10,}={0,2})"')
+_ANY_BASE64 = re.compile(r'"([A-Za-z0-9+/]{2,}={0,2})"(?!:)')
 _HTTP_HEAD = re.compile(rb"\A(?:[^\r]*HTTP/1\.[01](?s:.*?)\r\n\r\n)?(?:[0-9a-f]+\r\n)?")
 _NAMED_ID = re.compile(r"(?<=[a-z_][iI]d:)\d{9,}")
 # As in "2027-01-05 03:37:39,639", "[03:33:12.988]", "Jan 05 03:37:39" or "I0105 03:37:39.639".
@@ -54,12 +56,14 @@ class Wording:
         self._hosts = {each: host.name for host in topology.hosts for each in (host.mac, host.ip)}
         self._neighbours = {(link.a, link.a_port): link.b for link in topology.links}
         self._neighbours |= {(link.b, link.b_port): link.a for link in topology.links}
+        self._cookies = Cookies(trace)
         self._ticking = _ticking_fields(between_replicas)
 
     def of_message(self, message: Message) -> str:
         switch = max(message.source, message.dest)
         if switch >= 0:
-            return self.of_openflow(describe_message(message.data), switch)
+            text = self._cookies.describe(message) or describe_message(message.data)
+            return self.of_openflow(text, switch)
         text = whole_text_of(message)
         form, places = form_of(text), iter(range(len(text)))
 
@@ -105,7 +109,10 @@ def whole_text_of(message: Message) -> str:
         data = data[4:]
     if message.label:  # which says all that matters of an HTTP message's head
         data = _HTTP_HEAD.sub(b"", data)
-    text = _BASE64.sub(_decoded, data.decode(errors="replace").strip())
+    text = data.decode(errors="replace").strip()
+    # A short word may decode by chance, so it counts only beside a long one.
+    if _BASE64.sub(_decoded, text) != text:
+        text = _ANY_BASE64.sub(_decoded, text)
     if "\N{REPLACEMENT CHARACTER}" in text or not "".join(text.split()).isprintable():
         words = b" ".join(filter(_WORD.search, _PRINTABLE.findall(data))).decode()
         # A few bytes can be read with the protocol in hand. Nobody reads a page of them.

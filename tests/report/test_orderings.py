@@ -1,0 +1,51 @@
+"""An ordering of the plan is shown as the run had it, which is not always as it was planned."""
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from tests.report.test_why import DOWN, UP, peer, run_of
+from winnow.replay.graph import Edge
+from winnow.replay.history import Habits
+from winnow.replay.plan import PLAN, PlacedEdge, ReplayPlan
+from winnow.report.orderings import orderings_in_words
+from winnow.report.page.explanation import explain
+from winnow.report.page.render import page_of
+from winnow.testbed.gate.player import Cue
+from winnow.trace.events import Caught, Fate, Outcome, Trace
+from winnow.trace.scenarios.lines import Line, Selector
+from winnow.trace.words import describe_selector
+
+VOTE, ACK = Selector(contains="vote"), Selector(contains="ack")
+
+
+def planned(run: Trace, edge: Edge) -> Trace:
+    cues = (Cue(line=UP, number=0), Cue(line=DOWN, number=1))
+    plan = ReplayPlan(cues, (PlacedEdge(edge, 1, "after"),), Habits(0.01, 1.0, True, False), None)
+    return replace(run, attachments={**run.attachments, PLAN: msgpack.encode(plan)})
+
+
+def test_a_message_that_came_after_the_step_is_not_marked_as_its_trigger() -> None:
+    edge = Edge("after", 1, first=VOTE)
+    runs = run_of(UP, peer("vote"), DOWN), run_of(UP, DOWN, peer("vote"))
+    pages = [page_of(explain(planned(run, edge)), "") for run in runs]
+    assert ["comes just after this" in page for page in pages] == [True, False]
+    assert ["not so in the run that is shown" in page for page in pages] == [False, True]
+
+
+def test_a_message_that_was_overtaken_is_said_to_be_held_back() -> None:
+    run = run_of(UP, DOWN, replace(peer("ack"), fate=Fate.HELD), peer("vote"))
+    run = replace(run, records=[*run.records, Outcome(500, 2, Fate.DELIVERED)])
+    run = planned(run, Edge("race", 1, first=VOTE, then=ACK))
+    assert "not so" not in orderings_in_words(run)[0]
+    assert "is sent first, but held back" in page_of(explain(run), "")
+
+
+def test_a_message_within_a_replica_is_not_from_it_to_itself() -> None:
+    within = Selector(sender=2, receiver=2)
+    assert describe_selector(within) == "peer message between the processes of replica 2"
+    held = replace(peer("put"), source=~2, dest=~2, fate=Fate.HELD)
+    run = run_of(Line("hold", selector=within), held, DOWN)
+    run = replace(run, records=[*run.records[:2], Caught(200, 0, 1), *run.records[2:]])
+    assert orderings_in_words(run) == [
+        "link 1-3 goes down while a message within replica 2 is in flight"
+    ]
