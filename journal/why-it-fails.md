@@ -105,5 +105,6 @@ The reading also found things on the pages that were false or misleading. They w
 | "The step was another", of the same step | it had nothing to do, as a start with no crash before it | the page says that, and that all which the step sets off then counts as extra |
 | A store's log of its own restart came first, and the deciding write was in a fold | | such lines weigh least, a message that names a switch with no master counts as bearing on it, and the gaps between marked rows no longer count against them |
 
-Two things remain. The result of `tenth-move` holds one passing run, which has no input at all, so its page compares nothing. And where the only passing run goes without a
+Two things remain. The result of `tenth-move` holds one passing run, which has no input at all, so its page compares nothing: the host that moves is not in that run's network.
+It seems that without its first move, the search starts the host on a switch that was pruned. And where the only passing run goes without a
 fault, as for `inherited-key`, the differences are the whole recovery, and the page cannot tell which part of it is wrong.
