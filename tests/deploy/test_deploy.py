@@ -9,6 +9,7 @@ import zipfile
 from pathlib import Path
 
 from tests.docs.guides import mistakes_in
+from winnow.cli.demo import _sample
 
 TOP = Path(__file__).parents[2]
 DEPLOY = TOP / "deploy"
@@ -41,6 +42,10 @@ def test_the_alerts_fire_when_they_should_and_name_real_metrics() -> None:
     rules = (DEPLOY / "prometheus/alerts.yml").read_text()
     for name in re.findall(r"\bwinnow_(\w+)", rules):
         assert re.search(rf'"(winnow_)?{name.removesuffix("_total")}"', source), name
+
+
+def test_the_demo_finds_its_controller_in_a_checkout_too() -> None:
+    assert _sample().samefile(TOP / "targets/kestrel/buggy.toml")
 
 
 def test_the_demo_runs_from_the_wheel_in_any_folder(tmp_path: Path) -> None:
