@@ -58,3 +58,11 @@ def test_a_farm_that_is_down_keeps_its_ports(tmp_path: Path) -> None:
     claimed = [ports.claim_block(tmp_path) for _ in range(40)]
     tmp_path.rmdir()
     assert len(set(claimed)) == len(claimed)
+
+
+def test_a_farm_keeps_off_the_ports_of_outgoing_connections(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("winnow.farm.operate.ports.ephemeral_ports", lambda: range(12_025, 32_768))
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    assert max(ports.claim_block(tmp_path) for _ in range(10)) < 12_000

@@ -8,9 +8,10 @@ import tempfile
 from pathlib import Path
 
 from winnow.farm.config import StoreAddress
+from winnow.testbed.channels.ports import ephemeral_ports
 from winnow.trace.errors import BadInputError
 
-# Below the testbed's ports for controllers, and below those that Linux gives to outgoing calls.
+# Below the testbed's ports for controllers, and as a rule below the ephemeral ones.
 BLOCK_SIZE = 50
 BLOCKS = range(10_000, 20_000, BLOCK_SIZE)
 
@@ -24,6 +25,9 @@ def claim_block(config_folder: Path) -> int:
     claims.mkdir(mode=0o700, exist_ok=True)
     # Tests seed the shared generator.
     blocks = random.SystemRandom().sample(BLOCKS, len(BLOCKS))
+    # An outgoing connection may take an ephemeral port before its store has begun to listen there.
+    ephemeral = ephemeral_ports()
+    blocks.sort(key=lambda first: first in ephemeral or first + BLOCK_SIZE - 1 in ephemeral)
     for first_port in blocks:
         claim = claims / str(first_port)
         if claim.is_symlink() and not claim.exists():

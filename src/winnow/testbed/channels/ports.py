@@ -20,14 +20,20 @@ _EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _TRIES = 2000
 
 
-@cache
-def _usable_ports() -> Sequence[int]:
-    """The switches' own connections take thousands of ephemeral ports, and would take ours."""
+def ephemeral_ports() -> range:
+    """Those that Linux gives to outgoing connections."""
     try:
         first, last = map(int, _EPHEMERAL_RANGE.read_text().split())
     except OSError:
         first, last = 32768, 60999
-    return [port for port in _PORTS if not first <= port <= last] or _PORTS
+    return range(first, last + 1)
+
+
+@cache
+def _usable_ports() -> Sequence[int]:
+    """The switches' own connections take thousands of ephemeral ports, and would take ours."""
+    ephemeral = ephemeral_ports()
+    return [port for port in _PORTS if port not in ephemeral] or _PORTS
 
 
 class Ports:
