@@ -1,1 +1,1 @@
-"""Winnow against Heron, through the command line alone: `python -m bench.second_controller`."""
+"""Winnow against Heron and Osprey, by its commands alone: `python -m bench.second_controller`."""

@@ -57,10 +57,12 @@ class Case:
         return path
 
     def scenario(self) -> list[Line]:
-        """The inputs of the cause have the ids cause-1, cause-2 and so on."""
         stage = Stage(load_topology(self.topology))
         bursts = CAUSES[self.bug](stage)
-        noise = _noise(self, stage, bursts)
+        return self.bury(bursts, _noise(self, stage, bursts))
+
+    def bury(self, bursts: list[list[Line]], noise: Iterator[list[Line]]) -> list[Line]:
+        """The inputs of the cause get the ids cause-1, cause-2 and so on."""
         numbers = itertools.count(1)
         settle = {**SETTLE, "wait": 0.15} if self.has_close_noise else SETTLE
         lines: list[Line] = []
