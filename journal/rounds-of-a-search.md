@@ -36,7 +36,7 @@ These are tuning runs, each from the last change that bore on its row.
 **Cutting on while a remedy is being proved.** We expected the idle slots to be a free gain. At two in three it gave 77 s against 68, for a fifth more replays: a cut that hit by luck
 became the lead, and the proof began again. **Remedies for every small shaky lead**, and not just the first and the last: 88 s.
 
-**Starting controllers ahead** was not built. On a small network start-up is 0.7 s of a replay's 3, and nearly every candidate has a topology of its own, which a controller reads as it starts.
+**Starting controllers ahead** was tried, and [lost](starting-ahead.md).
 
 ## The figures
 
@@ -97,7 +97,15 @@ All that finished had the same count of inputs, whichever build it was. The trac
 ### Causes far apart, on another controller
 
 `python -m bench.second_controller --bugs spent-guards retired-group --close --noise 600 --seeds 2001 2002 --jobs 8`, on five cores of a busy machine. The recordings took 115 to 134 s, with
-a `wait` at every settle. All four results were just the planted inputs, after 52, 58, 58 and 70 s. These have 16 switches. No such case was written for the controller on etcd.
+a `wait` at every settle. All four results were just the planted inputs, after 52, 58, 58 and 70 s. These have 16 switches.
+
+On etcd: `python -m bench.second_controller --bugs early-repair late-watch inherited-key --topologies leaf-spine:8 --close --seeds 2001 --jobs 3`, on three cores each, once.
+The recordings have some 300 inputs, and took 86 to 102 s.
+
+| | Seconds | Replays | Inputs left | Back in 5 replays; with the bug off, in 2; exported, in 5 |
+|---|---|---|---|---|
+| `early-repair` | 74 | 57 | the 4 planted | 5; 0; 5 |
+| `late-watch` | 161 | 47 | the 3 planted, though another move would do it with 2 | 5; 0; 5 |
 
 ### A small farm
 

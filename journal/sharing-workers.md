@@ -41,6 +41,25 @@ That mended one cause at the wrong depth. On 12 separate machines the check foun
 34 to 59 s, this time after their workers had waited for a blob. The test for a stalled ledger is gone
 from the scheduler. A task is charged the time of its replay and at most 1.5 s more, whatever held it up.
 
+## Who gives way
+
+A job that is short of its share stops tasks that hold a worker only because nobody needed it. Speculative replays went first, since a campaign's run has more to lose. On a busy farm
+[131 of one job's 282 replays were stopped](rounds-of-a-search.md), and a worker that comes free goes to a speculative replay before a campaign, so the next to be stopped had only just begun.
+
+`python -m bench.alternatives.giving_way --seed 2011 --runs 20`: simulated time, 8 failures on 120 workers that are full of campaigns of a minute. Means, with their standard errors.
+
+| The failures come | First to be stopped | Median wait | Slowest | Speculative replays stopped, for each job | Campaigns ended in 4 minutes |
+|---|---|---|---|---|---|
+| at once | speculative replays | 43.1 ± 1.1 s | 118 ± 6 s | 31 | 329 ± 5 |
+| | **campaigns above their part** | 41.8 ± 1.0 s | 113 ± 8 s | 8 | 332 ± 3 |
+| 10 s apart | speculative replays | 43.3 ± 1.2 s | 122 ± 8 s | 52 | 336 ± 5 |
+| | **campaigns above their part** | 38.5 ± 1.0 s | 100 ± 7 s | 3 | 291 ± 5 |
+
+Campaigns now go first. When failures come one by one, that takes a tenth off the wait, and costs an eighth of the fuzzing meanwhile. **When they come at once, as in the main job, the gain is within the noise.**
+Seeds 2001 to 2010 gave the same medians to within 1.5 s, and a slowest of 122 against 91 s at once, and 107 against 89 s one by one. On four tuning seeds, with no suspects to help any search,
+the slowest was no better: 97 against 99 s, and 107 against 128 s. Campaigns still keep their tenth, and a night's own searches do not speculate, so they lose nothing to those.
+The stand-in's replays all take as long, whatever they keep. The new order has not been timed on a real farm.
+
 ## Planning is what fills a coordinator
 
 The first run with 1,000 stand-in workers planned a search again after each answer. The coordinators fell

@@ -9,7 +9,7 @@ import asyncio
 import random
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from statistics import mean, median
+from statistics import mean, median, stdev
 from unittest.mock import patch
 
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
@@ -90,7 +90,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=4)
     arguments = parser.parse_args()
     seeds = range(arguments.seed, arguments.seed + arguments.runs)
-    print("Mean (least-most) of the median wait, the slowest, the replay-seconds of a job,")
+    print("Mean and standard error of the median wait, the slowest, the replay-seconds of a job,")
     print("the campaigns that ended, and the speculative replays of a job that were pre-empted")
     with ProcessPoolExecutor(arguments.processes) as pool:
         rows = {
@@ -102,7 +102,7 @@ def main() -> None:
         }
         for name, runs in rows.items():
             columns = zip(*runs, strict=True)
-            cells = (f"{mean(each):.1f} ({min(each):.0f}-{max(each):.0f})" for each in columns)
+            cells = (f"{mean(each):.1f} ± {stdev(each) / len(each) ** 0.5:.1f}" for each in columns)
             print(f"{name:30}", *(f"{cell:20}" for cell in cells), flush=True)
 
 

@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from bench.second_controller.on_etcd import PLOTS, OspreyCase
+from bench.second_controller.trial import Trial
 from tests.cli.test_commands import as_json
 from winnow.trace.targets.target_file import load_target
 
@@ -40,3 +42,11 @@ def test_with_no_bug_on_it_survives_every_trigger(tmp_path: Path) -> None:
     scenario = tmp_path / "all.jsonl"
     scenario.write_text("".join((OSPREY / "triggers" / f"{bug}.jsonl").read_text() for bug in BUGS))
     assert as_json("record", OSPREY, "-t", "leaf-spine:8", "-s", scenario)["violation"] is None
+
+
+@pytest.mark.parametrize("bug", PLOTS)
+def test_a_cause_in_parts_shows_only_after_its_last_part(bug: str, tmp_path: Path) -> None:
+    case = OspreyCase(bug, "leaf-spine:8", noise_inputs=6, seed=1, has_close_noise=True)
+    trial, inputs = Trial(case, tmp_path), sum(line["do"] != "settle" for line in case.scenario())
+    assert trial.recording()["invariant"] == BUGS[bug]
+    assert trial.ask("show", trial.trace)["violation"]["after_input"] == inputs - 1

@@ -56,6 +56,14 @@ def test_speculation_gives_way_to_need_and_need_does_not() -> None:
     assert scheduler.victims(0.0) == 2 * [Pick(scheduler.own["early"], speculative=True)]
 
 
+def test_campaigns_above_their_part_give_way_before_speculation() -> None:
+    scheduler = _scheduler(20, ("early", "a", 9, 0), ("late", "b", 0, 7), ("fuzz", CAMPAIGNS, 8, 9))
+    early, fuzz = scheduler.own["early"], scheduler.own["fuzz"]
+    early.spare_running = 3
+    scheduler.reckon(HeadCount(20), now_s=0.1)
+    assert scheduler.victims(0.1) == [*6 * [Pick(fuzz)], Pick(early, speculative=True)]
+
+
 def test_a_worker_stays_with_its_trace_unless_another_job_is_clearly_behind() -> None:
     scheduler = _scheduler(10, ("warm", "a", 4, 9), ("other", "b", 4, 9))
     scheduler.own["other"].owed_s = 1.0

@@ -279,8 +279,8 @@ class Scheduler:
             count = claim.spare_running if speculative else claim.running - math.ceil(claim.share)
             count = count if speculative else min(count, claim.running - claim.unfit)
             ranked += [(speculative, rank, claim.key, claim) for rank in range(count)]
-        # A campaign that is stopped has more to lose than a guess.
-        ranked.sort(key=lambda each: each[:3], reverse=True)
+        # Campaigns first: they lose more when they are stopped, but somebody waits for a guess.
+        ranked.sort(key=lambda each: (not each[0], *each[1:3]), reverse=True)
         return [Pick(claim, speculative) for speculative, _, _, claim in ranked]
 
     def _most_ahead(self, count: int) -> list[Pick]:
