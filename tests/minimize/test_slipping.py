@@ -50,27 +50,6 @@ def test_a_search_does_not_slip_from_a_timers_bug_to_a_race_among_its_inputs(slo
         assert result_of(run).subsequence.inputs == FLAPS
 
 
-@dataclass(frozen=True)
-class Raced(Flapping):
-    """The recorded harm came at once. Without the input between them, the flaps are damped."""
-
-    def outline(self) -> Outline:
-        outline = super().outline()
-        return replace(outline, last_change_s=outline.inputs[FLAPS[-1]].at_s + 0.01)
-
-    def attempt(self, subsequence: Subsequence, chance: random.Random) -> Attempt:
-        attempt = super().attempt(subsequence, chance)
-        is_raced = attempt.outcome == "reproduced" and self.causes[1] <= set(subsequence.inputs)
-        return replace(attempt, late_s=0.01) if is_raced else attempt
-
-
-def test_a_search_does_not_slip_from_a_race_to_a_timers_bug() -> None:
-    race = RACE | {13, 14, 15, 16}
-    for seed in range(10):
-        run = Run(Raced(35, (TIMER, race)), seed, restart_chance=0.02)
-        assert set(result_of(run).subsequence.inputs) == race
-
-
 def test_harm_that_was_done_at_once_and_only_showed_late_is_cut_to_its_race() -> None:
     for seed in range(10):
         best = result_of(Run(Flapping(60, (RACE,), late_s=0.01), seed))

@@ -6,12 +6,9 @@ from winnow.minimize.clues.guesses import guess_suspicion
 from winnow.minimize.clues.history import read_steps
 from winnow.minimize.entries import Original
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Input, Message, Outcome, Trace
+from winnow.trace.events import Trace
 from winnow.trace.scenarios.lines import SETTLE, Line
-from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.topologies.topology import Topology
-
-_WRITES = ("FLOW_MOD", "GROUP_MOD", "METER_MOD")
 
 
 class OutlinedInput(Struct, frozen=True, array_like=True, gc=False):
@@ -39,7 +36,6 @@ class Outline(Struct, frozen=True):
     doubt: str = ""  # as in the trace's summary
     processes: tuple[str, ...] = ()  # of a replica, if it has several
     late_violation_s: float | None = None  # as in the summary, but since the end of the start-up
-    last_change_s: float | None = None  # to the network, likewise; no harm to a path came later
 
 
 def outline_of(trace: Trace) -> Outline:
@@ -79,15 +75,4 @@ def outline_of(trace: Trace) -> Outline:
         doubt=summary.doubt,
         processes=tuple(each.name for each in header.target.processes if not each.on),
         late_violation_s=summary.late_violation_s and summary.late_violation_s - summary.startup_s,
-        last_change_s=_last_change_s(trace) - summary.startup_s,
     )
-
-
-def _last_change_s(trace: Trace) -> float:
-    for record in reversed(trace.records):
-        is_write = (
-            isinstance(record, Message) and record.dest >= 0 and type_of(record.data) in _WRITES
-        )
-        if is_write or isinstance(record, Input | Outcome):
-            return record.time_us / 1e6
-    return 0.0

@@ -70,7 +70,7 @@ class Probe:
         self._answers[standing.subsequence] += 1
         if self._onset and entry.attempt.outcome == "reproduced":
             self._has_sudden_hit |= self._onset.is_sudden(entry.attempt)
-            if standing.subsequence == self._onset.reference:
+            if standing.subsequence == self._onset.history:
                 self._is_history_late |= self._onset.is_late(entry.attempt)
 
     def next_step(self, causes: Sequence[Cause]) -> Subsequence | Conclusion:
@@ -125,7 +125,7 @@ class Probe:
         if self._onset and self._has_sudden_hit:
             if self._is_history_late:
                 return Conclusion("unexplained")
-            history = self._onset.reference
+            history = self._onset.history
             standing = self.ledger.standings.get(history)
             if not (standing and (standing.hits or standing.misses)):
                 is_due = self._is_due(history, _MOST_INCONCLUSIVE)

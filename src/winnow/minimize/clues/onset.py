@@ -11,13 +11,7 @@ at once too, and have shown only when other inputs led a route over that link.
 
 So the *history* is replayed: all that had lately been done to the failed thing, at the recorded
 pace, and nothing else. If the harm then always comes late, a hit that comes at once is no hit.
-
-A search can slip the other way too: in a hurry, flaps that were far apart come close enough to be
-damped. If the recorded network never changed again after the fault, its harm came at once. As soon
-as any replay has shown that too, a hit that comes late is no hit.
 """
-
-import math
 
 from msgspec import Struct
 
@@ -33,12 +27,8 @@ LATE_HITS_TO_BE_SURE = 3
 
 
 class OnsetTest(Struct, frozen=True):
-    reference: Subsequence  # the history; or the whole trace, if its harm came at once
+    history: Subsequence
     grace_s: float
-    was_sudden: bool = False
-
-    def is_unlike(self, hit: Attempt) -> bool:
-        return self.is_late(hit) if self.was_sudden else self.is_sudden(hit)
 
     def is_sudden(self, hit: Attempt) -> bool:
         """The harm came in the very burst that made the fault, with no wait."""
@@ -53,18 +43,11 @@ class OnsetTest(Struct, frozen=True):
         return (hit.late_s or 0.0) >= _LATE_IN_GRACES * self.grace_s
 
 
-def came_at_once(outline: Outline, pacing: Pacing) -> bool:
-    made_by = outline.original.violation.witnesses[0].made_by
-    if made_by not in pacing.inputs or outline.last_change_s is None:
-        return False
-    return outline.last_change_s - pacing.inputs[made_by].at_s < _SUDDEN_IN_GRACES * outline.grace_s
-
-
 def history_of_the_fault(outline: Outline, pacing: Pacing) -> Subsequence | None:
     """None if no input made the witness's fault, or the recorded harm came too soon for a timer."""
     witness, grace_s = outline.original.violation.witnesses[0], outline.grace_s
     maker = None if witness.made_by is None else pacing.inputs.get(witness.made_by)
-    came_by_s = min(outline.late_violation_s or pacing.end_s, outline.last_change_s or math.inf)
+    came_by_s = outline.late_violation_s or pacing.end_s
     if maker is None or came_by_s - maker.at_s < _LATE_IN_GRACES * grace_s:
         return None
     lately = [

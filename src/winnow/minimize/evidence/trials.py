@@ -20,7 +20,7 @@ FEW_INPUTS = 32
 # A subsequence that is always inconclusive must not hold the search up for ever.
 _INCONCLUSIVE_AS_ONE_MISS = 3
 _MOST_UNTRIED = 64
-_ANOTHER_ONSET = "of this violation and the recorded one, one came at once and the other on a timer"
+_TOO_SOON = "the violation came at once, and the recorded one is brought by a timer"
 
 
 class Size(NamedTuple):
@@ -43,7 +43,7 @@ class Trial:
     size: Size
     rank: int = 0  # among the trials, by when it was first started
     hits: int = 0
-    unlike_hits: int = 0  # of those, the ones that came too soon or too late: `clues/onset.py`
+    sudden_hits: int = 0  # of those; counted only where `clues/onset.py` has a test
     missed: int = 0
     inconclusive: int = 0
     running: int = 0
@@ -96,7 +96,7 @@ class Evidence:
         self.strayed_after: set[int] = set()  # inputs after which another violation came
         self.last_inconclusive: Attempt | None = None
         self.onset = onset
-        self.is_onset_known = False  # from then on, a hit that is unlike it is of another bug
+        self.is_a_timers_work = False  # the recorded harm; so a sudden hit is of another bug
         self._size_of = size_of
         self._trials: dict[Subsequence, Trial] = {}
         self._untried: dict[Subsequence, Trial] = {}  # only to save making them again
@@ -130,14 +130,14 @@ class Evidence:
             case Ended(number, attempt):
                 trial = self.running.pop(number)
                 trial.running -= 1
-                if self.is_onset_known and not trial.has_batch and self._is_unlike(attempt):
+                if self.is_a_timers_work and not trial.has_batch and self._is_sudden(attempt):
                     self._count(trial, _as_a_miss(attempt))
                     trial.logged += number in self._logged
                 else:
                     self._count(trial, attempt)
                     self._note_log(trial, number, attempt)
-                if not self.is_onset_known and self._shows_the_onset(attempt):
-                    self._take_unlike_hits_back()
+                if not self.is_a_timers_work and self.late_hits() >= LATE_HITS_TO_BE_SURE:
+                    self._take_sudden_hits_back()
             case Sealed(identity, verdict):
                 trial = self._by_identity[identity]
                 trial.verdict = verdict
@@ -146,30 +146,25 @@ class Evidence:
 
     def late_hits(self) -> int:
         """Of the history of the witness's fault. None count once one of its hits was not late."""
-        if self.onset is None or (history := self._trials.get(self.onset.reference)) is None:
+        if self.onset is None or (history := self._trials.get(self.onset.history)) is None:
             return 0
         hits = [each for each in history.attempts if each.outcome == "reproduced"]
         return len(hits) if all(map(self.onset.is_late, hits)) else 0
 
-    def _shows_the_onset(self, attempt: Attempt) -> bool:
-        if self.onset is not None and self.onset.was_sudden:
-            return attempt.outcome == "reproduced" and self.onset.is_sudden(attempt)
-        return self.late_hits() >= LATE_HITS_TO_BE_SURE
-
-    def _is_unlike(self, attempt: Attempt) -> bool:
+    def _is_sudden(self, attempt: Attempt) -> bool:
         is_hit = attempt.outcome == "reproduced"
-        return is_hit and self.onset is not None and self.onset.is_unlike(attempt)
+        return is_hit and self.onset is not None and self.onset.is_sudden(attempt)
 
-    def _take_unlike_hits_back(self) -> None:
+    def _take_sudden_hits_back(self) -> None:
         """What has begun its batch stands, since a batch cannot be taken back."""
-        self.is_onset_known = True
+        self.is_a_timers_work = True
         for trial in self._trials.values():
-            if trial.unlike_hits and not trial.has_batch:
-                trial.hits -= trial.unlike_hits
-                trial.missed += trial.unlike_hits
-                trial.unlike_hits, trial.logged_hit = 0, None
+            if trial.sudden_hits and not trial.has_batch:
+                trial.hits -= trial.sudden_hits
+                trial.missed += trial.sudden_hits
+                trial.sudden_hits, trial.logged_hit = 0, None
                 trial.attempts = [
-                    _as_a_miss(each) if self._is_unlike(each) else each for each in trial.attempts
+                    _as_a_miss(each) if self._is_sudden(each) else each for each in trial.attempts
                 ]
         self.leads = [each for each in self.leads if each.hits]
 
@@ -207,7 +202,7 @@ class Evidence:
                 self.strayed_after.add(attempt.violation.after_input)
             return
         trial.hits += 1
-        trial.unlike_hits += self._is_unlike(attempt)
+        trial.sudden_hits += self._is_sudden(attempt)
         trial.ordering_count = max(trial.ordering_count, attempt.orderings)
         if attempt.edges is not None:
             trial.orderings = frozenset(attempt.edges)
@@ -229,7 +224,7 @@ class Evidence:
 
 
 def _as_a_miss(hit: Attempt) -> Attempt:
-    return replace(hit, outcome="missed", reason=_ANOTHER_ONSET, violation=None)
+    return replace(hit, outcome="missed", reason=_TOO_SOON, violation=None)
 
 
 def _is_narrowed(subsequence: Subsequence) -> bool:

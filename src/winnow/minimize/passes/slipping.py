@@ -1,4 +1,4 @@
-"""Makes sure that a lead has not slipped from a timer's bug to a race, or the other way.
+"""Makes sure that a lead whose harm comes at once has not slipped from a timer's bug to a race.
 
 `clues/onset.py` has the example, and the evidence acts on the answer.
 """
@@ -13,13 +13,9 @@ _MISSES_TO_LET_IT_BE = 2
 
 def ask_whether_it_slipped(bench: Workbench, lead: Trial, agenda: Agenda) -> bool:
     evidence = bench.evidence
-    if evidence.onset is None or evidence.is_onset_known or not lead.unlike_hits:
+    if evidence.onset is None or evidence.is_a_timers_work or not lead.sudden_hits:
         return False
-    reference = bench.trial(evidence.onset.reference)
-    if evidence.onset.was_sudden:
-        return agenda.want(reference, _MISSES_TO_LET_IT_BE)
-    if reference.hits > evidence.late_hits() or reference.misses >= _MISSES_TO_LET_IT_BE:
+    history = bench.trial(evidence.onset.history)
+    if history.hits > evidence.late_hits() or history.misses >= _MISSES_TO_LET_IT_BE:
         return False
-    return agenda.want(
-        reference, reference.misses + (LATE_HITS_TO_BE_SURE if reference.hits else 1)
-    )
+    return agenda.want(history, history.misses + (LATE_HITS_TO_BE_SURE if history.hits else 1))

@@ -2,7 +2,7 @@
 
 from winnow.minimize.candidates import Candidates
 from winnow.minimize.clues.network import SwitchPicker
-from winnow.minimize.clues.onset import OnsetTest, came_at_once, history_of_the_fault
+from winnow.minimize.clues.onset import OnsetTest, history_of_the_fault
 from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.cutting.bits import Bits
 from winnow.minimize.cutting.input_groups import InputFacts
@@ -29,8 +29,6 @@ class Workbench:
         self._edges_of_hits: dict[tuple[str, str], tuple[Edge, ...]] = {}
 
     def _onset_test(self, outline: Outline) -> OnsetTest | None:
-        if came_at_once(outline, self.timeline):
-            return OnsetTest(self.candidates.whole, outline.grace_s, was_sudden=True)
         history = history_of_the_fault(outline, self.timeline)
         if history is None:
             return None
