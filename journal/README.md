@@ -21,6 +21,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [One simplest form](one-simplest-form.md)
 - [The rounds of a search](rounds-of-a-search.md)
 - [Starting controllers ahead](starting-ahead.md)
+- [Two bugs, one witness](two-bugs-one-witness.md)
 - [Hunting for false answers](hunting-false-answers.md)
 - [Checking a fix](checking-a-fix.md)
 - [Builds, and what reopens a bug](builds-and-reopening.md)

@@ -69,6 +69,7 @@ No search ran past its 420 s. That limit ended 18 of the 19 that have no result.
 
 **Four results are of another bug than the recording's notes name**: three of `lost-update` from `damping-expiry`, and one of `tenth-move` from `stale-retirement`. Each shows the recorded
 violation, and each is a real bug. But a link's five flaps hold the three inputs of `lost-update`, and the search may well have slipped there. The violation alone cannot tell them apart.
+[We looked into them afterwards](two-bugs-one-witness.md), which makes these tuning seeds from here on.
 
 **`rollback-order` is the tail.** Scripted, it comes two times in three. The fuzzer mostly finds it with a host that falls silent just as the master is cut off, which comes back
 in 10 to 65% of replays. Doing the same inputs several times in one replay would lift that, but a candidate cannot repeat an input.
