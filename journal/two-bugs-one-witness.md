@@ -62,3 +62,8 @@ Where it did not, it cost 7 replays at most. **We have not shown that whole sear
 The notes of 5449 name `takeover-gap`, but both results have the five flaps of `damping-expiry`. We did not find out which is right.
 Luck in the first guess decides more than the new pass does. In 5723 the right three inputs hit at once in one run, and missed every time in the other, which then never had a small lead to mend. The next thing to try is
 to leave the wait out when the orderings are derived, if the input came just after a logged change. And the two inputs of 2020 are a poor result: a `late` ordering held heartbeats until there was an election, and so stood in for the crash.
+
+## A cut that missed for nothing
+
+On a small network, a cut of a host's first move started the host where that move had put it, which could be a switch that was gone. The host and all its moves then went with it, so the cut missed whether or not the move was needed,
+and the passing run of `tenth-move` had no inputs. The host now starts on a spare port of a switch that is kept, if there is one. In two searches of that bug, the passing run has its nine moves. We have not measured whether results get smaller for it.

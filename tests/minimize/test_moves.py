@@ -84,3 +84,9 @@ def test_no_two_hosts_start_at_one_port() -> None:
         edge_ports = [(each.switch, each.port) for each in network.hosts]
         edge_ports += [(each.switch, each.port) for each in network.spare_ports]
         assert sorted(edge_ports) == sorted(ports)
+
+
+def test_a_cut_never_starts_a_host_that_moves_on_a_switch_that_is_gone() -> None:
+    candidates = candidates_of(move("h1", 3, 2), move("h1", 1, 1))
+    cut = candidates.tidied(Subsequence((1,), switches=(1, 2)))
+    assert cut.starts == (HostStart("h1", 2, 2),)

@@ -80,7 +80,7 @@ class Candidates:
         kept = set(candidate.inputs)
         has_switch = set(candidate.switches or self._topology.switches).__contains__
         moves = [(number, line) for number, line in self._moves.items() if number in kept]
-        starts = self._starts_for(candidate.inputs)
+        starts = self._starts_for(candidate.inputs, candidate.switches)
         topology = self._topology.with_hosts_at(starts) if moves else self._topology
         rewrites = to_free_ports(moves, self._origins, topology, has_switch) if moves else {}
         rewrites |= {
@@ -95,7 +95,9 @@ class Candidates:
             starts=starts,
         )
 
-    def _starts_for(self, inputs: tuple[int, ...]) -> tuple[HostStart, ...]:
+    def _starts_for(
+        self, inputs: tuple[int, ...], switches: tuple[int, ...] | None = None
+    ) -> tuple[HostStart, ...]:
         """A host that moves starts where its first kept move found it. Any other that the witness
         or an input names, or that ended on a switch that an input names, starts where it ended."""
         if not self._moves:
@@ -108,6 +110,12 @@ class Candidates:
                 wanted.setdefault(line.host or "", self._origins[number])
             else:
                 named.update((line.a, line.b, line.switch, line.host, line.to))
+        # On a switch that is gone, the host would be too, and the cut would miss for that alone.
+        spares = [(each.switch, each.port) for each in self._topology.spare_ports if switches]
+        for host, port in wanted.items():
+            if switches and port[0] not in switches:
+                free = (at for at in spares if at[0] in switches and at not in wanted.values())
+                wanted[host] = next(free, port)
         for host, port in self._last_ports.items():
             if host in named or port[0] in named:
                 wanted.setdefault(host, port)
