@@ -139,7 +139,7 @@ there is only their test, and a measurement with ten times the replays may well 
 
 ## What is left
 
-- Timers are not steered: no replica is paused until a timer and a message are both due. Faucet would need that, or more.
+- Timers are not steered. [A trial](steering-timers.md) shows that they can be, and that Faucet also needs its last writers put in order.
 - Which member leads a store is not steered, and a line that waits in vain for an election goes in late.
 - Inputs follow roles, but not paths.
 - Whether waiting for idle hides some races from the fuzzer was not measured.
