@@ -107,6 +107,11 @@ The recordings have some 300 inputs, and took 86 to 102 s.
 |---|---|---|---|---|
 | `early-repair` | 74 | 57 | the 4 planted | 5; 0; 5 |
 | `late-watch` | 161 | 47 | the 3 planted, though another move would do it with 2 | 5; 0; 5 |
+| `inherited-key` | **stopped at 660** | 151 | 4, not certified, where 2 are enough | |
+
+`inherited-key` shows three things. Its first hit came after 23 s, and six inputs on one switch then hit 7 of 7. A cut to five hit by luck, and came back in only 28 of 66: the search spent
+over five minutes trying to make that dependable, with the six in hand. Second, its seventh replay had shown `one-master` right after the restart, which is the
+form with two inputs, but it counted as another violation. Third, a hit waits out the grace of 8 s, which is half of its time.
 
 ### A small farm
 
