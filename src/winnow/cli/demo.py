@@ -52,7 +52,8 @@ def demo(
             shell.step("Fuzzing the sample controller, and minimizing what fails")
             _work(shell, runs=max(workers // WORKERS_FOR_EACH_RUN, 2))
             shell.step("Fetching the results")
-            bugs = shell.run("bugs")["bugs"]
+            # A failure that is still being searched is listed too, but has no result to show.
+            bugs = [bug for bug in shell.run("bugs")["bugs"] if bug["shape"]]
             pages = [_keep(shell, bug, out) for bug in bugs]
             listing = shell.text("bugs")
         finally:
