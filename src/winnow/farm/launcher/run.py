@@ -15,7 +15,7 @@ from winnow.farm.launcher import server
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, verify
 from winnow.farm.launcher.replica import CONFIRMED_FOR_S, DivergedError, Replica
 from winnow.farm.store.bus import BEACON, BEACON_EVERY_S, dial, hang_up
-from winnow.farm.store.calls import Caller, Report
+from winnow.farm.store.calls import Caller, Head, Report
 
 WATCH_EVERY_S = 0.25
 # Founders try to create the stream one after another, so that it needs no particular one of them.
@@ -151,13 +151,18 @@ class ServerRun:
 
     async def _keep_scrubbing(self) -> None:
         while True:
-            began_s, held = time.monotonic(), self._copy.head
-            found = await asyncio.to_thread(verify, self._copy.path)
+            held = self._copy.head
+            found, cpu_s = await asyncio.to_thread(self._scrub)
             if not self._copy.is_in_place():
                 raise LeaveError("its disk was replaced")
             if held is not None and (found is None or found.version < held.version):
                 raise LeaveError("its disk has gone back in time")
-            await asyncio.sleep(max(SCRUB_EVERY_S, (time.monotonic() - began_s) / SCRUB_SHARE))
+            await asyncio.sleep(max(SCRUB_EVERY_S, cpu_s / SCRUB_SHARE))
+
+    def _scrub(self) -> tuple[Head | None, float]:
+        """With its CPU time. By the clock, a stall of the disk would put the next far off."""
+        began_s = time.thread_time()
+        return verify(self._copy.path), time.thread_time() - began_s
 
     async def _leave_a_hung_server(self) -> None:
         """Only while three others can let it back in. Counted, so our own stall is not blamed."""
