@@ -144,3 +144,9 @@ there is only their test, and a measurement with ten times the replays may well 
 - Inputs follow roles, but not paths.
 - Whether waiting for idle hides some races from the fuzzer was not measured.
 - `replay/` is no smaller than it was: 3,300 lines against 3,100, and the gate's 900 besides. Its longest file has 200 lines, and not 344.
+
+## A result that did not travel
+
+In one run of the test of large builds, on a busy machine, a certified result of the scripted `takeover-gap`, with three orderings, then missed three replays of three that ran side by side.
+Every awaited event came in its order. The result was not kept, so the cause is unknown; its race is with an election's timer. That test is about the build's way to the workers, and now uses a bug that is no race.
+`python -m bench.large_build --megabytes 3` still runs the race.
