@@ -72,10 +72,10 @@ def test_the_fuzzer_finds_that_bug_on_a_chassis_with_no_switches_and_it_has_a_pa
     own = "openflow.own_switches = true\nmachines.chassis = 2"
     (tmp_path / "target.toml").write_text(own + on_chassis)
     trace, result, page = (tmp_path / name for name in ("run.trace", "min.trace", "bug.html"))
-    found = as_json("fuzz", tmp_path, "-t", "none", "-o", trace, status=1)["violation"]
+    # Some seeds first meet another bug, of two inputs: a client is started while its store is down.
+    fuzzing = ("fuzz", tmp_path, "-t", "none", "--seed", "1", "-o", trace)
+    found = as_json(*fuzzing, status=1)["violation"]
     assert found["witnesses"][0]["text"].startswith("process client")
-    # The client also dies if it is started while its store is down, which takes two inputs.
-    needed = 2 if "ConnectionRefusedError" in found["witnesses"][0]["text"] else 1
-    assert as_json("minimize", trace, "-o", result, "--jobs", "2")["inputs"] == needed
+    assert as_json("minimize", trace, "-o", result, "--jobs", "2")["inputs"] == 1
     assert winnow("report", result, "-o", page).returncode == 0
     assert "process client of replica" in page.read_text()
