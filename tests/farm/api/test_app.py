@@ -1,7 +1,9 @@
+import asyncio
 import re
 import socket
 from collections.abc import Iterator
 from typing import Any
+from unittest.mock import AsyncMock
 from urllib.parse import quote
 
 import httpx
@@ -12,10 +14,13 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
-from tests.farm.api.served import MAX_TRACE_BYTES, Served, served
+from tests.farm.api.served import MAX_TRACE_BYTES, TOKENS, Served, served
 from tests.minimize.planted import Bug
 from winnow.farm.api import ingest
 from winnow.farm.api.shapes import CampaignRequest
+from winnow.farm.config import Token
+from winnow.farm.records.tokens import TokenBook
+from winnow.farm.store.interface import UnavailableError
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.targets.target import TargetFile
 
@@ -130,6 +135,22 @@ def test_without_a_quorum_new_work_is_refused(farm: Served, http: httpx.Client) 
         response = http.post(f"/v1/{path}", content=body)
         assert (response.status_code, response.json()["code"]) == (503, "refused")
     assert _is_untouched(farm)
+
+
+def test_a_revoked_token_stays_revoked_after_a_restart_without_a_quorum(
+    farm: Served, http: httpx.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path = f"/v1/traces/{http.post('/v1/traces', content=TRACE).json()['trace']}"
+    admin = Token("admin", "admin", "a")
+    asyncio.run(TokenBook(farm.storage.ledger, [*TOKENS, admin]).revoke("viewer", admin.name))
+    with served(farm.storage.contents) as restarted:
+        with monkeypatch.context() as waiting:
+            no_quorum = AsyncMock(side_effect=UnavailableError("the farm waits for store5"))
+            waiting.setattr(restarted.storage.ledger, "read", no_quorum)
+            assert _client(restarted, "r").get(path).status_code == 503
+            assert _client(restarted, "r").post("/login", data={"token": "r"}).status_code == 503
+        assert _client(restarted, "r").get(path).status_code == 401
+        assert _client(restarted).get(path).content == TRACE
 
 
 def test_a_refusal_never_leaves_a_job_behind(farm: Served, http: httpx.Client) -> None:

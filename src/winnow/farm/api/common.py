@@ -55,16 +55,18 @@ class Context:
     async def identify(
         self, look_up: Callable[[], TokenHolder | None], to_change: bool
     ) -> TokenHolder | None:
-        """Reads the ledger only if it must, so that the farm's state shows without a quorum."""
+        """Reads the ledger only if it must, so that the farm's state shows without a quorum.
+
+        Until it has read the ledger once, a coordinator cannot tell which tokens in its file have
+        been revoked, so it lets nobody in.
+        """
         tokens, holder = self.tokens, look_up()
         if holder is not None and (tokens.is_fresh or (tokens.was_ever_read and not to_change)):
             return holder
         try:
             await self.prove(tokens.refresh())
         except ApiError:
-            may_be_revoked = holder is not None and to_change
-            may_be_good = holder is None and not tokens.was_ever_read
-            if may_be_revoked or may_be_good:
+            if not tokens.was_ever_read or (holder is not None and to_change):
                 raise
         return look_up()
 
