@@ -24,7 +24,7 @@ class Sabotage(NamedTuple):
     edits: tuple[Edit, ...]
 
 
-_CALM = ("clock-skew:store",) * 4
+_CALM = ("clock-skew:worker",) * 4
 _ANSWER_BEFORE_SAVING = (
     Edit("farm/api/ingest.py", "await farm.prove(farm.coordinator.storage.require_writable())", ""),
     Edit(

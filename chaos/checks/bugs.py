@@ -98,13 +98,21 @@ def a_bug_has_the_notes_that_it_was_last_given(history: History) -> Iterator[str
 
 
 def a_fixed_bug_stays_fixed(history: History) -> Iterator[str]:
-    """No later build of ours fails. Which is later goes by the clock, so skew ends the promise."""
-    skews = [each for each in history.of(Struck) if each.fault == "clock-skew"]
-    that_matter = (each.at_s for each in skews if not each.machines[0].startswith("store"))
-    until_s = min(that_matter, default=math.inf)
+    """No later build of ours fails. The promise ends once two stores' clocks are wrong."""
+    until_s = _when_two_stores_had_wrong_clocks(history)
     for look in history.of(Followed):
         if "check" in look.notes and look.state != "fixed" and look.call.answered_s < until_s:
             yield f"bug {look.bug} was found fixed, and then was {look.state} ({told(look.call)})"
+
+
+def _when_two_stores_had_wrong_clocks(history: History) -> float:
+    is_wrong: dict[str, bool] = {}
+    for each in history.of(Struck):
+        if each.fault == "clock-skew" and each.machines[0].startswith("store"):
+            is_wrong[each.machines[0]] = each.detail != "0 h"
+            if sum(is_wrong.values()) > 1:
+                return each.at_s
+    return math.inf
 
 
 def a_build_that_was_stored_stays_listed(history: History) -> Iterator[str]:

@@ -195,6 +195,8 @@ DOCTORED: dict[str, list[Events]] = {
     "fixed-bugs-stay-fixed": [
         found_fixed("came-back"),
         found_fixed("came-back") | {"skew": Struck("clock-skew", ("store1",), 3)},
+        found_fixed("came-back") | {"skew": Struck("clock-skew", ("coordinator1",), 3)},
+        found_fixed("came-back") | {"skew": Struck("clock-skew", ("worker1",), 3)},
     ],
     "builds-are-kept": [
         {"stored": STORED},
@@ -332,7 +334,8 @@ HARMLESS: list[Events] = [
         "looked at": Followed(AUDIT, "third", "third", (), {"muted": "why"}),
         "third announced": Announced("third", 45, is_taken=False),
     },
-    found_fixed("came-back") | {"skew": Struck("clock-skew", ("coordinator1",), 3)},
+    found_fixed("came-back")
+    | {name: Struck("clock-skew", (name,), 3) for name in ("store1", "store2")},
     night_at(NIGHT, SHIFT),
     replayed(HIT, replace(HIT, run_id="second"), hits=2),
     replayed(MISS, Replayed("inconclusive", ""), hits=0, cause=()),

@@ -5,7 +5,6 @@ unknown outcome (UnknownOutcomeError). Repeating it with the same key settles th
 """
 
 import asyncio
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -16,6 +15,7 @@ from msgspec.structs import replace
 from winnow.farm.jobs import (
     CAMPAIGNS,
     REPLAYS,
+    UNDATED,
     Campaign,
     CampaignPlan,
     Job,
@@ -50,6 +50,8 @@ from winnow.trace.targets.target import Target
 CREATE_AT_ONCE = 32
 EXAMINE_AT_ONCE = 2
 MAX_NAME_LENGTH = 200
+# A trace that is dated further ahead of the farm's time than this was recorded by a wrong clock.
+CLOCKS_AGREE_S = 600.0
 
 
 class KeyInUseError(BadInputError):
@@ -62,6 +64,7 @@ class Frontend:
         self.registry = TraceRegistry(storage, catalog)
         self._storage = storage
         self._catalog = catalog
+        self._farm_time = storage.ledger.unix_s
         self._examining = asyncio.Semaphore(EXAMINE_AT_ONCE)
 
     async def submit(
@@ -77,8 +80,9 @@ class Frontend:
         cover, trace, build = await self._examine(data)
         await self.require_bundle(cover.header.target)
         build = replace(build, label=label or build.label)
-        job = _minimization(cover, trace, build, job_id_for(key), by) if minimize else None
-        if job is not None:
+        job = None
+        if minimize:
+            job = _minimization(cover, trace, build, job_id_for(key), by, self._farm_time())
             job = replace(job, may_be_duplicate=may_be_duplicate)
             await self._catalog.refresh()
             _require_same(self._catalog.get(job.job) or job, job)
@@ -91,10 +95,18 @@ class Frontend:
         cover, _, build = await self._examine(data)
         by = f"campaign {campaign}"
         # No client's key holds a line break.
-        job = _minimization(cover, trace, build, job_id_for(f"found\n{trace}"), by)
+        job = _minimization(
+            cover, trace, build, job_id_for(f"found\n{trace}"), by, self._farm_time()
+        )
         await self._catalog.refresh()
         run = self._catalog.get(campaign)
-        job = replace(job, may_be_duplicate=True, part_of=run.part_of if run else None)
+        job = replace(
+            job,
+            may_be_duplicate=True,
+            part_of=run.part_of if run else None,
+            # The date in the trace is by a worker's clock. The farm knows when it gave the task.
+            recorded_unix_s=run.submitted_unix_s if run else UNDATED,
+        )
         return await self._acknowledge(data, cover, trace, job, by)
 
     async def start_campaign(
@@ -113,7 +125,7 @@ class Frontend:
                 group=CAMPAIGNS,
                 campaign=Campaign(blob, seed, events),
                 submitted_by=by,
-                submitted_unix_s=time.time(),
+                submitted_unix_s=self._farm_time(),
             )
             for run, seed in enumerate(seeds)
         ]
@@ -134,7 +146,7 @@ class Frontend:
         """Traces and results share a bundle, so it is kept for good."""
         bundle = await self._put(archive)
         # Finding the blob would not do for proof: a put that failed may have left one copy.
-        mark = msgspec.json.encode(Saved(time.time(), by, is_kept_for_good=True))
+        mark = msgspec.json.encode(Saved(self._farm_time(), by, is_kept_for_good=True))
         with suppress(ConflictError):
             await append_settled(self._storage.ledger, f"bundle.{bundle}", mark, EMPTY)
 
@@ -167,7 +179,7 @@ class Frontend:
             trace=wanted.trace,
             replaying=Replaying(wanted.times, stored.blob if stored else None),
             submitted_by=by,
-            submitted_unix_s=time.time(),
+            submitted_unix_s=self._farm_time(),
         )
         await self._create(job)
         return job
@@ -193,7 +205,7 @@ class Frontend:
                 return job
             reason = f"cancelled by {by}"
             return replace(
-                job, state="cancelled", reason=reason, owner=None, ended_unix_s=time.time()
+                job, state="cancelled", reason=reason, owner=None, ended_unix_s=self._farm_time()
             )
 
         return await self._catalog.update((await self.status(job_id)).job, change)
@@ -209,7 +221,7 @@ class Frontend:
     async def _acknowledge(
         self, data: bytes, cover: Cover, trace: str, job: Job | None, by: str
     ) -> Receipt:
-        saved = Saved(time.time(), by, is_kept_for_good=cover.header.made_by == "replay")
+        saved = Saved(self._farm_time(), by, is_kept_for_good=cover.header.made_by == "replay")
         await self.registry.register(trace, data, saved)
         if job is None:
             return Receipt(trace, None)
@@ -235,26 +247,30 @@ def _examine(data: bytes) -> tuple[Cover, str, Build]:
     return Cover(header, cover.summary, {}), hashing.blob_id(data), build_of(cover.header.target)
 
 
-def _minimization(cover: Cover, trace: str, build: Build, job_id: str, by: str) -> Job:
+def _minimization(
+    cover: Cover, trace: str, build: Build, job_id: str, by: str, now_unix_s: float
+) -> Job:
     violation, target = cover.summary.violation, cover.header.target.name
     if violation is None:
         raise BadInputError(
             "the trace has no violation, so there is nothing to minimize "
             "(--no-minimize only saves it)"
         )
+    recorded_unix_s = cover.header.started_unix_s
+    is_credible = recorded_unix_s <= now_unix_s + CLOCKS_AGREE_S
     return Job(
         job=job_id,
         kind="minimize",
         target=target[:MAX_NAME_LENGTH],
         build=build,
-        recorded_unix_s=min(cover.header.started_unix_s, time.time()),
+        recorded_unix_s=min(recorded_unix_s, now_unix_s) if is_credible else UNDATED,
         group=group_of(target, violation),
         invariant=violation.invariant[:MAX_NAME_LENGTH],
         symptom=violation.witnesses[0].text[:MAX_NAME_LENGTH],
         trace=trace,
         original_inputs=cover.summary.inputs,
         submitted_by=by,
-        submitted_unix_s=time.time(),
+        submitted_unix_s=now_unix_s,
     )
 
 

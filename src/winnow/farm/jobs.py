@@ -30,6 +30,9 @@ NIGHTS = "nights"
 # Why a night's campaign was cancelled, if all went well.
 NIGHT_IS_OVER = "its night has no more time for it"
 
+# The `recorded_unix_s` of a trace whose date cannot be believed. It is not taken for a later one.
+UNDATED = 0.0
+
 _WAITS: dict[Line, str] = {
     "unprobed": "it waits for a place among the active jobs",
     "novel": "it waits ahead of its look-alikes",

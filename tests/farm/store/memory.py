@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -69,6 +70,9 @@ class MemoryLedger:
     def __init__(self, contents: Contents, faults: Faults) -> None:
         self._contents = contents
         self._faults = faults
+
+    def unix_s(self) -> float:
+        return time.time()
 
     async def read(self, logs: str, after: int = EMPTY, limit: int | None = None) -> Page:
         names.check_pattern(logs)

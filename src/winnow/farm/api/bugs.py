@@ -1,6 +1,5 @@
 """Bugs: the list, one bug's failures, and what a user may decide about one."""
 
-import time
 import uuid
 from typing import Annotated, TypeVar
 
@@ -55,7 +54,7 @@ async def list_bugs(
     """Every bug: the new ones first, and the fixed ones last."""
     triage = farm.coordinator.triage
     await farm.prove(triage.refresh())
-    since_unix_s = time.time() - RECENT_S if since_unix_s is None else since_unix_s
+    since_unix_s = farm.unix_s() - RECENT_S if since_unix_s is None else since_unix_s
     runs = tally_since(farm.coordinator.catalog, since_unix_s)
     return answer(BugListing(since_unix_s, triage.bugs(since_unix_s, wanted), runs))
 

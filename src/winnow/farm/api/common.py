@@ -52,6 +52,9 @@ class Context:
     tokens: TokenBook
     roster: Roster
 
+    def unix_s(self) -> float:
+        return self.coordinator.storage.ledger.unix_s()
+
     async def identify(
         self, look_up: Callable[[], TokenHolder | None], to_change: bool
     ) -> TokenHolder | None:

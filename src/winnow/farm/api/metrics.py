@@ -1,7 +1,6 @@
 """The farm's figures, for Prometheus. It answers without a quorum too, when they matter most."""
 
 import math
-import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
@@ -47,7 +46,9 @@ class _FarmCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         view = view_of(self._coordinator)
-        bugs = self._coordinator.triage.sorter.bugs(time.time() - RECENT_S)
+        bugs = self._coordinator.triage.sorter.bugs(
+            self._coordinator.storage.ledger.unix_s() - RECENT_S
+        )
         jobs = dict.fromkeys(get_args(State), 0) | view.jobs
         by_state = dict.fromkeys(get_args(BugState), 0) | Counter(bug.state for bug in bugs)
         workers = {

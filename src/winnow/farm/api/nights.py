@@ -1,7 +1,6 @@
 """Nights: starting one, and what it has found and covered so far."""
 
 import asyncio
-import time
 import uuid
 
 import msgspec
@@ -28,8 +27,8 @@ async def start_night(request: Request, farm: Farm, token: Submitter, key: Key =
     async with intake.body(request, MAX_CAMPAIGN_BYTES) as data:
         wanted = await asyncio.to_thread(_parse_night, data)
         await farm.prove(farm.coordinator.triage.refresh())
-        nights = farm.coordinator.nights
-        return answer(await nights.start(wanted, key or uuid.uuid4().hex, token.name, time.time()))
+        nights, now_unix_s = farm.coordinator.nights, farm.unix_s()
+        return answer(await nights.start(wanted, key or uuid.uuid4().hex, token.name, now_unix_s))
 
 
 @router.get("/{job}", responses=gives(NightReport))

@@ -7,7 +7,6 @@ import logging
 import os
 import socket
 import sys
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -19,7 +18,6 @@ from winnow.farm.config import CoordinatorConfig, Identity, load_config
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.messages import new_session
 from winnow.farm.records.archive import archive_ended_jobs
-from winnow.farm.records.trace_registry import TraceRegistry
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import StoreError
 from winnow.farm.store.ledger import ReplicatedLedger
@@ -76,7 +74,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             address = _address_of(config, name)
             tasks.create_task(keep_announcing(coordinator, config.webhook, address))
         if config.retention_days is not None:
-            tasks.create_task(_keep_sweeping(coordinator.frontend.registry, config.retention_days))
+            tasks.create_task(_keep_sweeping(coordinator, config.retention_days))
 
 
 async def _start_afresh_if_replaced(ledger: ReplicatedLedger) -> None:
@@ -127,12 +125,13 @@ async def _keep_archiving(coordinator: Coordinator) -> None:
                 logger.warning("the histories of ended jobs must wait: %s", error)
 
 
-async def _keep_sweeping(registry: TraceRegistry, retention_days: float) -> None:
+async def _keep_sweeping(coordinator: Coordinator, retention_days: float) -> None:
+    retention_s = max(retention_days * DAY_S, LEAST_RETENTION_S)
     while True:
         try:
-            if deleted := await registry.sweep(
-                time.time() - max(retention_days * DAY_S, LEAST_RETENTION_S)
-            ):
+            await coordinator.catalog.refresh()  # the farm's time is known only after a read
+            older_than_unix_s = coordinator.storage.ledger.unix_s() - retention_s
+            if deleted := await coordinator.frontend.registry.sweep(older_than_unix_s):
                 logger.info("deleted %d traces that were past the retention", deleted)
         except StoreError as error:
             logger.warning("old traces must wait: %s", error)

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Collection, Coroutine
 from contextlib import suppress
 from typing import Any
@@ -178,7 +177,7 @@ class Coordinator:
     async def _tend(self, night: str, workers: int) -> None:
         try:
             await self.triage.refresh()
-            await self.nights.tend(night, workers, time.time())
+            await self.nights.tend(night, workers, self.storage.ledger.unix_s())
         except StoreError as error:
             logger.warning("night %s must wait: %s", night, error)
 

@@ -13,7 +13,6 @@ Coordinator 2 then
 
 import asyncio
 import logging
-import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from functools import partial
@@ -103,8 +102,9 @@ class Tenure:
                 return
             self._is_claimed = True
             is_first = is_first_of_group(job, self._catalog.held.values())
+            census = self._dispatcher.scheduler.census
             run = (
-                CampaignRun(job, self._catalog.get, self._dispatcher.scheduler.census)
+                CampaignRun(job, self._catalog.get, census, self._ledger.unix_s)
                 if job.campaign
                 else await self._resume(job, limits)
             )
@@ -163,7 +163,7 @@ class Tenure:
         return MinimizeRun(job, limits, census)
 
     async def _take_lease(self, log: str) -> list[history.Entry]:
-        claim = history.encode(history.Claimed(self._session, self._tenure), time.time())
+        claim = history.encode(history.Claimed(self._session, self._tenure), self._ledger.unix_s())
         entries: list[history.Entry] = []
         if self._tenure == 1:  # there is hardly ever a log to read
             with suppress(ConflictError):
@@ -213,7 +213,7 @@ class Tenure:
         if not entries:
             return
         assert self._lease is not None
-        now = time.time()
+        now = self._ledger.unix_s()
         encoded = [history.encode(entry, now) for entry in entries]
         if max(map(len, encoded)) > MAX_APPEND_BYTES:
             await self._show(JobProgress("failed", "it has too many inputs to record"), 0.0, True)
@@ -227,7 +227,7 @@ class Tenure:
         def change(job: Job) -> Job:
             if not self._is_ours(job):
                 return job
-            job = advance(job, progress, worker_s, time.time())
+            job = advance(job, progress, worker_s, self._ledger.unix_s())
             return replace(job, owner=None) if is_over else job
 
         job_id = self._job.job

@@ -7,6 +7,7 @@ import logging
 import os
 import signal
 import ssl
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -94,6 +95,7 @@ def _application(
             in_touch=True,
             is_whole=not blobs.complaint(),
             takes_blobs=blobs.stock is not None,
+            unix_s=time.time(),
         )
         return _answer(voter.describe(own) if voter else own)
 

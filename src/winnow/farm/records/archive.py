@@ -10,7 +10,6 @@ That append is a compare-and-set like any other, so nothing can be added in betw
 
 import asyncio
 import contextlib
-import time
 
 import msgspec
 import zstandard
@@ -69,7 +68,9 @@ async def _archive(storage: Storage, log: str) -> None:
         if isinstance(history.decode(entries[-1]).entry, history.Archived):
             return
         packed = await asyncio.to_thread(zstandard.compress, msgspec.msgpack.encode(entries))
-        pointer = history.encode(history.Archived(await storage.blobs.put(packed)), time.time())
+        pointer = history.encode(
+            history.Archived(await storage.blobs.put(packed)), storage.ledger.unix_s()
+        )
         # The owner of a job that was cancelled may not have heard of that yet.
         with contextlib.suppress(ConflictError):
             await storage.ledger.append(log, [pointer], page.version, keep_up_to=EMPTY)

@@ -101,7 +101,7 @@ class TokenBook:
 
     async def make(self, token: Token, by: str) -> TokenHolder:
         """Safe to repeat, since the caller chooses the secret."""
-        made = holder_of(token, by, time.time())
+        made = holder_of(token, by, self._ledger.unix_s())
         while True:
             await self.refresh()
             known = self._holders.get(made.digest)
@@ -120,7 +120,7 @@ class TokenBook:
         while named := [each for each in self.holders() if each.name == name]:
             if not any(each.right == "admin" and each.name != name for each in self.holders()):
                 raise BadInputError(f"{name!r} is the last admin's token (make another first)")
-            await self._try_to_write(_Revoked(named[0].digest, by, time.time()))
+            await self._try_to_write(_Revoked(named[0].digest, by, self._ledger.unix_s()))
             await self.refresh()
 
     async def _try_to_write(self, entry: TokenHolder | _Revoked) -> None:

@@ -8,10 +8,9 @@ submitted again at any moment. So each deletion ends one *generation* of the tra
     Saved 1       submitted again, and put as generation 1 before this was written
 
 However late the deletion of generation 0 reaches a store, it cannot touch generation 1. No clock is
-involved. A trace's build is a blob of its own, which other traces and results share, and stays.
+involved in that, and a trace's age goes by the farm's time at both ends. A trace's build is a
+blob of its own, which other traces and results share, and stays.
 """
-
-import time
 
 import msgspec
 from msgspec import Struct
@@ -99,11 +98,13 @@ class TraceRegistry:
         """`latest` is a Saved, or a Deleting whose writer may have died."""
         generation = _decoder.decode(latest.entries[-1]).generation
         try:
-            version = await self._mark(trace, Deleting(time.time(), generation), latest.version)
+            version = await self._mark(
+                trace, Deleting(self._storage.ledger.unix_s(), generation), latest.version
+            )
             # Whoever submitted it again put generation 0 first, before it knew better.
             for each in range(generation + 1):
                 await self._storage.blobs.delete(trace, each)
-            await self._mark(trace, Deleted(time.time(), generation), version)
+            await self._mark(trace, Deleted(self._storage.ledger.unix_s(), generation), version)
         except ConflictError:
             return False  # it was submitted again, or another coordinator was quicker
         return True

@@ -87,6 +87,7 @@ class Report(Struct, frozen=True):
     is_fenced: bool = False  # someone is starting an epoch
     leads: bool = False
     takes_blobs: bool = False  # its blob server answers, and so does the bucket if there is one
+    unix_s: float | None = None  # by its own clock
 
     @property
     def nearly_full(self) -> bool:

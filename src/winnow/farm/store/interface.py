@@ -67,6 +67,12 @@ class Ledger(Protocol):
     A log's name is words of letters, digits, `-` and `_`, joined by dots: `job.4f2a`.
     """
 
+    def unix_s(self) -> float:
+        """The farm's time, which no one machine's clock decides (see `clock.py`).
+
+        It may be relied on once any other call of this ledger has succeeded.
+        """
+
     async def read(self, logs: str, after: int = EMPTY, limit: int | None = None) -> Page:
         """Every append above version `after` that anyone had seen before this call began.
 

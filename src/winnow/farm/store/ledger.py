@@ -66,6 +66,9 @@ class ReplicatedLedger:
         self.is_replaced = asyncio.Event()
         self.is_outdated = asyncio.Event()
 
+    def unix_s(self) -> float:
+        return self._monitor.clock.unix_s()
+
     async def barrier(self) -> None:
         """Proves that three stores are at work. It leaves nothing on their disks."""
         await self._ask(None, READ_S)
@@ -120,6 +123,7 @@ class ReplicatedLedger:
 
     async def run(self) -> None:
         try_s = FIRST_TRY_S
+        await self._monitor.clock.is_set.wait()
         while True:
             await self._has_waiting.wait()
             if not (batch := self._next_batch()):

@@ -1,7 +1,7 @@
-"""What a coordinator knows of the stores: how they are, and how far the ledger had got.
+"""What a coordinator knows of the stores: how they are, how far the ledger had got, and their time.
 
-No promise rests on either. The first makes refusals quick and says why. The second is kept on the
-coordinator's own disk, so that someone notices if three or more stores go back in time together.
+No promise rests on the first two. The first makes refusals quick and says why. The second is kept
+on the coordinator's own disk, so that someone notices if three or more stores go back together.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ from pathlib import Path
 
 from winnow.farm.config import COPIES, QUORUM, REPLICAS, StoreAddress
 from winnow.farm.store.calls import Caller, Head, Report
+from winnow.farm.store.clock import FarmClock
 from winnow.farm.store.interface import Health, StoreHealth, UnavailableError
 
 ASK_EVERY_S = 0.25
@@ -26,6 +27,7 @@ logger = logging.getLogger(__name__)
 
 class StoreMonitor:
     def __init__(self, caller: Caller, folder: Path) -> None:
+        self.clock = FarmClock()
         self._caller = caller
         self._heard: dict[str, tuple[float, Report]] = {}
         self._path = folder / f"ledger-floor-{caller.access.farm_id}"
@@ -97,7 +99,7 @@ class StoreMonitor:
     def health(self) -> Health:
         reports = self.reports()
         stores = tuple(
-            StoreHealth(report.name, report.state, report.detail, report.free_bytes)
+            StoreHealth(report.name, report.state, self._detail_of(report), report.free_bytes)
             if (report := reports.get(store.name))
             else StoreHealth(store.name, "unreachable")
             for store in self._caller.access.stores
@@ -105,10 +107,16 @@ class StoreMonitor:
         refusal = self.lack_of_room() or self.lack_of_ledger() or self._lack_of_blob_servers()
         return Health(refusal, stores)
 
+    def _detail_of(self, report: Report) -> str:
+        return "; ".join(filter(None, (report.detail, self.clock.complaint_about(report.name))))
+
     async def _keep_asking(self, store: StoreAddress) -> None:
         while True:
+            asked_s = time.monotonic()
             if (report := await self._caller.report(store)) is not None:
                 self._heard[store.name] = (time.monotonic(), report)
+                if report.unix_s is not None and store in self._caller.access.voters:
+                    self.clock.hear(store.name, report.unix_s, asked_s, time.monotonic())
             await asyncio.sleep(ASK_EVERY_S)
 
     async def _keep_saving(self) -> None:

@@ -5,7 +5,6 @@ that clash, such as merging A into B and B into A, are judged one after the othe
 """
 
 import asyncio
-import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -117,7 +116,7 @@ class Triage:
 
     def bug(self, asked: str) -> Bug:
         """By its id or that of one of its jobs, which may be cut short."""
-        since_unix_s = time.time() - RECENT_S
+        since_unix_s = self._ledger.unix_s() - RECENT_S
         with suppress(NotFoundError):
             return self.sorter.bug(asked, since_unix_s)
         found = self.bugs_starting_with(asked)
@@ -172,7 +171,7 @@ class Triage:
             decision, after = decide(), self._version
             if decision is None:
                 return None
-            entry = Entry(key, by, time.time(), decision)
+            entry = Entry(key, by, self._ledger.unix_s(), decision)
             try:
                 version = await append_settled(self._ledger, LOG, msgspec.json.encode(entry), after)
             except ConflictError:

@@ -92,7 +92,7 @@ class Sorter:
             job.orderings,
             shape,
             job.build,
-            job.recorded_unix_s or job.submitted_unix_s,
+            job.submitted_unix_s if job.recorded_unix_s is None else job.recorded_unix_s,
         )
         member = _Member(failure, job.symptom, *words)
         if job.duplicate_of in self._members:  # its result came earlier in the ledger

@@ -9,7 +9,8 @@ Say that a bug is seen in v1, and that a check on Tuesday finds v2 clean. It is 
     a night is begun on v1 again, and it fails         came back: the fix was taken out
 
 So the farm needs no history from git. It orders builds by when it first has evidence of them, and
-takes a night's build for the current one.
+takes a night's build for the current one. The times are the farm's own (`store/clock.py`), but for
+the date of a trace that a user has submitted. If that lies in the future, it proves nothing.
 """
 
 from collections import defaultdict

@@ -47,7 +47,7 @@ class Drawings:
     async def search(self, job: Job) -> Markup:
         async def draw() -> Markup:
             history = await self._coordinator.frontend.history(job)
-            chart = chart_of(job, history, time.time())
+            chart = chart_of(job, history, self._coordinator.storage.ledger.unix_s())
             template = templates.get_template("search.html")
             box = (LEFT, RIGHT, TOP, BOTTOM)
             return Markup(template.render(chart=chart, history=history, job=job, box=box))

@@ -1,6 +1,5 @@
 """The night, a bug, the jobs, a job, and the farm."""
 
-import time
 import uuid
 from itertools import islice
 from typing import Annotated, Literal
@@ -50,7 +49,7 @@ async def night(
 ) -> Response:
     coordinator = farm.coordinator
     await farm.prove(coordinator.triage.refresh())
-    since_unix_s = time.time() - 3600 * hours
+    since_unix_s = farm.unix_s() - 3600 * hours
     bugs = coordinator.triage.sorter.bugs(since_unix_s)
     wanted = BugFilter(search, state or None, target, invariant, build)
     passing = bugs if wanted == BugFilter() else coordinator.triage.bugs(since_unix_s, wanted)
@@ -160,7 +159,7 @@ async def job_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Resp
     found = coordinator.catalog.get(job) or await farm.prove(coordinator.frontend.status(job))
     if found.night is not None:
         report = await coordinator.nights.report(found)
-        return page("coverage.html", visitor=visitor, report=report, now_unix_s=time.time())
+        return page("coverage.html", visitor=visitor, report=report, now_unix_s=farm.unix_s())
     bug = coordinator.triage.sorter.bug_of(found.job)
     has_search = found.kind == "minimize" and found.state != "queued"
     return page(
@@ -170,7 +169,7 @@ async def job_page(farm: Farm, visitor: Guest, drawings: Drawn, job: Id) -> Resp
         ahead=coordinator.backlog.ahead_of(found),
         bug=bug and coordinator.triage.bug(bug),
         search=await drawings.search(found) if has_search else "",
-        now_unix_s=time.time(),
+        now_unix_s=farm.unix_s(),
     )
 
 

@@ -11,7 +11,6 @@ one worker's word, and a worker that does no work is always free, so it would ge
 """
 
 import logging
-import time
 from collections.abc import Callable
 
 from winnow.farm.coordinator.audits import Audits
@@ -30,9 +29,16 @@ _MOST_REJECTED_RUNS = 3
 class CampaignRun(JobRun):
     """If it is lost, it starts again from its seed."""
 
-    def __init__(self, job: Job, look_up: Callable[[str], Job | None], census: Census) -> None:
+    def __init__(
+        self,
+        job: Job,
+        look_up: Callable[[str], Job | None],
+        census: Census,
+        farm_time: Callable[[], float],
+    ) -> None:
         super().__init__(job)
         self._look_up = look_up
+        self._farm_time = farm_time
         self._audits = Audits(census)
         self._maker: Place | None = None
         self._is_disputed = False  # the run that is being checked, by one worker so far
@@ -58,7 +64,7 @@ class CampaignRun(JobRun):
         # Only now, since it may have waited long for a worker, while the night learned more.
         night = self._look_up(self.job.part_of) if self.job.part_of else None
         if night and night.night:
-            seconds = shift_seconds(night, time.time())
+            seconds = shift_seconds(night, self._farm_time())
             is_one_run = night.night.most_campaigns is not None
             return Fuzz(campaign, night.night.book, seconds, is_one_run), CHORE_LIMIT_S + seconds
         # A controller with slow timers may make only a few events a second.
