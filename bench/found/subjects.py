@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import tomllib
 from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
@@ -76,8 +77,8 @@ class NotingSubject(Subject):
         lines = notes.read_text().splitlines() if notes.exists() else []
         for note in map(json.loads, reversed(lines)):
             bug = self.bugs[note["bug"]]
-            if invariant in (bug.invariant, *bug.also_breaks):
-                change = 1 if note["what"] == "fired" else -1
+            if invariant in note.get("breaks", (bug.invariant, *bug.also_breaks)):
+                change = {"fired": 1, "mended": -1}.get(note["what"], 0)
                 harm[note["bug"]] += change
                 harm_to_the_hurt[note["bug"]] += change * (note.get("subject") in hurt)
         lasting = +harm_to_the_hurt or +harm
@@ -124,6 +125,12 @@ _OSPREY = {
     "early-repair": PlantedBug("crash", 3),
 }
 
+# Gannet is the blind test for telling bugs apart, so its bugs are named only in its own folder.
+_GANNET = {
+    name: PlantedBug(**fields)
+    for name, fields in tomllib.loads((TARGETS / "gannet" / "bugs.toml").read_text()).items()
+}
+
 SUBJECTS: dict[str, Subject] = {
     "kestrel16": NotingSubject(
         "sample", "kestrel/buggy.toml", "fat-tree:16", 200_000, _KESTREL, "KESTREL"
@@ -134,6 +141,9 @@ SUBJECTS: dict[str, Subject] = {
     "heron": Heron("sample", "heron/heron.toml", "fat-tree:16", 60_000, _HERON),
     "osprey": NotingSubject(
         "real", "osprey/buggy.toml", "leaf-spine:8", 100_000, _OSPREY, "OSPREY"
+    ),
+    "gannet": NotingSubject(
+        "real", "gannet/buggy.toml", "leaf-spine:8", 100_000, _GANNET, "GANNET"
     ),
     "faucet": Subject("real", "faucet/three-replicas.toml", "leaf-spine:6", 300_000),
 }
