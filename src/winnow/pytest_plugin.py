@@ -30,7 +30,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     group.addoption("--winnow-target", metavar="TARGET", help="The build to test, for this run.")
     parser.addini("winnow_target", "The target file that results and scenarios are run on.")
     parser.addini("winnow_topology", "For a scenario with no NAME.topology.json beside it.")
-    parser.addini("winnow_replays", "Clean replays that are wanted of each result.", default="5")
+    parser.addini("winnow_confidence", "That a result's bug is not missed. Default: 0.99.")
+    parser.addini("winnow_replays", "At least so many clean replays of each result.", default="1")
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -79,15 +80,17 @@ class ResultTest(_WinnowTest):
     """As `winnow regress` judges it."""
 
     def runtest(self) -> None:
-        from winnow.fixes.regressing import look_for
+        from winnow.fixes.checking import DEFAULT_CONFIDENCE, Standard
+        from winnow.fixes.clearing import check_build
         from winnow.fixes.replaying import FailingTrace, LocalReplays
         from winnow.trace.file import read_trace_bytes
 
-        trace = FailingTrace(str(self.path), read_trace_bytes(self.path))
-        times = max(int(self.config.getini("winnow_replays")), 1)
-        found = look_for({"bug": [trace]}, _target(self.config), times, LocalReplays(1))["bug"]
-        if found.verdict != "clean":
-            what = "The bug is back" if found.verdict == "back" else "It could not be judged"
+        trace = FailingTrace(f"trace {self.path.name}", read_trace_bytes(self.path))
+        confidence = float(self.config.getini("winnow_confidence") or DEFAULT_CONFIDENCE)
+        standard = Standard(confidence, int(self.config.getini("winnow_replays")))
+        found = check_build([trace], _target(self.config), LocalReplays(None), standard)
+        if found.verdict != "fixed":
+            what = "The bug is back" if found.verdict == "still-there" else "It could not be judged"
             advice = f"`winnow report {self.path}` tells its story."
             pytest.fail(f"{what}: {found.reason}\n{advice}", pytrace=False)
 

@@ -1,8 +1,10 @@
 """Stand-ins for builds, whose replays end as they are told to."""
 
 import random
+from collections.abc import Sequence
 from dataclasses import dataclass
 
+from winnow.fixes.checking import BugCheck, FixReport, Standard, Trial
 from winnow.replay.attempt import Attempt, Tally
 from winnow.trace.violation import Violation, Witness
 
@@ -26,3 +28,22 @@ class FakeBuild:
         if chance.random() < self.starved_share:
             return Attempt("inconclusive", "", reason="it was starved", tally=tally)
         return Attempt("missed", "", violation=CRASH if self.crashes else None, tally=tally)
+
+
+RECORDED = Violation("loop", (Witness("loop", "switch 1", "A frame goes round."),))
+
+
+def checked(
+    pairs: Sequence[tuple[FakeBuild, FakeBuild]],
+    chance: random.Random,
+    standard: Standard = Standard(),  # noqa: B008 (frozen)
+) -> FixReport:
+    """An old and a new build for each trace of a bug."""
+    names = ("minimal trace", "original")
+    builds = {Trial(name, RECORDED): pair for name, pair in zip(names, pairs, strict=False)}
+    check = BugCheck(builds, standard)
+    while wanted := check.wanted():
+        for trial, is_old in wanted:
+            old, new = builds[trial]
+            (trial.old if is_old else trial.new).append((old if is_old else new).attempt(chance))
+    return check.report()

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from tests.fixes.builds import FakeBuild
+from tests.fixes.builds import FakeBuild, checked
 from winnow.fixes.bisecting import Bisection, bisect
 
 BAD, GOOD, BROKEN = FakeBuild(1.0), FakeBuild(), FakeBuild(starts=False)
@@ -10,9 +10,7 @@ BAD, GOOD, BROKEN = FakeBuild(1.0), FakeBuild(), FakeBuild(starts=False)
 
 def search(builds: list[FakeBuild], seed: int = 0) -> Bisection:
     chance = random.Random(seed)
-    return bisect(
-        len(builds), lambda at, times: [builds[at].attempt(chance) for _ in range(times)], 2
-    )
+    return bisect(len(builds), lambda at: checked([(builds[-1], builds[at])], chance))
 
 
 @pytest.mark.parametrize("first", range(16))

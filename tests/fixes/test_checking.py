@@ -3,27 +3,22 @@ from collections import Counter
 
 import pytest
 
-from tests.fixes.builds import FakeBuild
-from winnow.fixes.checking import FixReport, check_fix
+from tests.fixes.builds import FakeBuild, checked
+from winnow.fixes.checking import FixReport, Standard
 
 BAD, GOOD = FakeBuild(1.0), FakeBuild()
 
 
-def check(*pairs: tuple[FakeBuild, FakeBuild], seed: int = 0) -> FixReport:
-    """An old and a new build for each trace."""
-    chance = random.Random(seed)
-    rounds = dict(zip(("minimal trace", "original")[: len(pairs)], (10, 3), strict=False))
-    return check_fix(
-        rounds, lambda wanted: [pairs[at][build == "new"].attempt(chance) for at, build in wanted]
-    )
+def check(*pairs: tuple[FakeBuild, FakeBuild], seed: int = 0, least_clean: int = 1) -> FixReport:
+    return checked(pairs, random.Random(seed), Standard(least_clean=least_clean))
 
 
 def test_a_bug_that_the_old_build_shows_and_the_new_does_not_is_fixed() -> None:
     finding = check((BAD, GOOD), (BAD, GOOD))
     assert finding.verdict == "fixed"
     assert [(each.old.reproduced, each.new.clean) for each in finding.comparisons] == [
-        (10, 10),
-        (3, 3),
+        (7, 7),
+        (2, 2),
     ]
 
 
@@ -48,7 +43,7 @@ def test_misses_that_prove_nothing_are_inconclusive(
 
 
 def test_starved_replays_are_made_up_for_and_never_count_as_clean() -> None:
-    finding = check((BAD, FakeBuild(starved_share=0.5)))
+    finding = check((BAD, FakeBuild(starved_share=0.5)), least_clean=10)
     assert (finding.verdict, finding.comparisons[0].new.clean >= 10) == ("fixed", True)
     assert check((BAD, FakeBuild(starved_share=0.97))).verdict == "inconclusive"
 
@@ -68,3 +63,23 @@ def test_a_flaky_bug_that_is_not_fixed_is_called_fixed_less_than_once_in_a_hundr
 def test_a_flaky_bug_that_is_fixed_gets_more_replays_until_that_shows() -> None:
     verdicts = Counter(check((FakeBuild(0.4), GOOD), seed=seed).verdict for seed in range(200))
     assert verdicts["fixed"] > 190
+
+
+@pytest.mark.parametrize("rate", [0.3, 0.45, 0.8, 1.0])
+def test_a_flaky_bug_that_only_a_related_run_shows_is_missed_once_in_fifty_at_most(
+    rate: float,
+) -> None:
+    flaky = FakeBuild(rate)
+    found = Counter(check((flaky, GOOD), (flaky, flaky), seed=seed).verdict for seed in range(2000))
+    assert found["fixed"] < 40
+
+
+def test_more_confidence_takes_more_replays_and_fewer_cannot_be_asked_for() -> None:
+    standards = (Standard(0.9), Standard(0.99, least_clean=2), Standard(0.999))
+    reports = (checked([(BAD, GOOD)], random.Random(), each) for each in standards)
+    assert [each.counts.clean for each in reports] == [4, 7, 10]
+
+
+def test_a_bug_that_is_still_there_costs_one_replay() -> None:
+    (compared,) = check((BAD, BAD), (BAD, BAD)).comparisons
+    assert (compared.old.replays, compared.new.replays) == (0, 1)

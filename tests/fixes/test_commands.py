@@ -40,8 +40,8 @@ def test_a_mended_build_is_fixed_and_junit_says_so(trace: Path, tmp_path: Path) 
     result = as_json(
         "fixed", trace, "--target", KESTREL, "--times", "5", "-j", "2", "--junit", junit
     )
-    (compared,) = result["comparisons"]
-    assert (result["verdict"], compared["new"]["reproduced"]) == ("fixed", 0)
+    hits = {each["new"]["reproduced"] for each in result["comparisons"]}
+    assert (result["verdict"], hits) == ("fixed", {0})
     assert ElementTree.parse(junit).getroot().attrib.items() >= {("tests", "1"), ("failures", "0")}
 
 
@@ -122,7 +122,7 @@ def test_a_longer_warm_up_does_not_fix_a_bug_of_the_first_moments(tmp_path: Path
     assert "the old build reproduced it in only 0" in check["reason"]
 
     (bug,) = as_json("regress", new, tmp_path, "--times", "2", status=4)["bugs"]
-    assert "the old build does not show the bug either" in bug["reason"]
+    assert "the old build reproduced it in only 0" in bug["reason"]
     assert as_json("bisect", trace, new, old, "-j", "4", status=4)["first_bad"] is None
 
 

@@ -11,40 +11,48 @@ from tests.cli.test_commands import as_json
 from tests.fixes.builds import FakeBuild
 from tests.fixes.toy_builds import crash_trace, toy_build
 from tests.report.examples import trace_of
-from winnow.fixes.regressing import look_for
+from winnow.fixes.checking import Standard
+from winnow.fixes.clearing import check_bugs
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
 from winnow.replay.attempt import Attempt
 from winnow.trace.file import encode_trace
 
 TRACE = trace_of()
+DATA = encode_trace(TRACE)
+ALWAYS = FakeBuild(rate=1)
 
 
 class FakeSite:
-    """Each trace meets the build that has its name."""
+    """Each trace, and each of its neighbours, meets the new build that has the trace's name."""
 
     at_once = 2
 
-    def __init__(self, **builds: FakeBuild) -> None:
-        self.builds = builds
+    def __init__(self, old: FakeBuild = ALWAYS, seed: int = 1, **builds: FakeBuild) -> None:
+        self.old, self.builds = old, builds
         self.replayed: list[str] = []
-        self._chance = random.Random(1)
+        self._chance = random.Random(seed)
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
         self.replayed += [order.trace.name for order in orders]
-        return [self.builds[order.trace.name].attempt(self._chance) for order in orders]
+        return [
+            (self.old if order.is_control else self.builds[order.trace.name.split()[0]]).attempt(
+                self._chance
+            )
+            for order in orders
+        ]
 
-    def verdicts(self, budget_s: float = 60) -> list[str]:
-        bugs = {name: [FailingTrace(name, encode_trace(TRACE))] for name in self.builds}
-        found = look_for(bugs, TRACE.header.target, 5, self, budget_s)
+    def verdicts(self, budget_s: float = 60, times: int = 1) -> list[str]:
+        bugs = {name: [FailingTrace(name, DATA)] for name in self.builds}
+        found = check_bugs(bugs, TRACE.header.target, self, Standard(least_clean=times), budget_s)
         return [each.verdict for each in found.values()]
 
 
 @pytest.mark.parametrize(
     ("build", "verdict"),
     [
-        (FakeBuild(), "clean"),
-        (FakeBuild(starved_share=0.5), "clean"),
-        (FakeBuild(rate=0.6), "back"),
+        (FakeBuild(), "fixed"),
+        (FakeBuild(starved_share=0.5), "fixed"),
+        (FakeBuild(rate=0.6), "still-there"),
         (FakeBuild(starts=False), "inconclusive"),
         (FakeBuild(starved_share=1), "inconclusive"),
         (FakeBuild(crashes=True), "inconclusive"),
@@ -56,9 +64,20 @@ def test_only_replays_that_ran_clean_to_their_end_clear_a_bug(
     assert FakeSite(bug=build).verdicts() == [verdict]
 
 
-def test_with_no_time_each_bug_still_gets_one_replay() -> None:
-    site = FakeSite(a=FakeBuild(), b=FakeBuild(), c=FakeBuild(rate=1))
-    assert (site.verdicts(budget_s=0), site.replayed) == (["clean", "clean", "back"], [*"abc"])
+def test_with_no_time_each_bug_still_gets_one_replay_and_none_is_cleared() -> None:
+    site = FakeSite(a=FakeBuild(), b=FakeBuild(), c=ALWAYS)
+    assert site.verdicts(budget_s=0) == ["inconclusive", "inconclusive", "still-there"]
+    assert site.replayed == [*"abc"]
+
+
+def test_a_flaky_bug_that_is_back_does_not_pass_however_few_replays_are_asked_for() -> None:
+    flaky = FakeBuild(rate=19 / 42)
+    found = [FakeSite(flaky, seed, bug=flaky).verdicts(times=2)[0] for seed in range(500)]
+    assert found.count("fixed") < 5
+
+
+def test_clean_replays_count_for_nothing_where_the_old_build_is_clean_too() -> None:
+    assert FakeSite(old=FakeBuild(), bug=FakeBuild()).verdicts() == ["inconclusive"]
 
 
 def test_a_folder_of_results_needs_no_farm(tmp_path: Path) -> None:

@@ -8,7 +8,9 @@ from msgspec.structs import replace
 from tests.minimize.test_certificate import CLAIM, LOGS
 from tests.report.examples import trace_of
 from tests.trace.test_sameness import DEAD_LINK, FIRST, lost, showing
-from winnow.fixes.replaying import FailingTrace, ReplayOrder, check_build, original_of
+from winnow.fixes.checking import Standard
+from winnow.fixes.clearing import check_build
+from winnow.fixes.replaying import FailingTrace, ReplayOrder, original_of
 from winnow.minimize.certificate import build_result
 from winnow.replay.attempt import Attempt
 from winnow.trace.file import encode_trace
@@ -47,7 +49,7 @@ def test_the_second_bug_may_remain_but_nothing_else(left: Violation, verdict: st
             ]
 
     build = minimal.cover.header.target
-    assert check_build([minimal, original], build, 10, Site()).verdict == verdict
+    assert check_build([minimal, original], build, Site(), Standard()).verdict == verdict
 
 
 def test_the_original_follows_the_cause_that_the_search_chose() -> None:

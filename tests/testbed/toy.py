@@ -22,6 +22,7 @@ peers = sys.argv[4].split(",")
 mode = os.environ.get("MODE", "")
 peer_writers: list[asyncio.StreamWriter] = []
 greeted_s: list[float] = []
+first_change_s: list[float] = []
 
 
 def message(kind: int, body: bytes = b"") -> bytes:
@@ -62,10 +63,21 @@ async def serve_switch(reader: asyncio.StreamReader, writer: asyncio.StreamWrite
             await react(writer, changes)
 
 
+def crash(changes: int) -> None:
+    print(f"ValueError: no port {changes}", file=sys.stderr)
+    os._exit(3)
+
+
 async def react(writer: asyncio.StreamWriter, changes: int) -> None:
     if mode == "crash" or (mode == "young" and time.monotonic() < greeted_s[0] + 1):
-        print(f"ValueError: no port {changes}", file=sys.stderr)
-        os._exit(3)
+        crash(changes)
+    if mode == "window":  # it crashes if a port changes again within these seconds of the first
+        least_s, most_s = map(float, os.environ["WINDOW"].split())
+        first_change_s.append(time.monotonic())
+        if changes == 2 and least_s <= time.monotonic() - first_change_s[0] <= most_s:
+            crash(changes)
+    if then_s := os.environ.get("THEN_CRASH"):
+        asyncio.get_running_loop().call_later(float(then_s), crash, changes)
     if mode == "hang":
         time.sleep(3600)
     if mode in ("toil", "tick"):

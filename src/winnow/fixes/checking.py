@@ -1,34 +1,59 @@
-"""Decides whether a build has fixed a bug. No I/O.
+"""Decides whether a build is free of a bug. No I/O.
 
-One hit proves that a bug is still there. No number of misses proves that it is gone, so *fixed*
-needs all of these:
+`fixed`, `regress`, `bisect`, the pytest plugin and a night's rechecks all ask this one question.
+One hit proves that the bug is there. No number of misses proves that it is gone, so every replay
+on the new build is paired with one on the old build, under the same conditions and the same load.
 
-1. The old build, replayed alternately with the new one, hits so often that a build which is just as
-   bad would have been this clean less than once in a hundred checks.
-2. The new build breaks nothing else on the first trace, since that may be the bug in a new guise.
-3. The replays on the new build could set the race up, if there is one.
-4. Every other trace that still works on the old build runs clean on the new one, but for any
-   second bug in which it had ended too.
+First comes the result itself. If the two builds are alike, each hit is as likely to fall to the one
+as to the other. So seven hits on the old build, and none on the new, happen by luck less than once
+in a hundred checks, whatever the bug's rate is. That takes 7 pairs of a result that always comes
+back, and about 21 of one that comes back a third of the time.
+
+Then come its neighbours, its original and its other shapes. Each is replayed so often that a bug
+with the rate that was just measured would show in it, with the same confidence.
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from itertools import islice
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from winnow.fixes.counts import Counts, count
-from winnow.replay.attempt import Attempt
+from winnow.replay.attempt import Attempt, for_a_batch
+from winnow.trace.errors import BadInputError
+from winnow.trace.sameness import has_only_other_causes, same_violation
+from winnow.trace.violation import Violation
+from winnow.trace.words import counted
 
 Verdict = Literal["fixed", "still-there", "inconclusive"]
-Side = Literal["old", "new"]
-# Replays each of these traces, by its index, on that build.
-Replays = Callable[[Sequence[tuple[int, Side]]], list[Attempt]]
 
-MOST_LUCK = 0.01
-FEWEST_CLEAN = 5
-# While the control is too weak, or replays are inconclusive, a trace gets up to this many batches.
-MOST_BATCHES = 4
+DEFAULT_CONFIDENCE = 0.99
+# A trace is given up when fewer than about one in so many of its replays tell anything.
+_PATIENCE = 6
+# After two replays that could not even start, a third tells no more.
+_MOST_FALSE_STARTS = 2
+
+
+class Standard(Struct, frozen=True):
+    """What it takes to call a build free of a bug."""
+
+    confidence: float = DEFAULT_CONFIDENCE  # that a build with the bug as it was does not pass
+    least_clean: int = 1  # replays of the result; this can only add to what the confidence needs
+
+    def __post_init__(self) -> None:
+        if not 0.5 <= self.confidence < 1:
+            raise BadInputError(f"the confidence is {self.confidence:g}; give one such as 0.99")
+
+    @property
+    def hits_needed(self) -> int:
+        return math.ceil(-math.log2(1 - self.confidence))
+
+    def replays_to_see(self, rate: float) -> int:
+        return math.ceil(math.log(1 - self.confidence) / math.log(1 - rate))
 
 
 class BuildComparison(Struct, frozen=True):
@@ -36,74 +61,175 @@ class BuildComparison(Struct, frozen=True):
     old: Counts
     new: Counts
 
-    @property
-    def luck(self) -> float:
-        """The chance that every hit falls to the old build if the two are alike: Fisher's test."""
-        old = self.old.reproduced + self.old.clean + self.old.other_violations
-        hits = self.old.reproduced
-        return math.comb(old, hits) / math.comb(old + self.new.clean, hits)
-
 
 class FixReport(Struct, frozen=True):
     verdict: Verdict
     reason: str
-    comparisons: list[BuildComparison]
+    comparisons: list[BuildComparison] = []
+    counts: Counts = Counts()  # of all the replays on the new build
+    seconds: float = 0.0  # that the replays on both builds took, added up
 
 
-def check_fix(rounds: dict[str, int], replay: Replays) -> FixReport:
-    """`rounds` says how often to replay each trace on each build. The first carries the proof."""
-    comparisons = []
-    for index, (name, times) in enumerate(rounds.items()):
-        attempts: list[Attempt] = []
-        pair: tuple[tuple[int, Side], ...] = ((index, "old"), (index, "new"))
-        for _ in range(MOST_BATCHES):
-            attempts += replay(pair * times)
-            compared = BuildComparison(name, count(attempts[::2]), count(attempts[1::2]))
-            new, is_proof = compared.new, index == 0
-            is_enough = new.clean >= times and (compared.luck <= MOST_LUCK or not is_proof)
-            is_hopeless = not any(each.has_run for each in attempts[1::2])
-            if is_enough or is_hopeless or new.reproduced or (is_proof and new.other_violations):
-                break
-        comparisons.append(compared)
-    return FixReport(*judge(comparisons), comparisons)
+@dataclass(eq=False)
+class Trial:
+    """The replays of one trace on both builds. Whoever makes them adds them to `old` and `new`."""
+
+    name: str
+    violation: Violation
+    is_neighbour: bool = False  # so its replays carry on past the violations of other bugs
+    old: list[Attempt] = field(default_factory=list)
+    new: list[Attempt] = field(default_factory=list)
+
+    @property
+    def on_old(self) -> Counts:
+        """A starved hit is left out as a starved miss is, or the rate would be too high."""
+        return count([*map(for_a_batch, self.old)])
+
+    @property
+    def on_new(self) -> Counts:
+        return count([*map(self._less_known_bugs, self.new)])
+
+    def _less_known_bugs(self, attempt: Attempt) -> Attempt:
+        """Another violation may be this bug in a new guise, but not if the old build has it too."""
+        seen = attempt.violation
+        if attempt.outcome != "missed" or seen is None or self.is_neighbour:
+            return attempt
+        known = (each.violation for each in self.old if each.outcome == "missed")
+        if any(each and same_violation(each, seen) for each in known):
+            return replace(attempt, violation=None)
+        if has_only_other_causes(self.violation, seen):  # the trace ended in two bugs at once
+            return replace(attempt, violation=None)
+        return attempt
+
+    def replays_to_have(self, times: int) -> list[tuple["Trial", bool]]:
+        """So that each build has had so many conclusive ones. The two builds take turns."""
+        lacking = {}
+        for is_old, made, counts in ((False, self.new, self.on_new), (True, self.old, self.on_old)):
+            false_starts = sum(not each.has_run for each in made)
+            if false_starts >= _MOST_FALSE_STARTS or _is_futile(counts.replays, counts.conclusive):
+                return []
+            lacking[is_old] = times - counts.conclusive
+        return [(self, side) for turn in range(times) for side in lacking if turn < lacking[side]]
 
 
-def judge(comparisons: Sequence[BuildComparison]) -> tuple[Verdict, str]:
-    for each in comparisons:
-        if each.new.reproduced:
-            hits = f"{each.new.reproduced} of {each.new.replays}"
-            return "still-there", f"the {each.trace} reproduced in {hits} replays on the new build"
-    first, *others = comparisons
-    doubts = [_doubt_about_proof(first), *map(_doubt_about_other, others)]
-    if doubt := next(filter(None, doubts), None):
-        return "inconclusive", doubt
-    reason = (
-        f"the {first.trace} reproduced in {first.old.reproduced} of {first.old.replays} replays "
-        f"on the old build, and in none of {first.new.clean} on the new one"
-    )
-    for each in others:
-        if not each.old.reproduced:
-            reason += f"; the {each.trace} says nothing, since it missed on the old build too"
-    return "fixed", reason
+def _is_futile(replays: int, telling: int) -> bool:
+    return replays >= _PATIENCE * (telling + 2)
 
 
-def _doubt_about_proof(first: BuildComparison) -> str:
-    old, new = first.old, first.new
-    if new.other_violations:
-        return f"the new build breaks in another way ({new.complaint})"
-    if new.clean < FEWEST_CLEAN:
-        return f"only {new.clean} replays on the new build were conclusive ({new.complaint})"
-    if first.luck > MOST_LUCK:
-        return (
-            f"the old build reproduced it in only {old.reproduced} of {old.replays} replays, so "
-            f"{new.clean} clean ones on the new build may be luck"
+class BugCheck:
+    """Ask it what it wants replayed until that is nothing, and then for its report."""
+
+    def __init__(self, trials: Iterable[Trial], standard: Standard) -> None:
+        """The first of `trials` is the result. The others are not taken if that reproduces."""
+        self._untaken = iter(trials)
+        self._trials: list[Trial] = []
+        self._obstacle = ""
+        self._standard = standard
+        self._take(1)
+
+    def _take(self, most: int | None) -> None:
+        try:
+            self._trials += islice(self._untaken, most)
+        except BadInputError as error:  # a trace cannot be read, or not be compared with the build
+            self._obstacle = str(error)
+
+    @property
+    def _result(self) -> Trial:
+        return self._trials[0]
+
+    @property
+    def _others(self) -> list[Trial]:
+        return self._trials[1:]
+
+    def wanted(self) -> list[tuple[Trial, bool]]:
+        """Each replay as its trial and whether it is on the old build, the most urgent first."""
+        if not self._trials or self._hit():
+            return []
+        result, old = self._result, self._result.on_old
+        if not result.new:
+            return [(result, False)]  # a bug that is still there mostly needs no more
+        if not _is_futile(old.conclusive, old.reproduced):
+            lacking = max(self._standard.hits_needed - old.reproduced, 0)
+            times = max(old.conclusive + lacking, self._standard.least_clean)
+            if wanted := result.replays_to_have(times):
+                return wanted
+        if any(each.has_run for each in result.new):
+            self._take(None)
+        return [order for each in self._others for order in each.replays_to_have(self._times(each))]
+
+    def report(self) -> FixReport:
+        verdict, reason = self._judge()
+        made = [each for each in self._trials if each.new]
+        return FixReport(
+            verdict,
+            reason,
+            [BuildComparison(each.name, each.on_old, each.on_new) for each in made],
+            count([attempt for each in made for attempt in each.new]),
+            round(sum(attempt.seconds for each in made for attempt in (*each.old, *each.new)), 3),
         )
-    if 2 * old.followed > old.replays and not new.followed:
-        return "the new build never sends what the trace waits for, so its race was not set up"
-    return ""
 
+    def _hit(self) -> str:
+        for trial in self._trials:
+            if hits := [each for each in trial.new if each.outcome == "reproduced"]:
+                seen = (hits[0].violation or trial.violation).witnesses[0].text.rstrip(".")
+                replays = counted(len(trial.new), "replay")
+                return f"the {trial.name} reproduced in {len(hits)} of {replays} ({seen})"
+        return ""
 
-def _doubt_about_other(other: BuildComparison) -> str:
-    if other.old.reproduced and not other.new.clean:
-        return f"the {other.trace} never ran clean on the new build ({other.new.complaint})"
-    return ""
+    def _times(self, trial: Trial) -> int:
+        """By the result's rate on the old build, or by the trial's own there if that is lower."""
+        own = trial.on_old
+        measured = [self._result.on_old, *([own] if own.reproduced < own.conclusive else [])]
+        # Half a miss is added, since a few hits in a row do not show that it never misses.
+        rates = [(on.reproduced + 0.5) / (on.conclusive + 1) for on in measured if on.reproduced]
+        return self._standard.replays_to_see(max(min(rates), 1 / _PATIENCE)) if rates else 1
+
+    def _judge(self) -> tuple[Verdict, str]:
+        if hit := self._hit():
+            return "still-there", hit
+        if self._obstacle:
+            return "inconclusive", self._obstacle
+        if self.wanted():
+            return "inconclusive", "the time ran out before it had had enough replays"
+        for doubt in (self._doubt_about_result(), *map(self._doubt_about_other, self._others)):
+            if doubt:
+                return "inconclusive", doubt
+        old, new = self._result.on_old, self._result.on_new
+        telling = sum(each.on_old.reproduced > 0 for each in self._others)
+        reason = (
+            f"the {self._result.name} reproduced in {old.reproduced} of {old.conclusive} replays "
+            f"on the old build, and in none of {new.clean} on the new one, which also survives "
+            f"{counted(telling, 'related run')} in which the old one fails "
+            f"({100 * self._standard.confidence:g}% confidence)"
+        )
+        if other := next((each for each in self._others if each.on_new.other_violations), None):
+            reason += f"; but the {other.name} meets another bug ({other.on_new.complaint})"
+        return "fixed", reason
+
+    def _doubt_about_result(self) -> str:
+        old, new = self._result.on_old, self._result.on_new
+        if new.other_violations:
+            return f"the new build breaks in another way ({new.complaint})"
+        has_too_few = new.clean < max(old.conclusive, self._standard.least_clean)
+        if has_too_few and new.inconclusive:
+            return f"only {new.clean} replays on the new build were conclusive ({new.complaint})"
+        if has_too_few or old.reproduced < self._standard.hits_needed:
+            why = f" ({old.complaint})" if old.inconclusive > old.conclusive else ""
+            return (
+                f"the old build reproduced it in only {old.reproduced} of {old.replays} replays"
+                f"{why}, so {new.clean} clean ones on the new build may be luck"
+            )
+        if 2 * old.followed > old.replays and not new.followed:
+            return "the new build never sends what the trace waits for, so its race was not set up"
+        return ""
+
+    def _doubt_about_other(self, trial: Trial) -> str:
+        old, new, times = trial.on_old, trial.on_new, self._times(trial)
+        if not old.reproduced and old.conclusive >= times:
+            return ""  # it says nothing of this bug
+        if new.conclusive < times:
+            why = new.complaint or old.complaint
+            return f"only {new.conclusive} replays of the {trial.name} were conclusive ({why})"
+        if not (new.clean or trial.is_neighbour):
+            return f"the {trial.name} never ran clean on the new build ({new.complaint})"
+        return ""

@@ -19,8 +19,12 @@ class Counts(Struct, frozen=True):
     complaint: str = ""  # of the last one that was neither reproduced nor clean
 
     @property
+    def conclusive(self) -> int:
+        return self.reproduced + self.clean + self.other_violations
+
+    @property
     def replays(self) -> int:
-        return self.reproduced + self.clean + self.other_violations + self.inconclusive
+        return self.conclusive + self.inconclusive
 
 
 def count(attempts: Sequence[Attempt]) -> Counts:

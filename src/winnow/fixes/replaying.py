@@ -1,4 +1,4 @@
-"""Replays of several traces on several builds, here or on a farm, and the checks made of them."""
+"""Replays of several traces on several builds, here or on a farm."""
 
 import os
 from collections.abc import Callable, Sequence
@@ -10,25 +10,18 @@ from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
-from winnow.fixes.checking import FixReport, Side, check_fix
-from winnow.fixes.comparable import comparable_build, control_for
+from winnow.fixes.comparable import comparable_build
 from winnow.minimize.certificate import read_certificate
 from winnow.minimize.local.pool import Pool
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
-from winnow.trace.sameness import has_only_other_causes
-from winnow.trace.targets.build import Build, build_of
 from winnow.trace.targets.target import Target
 
 _WHOLE = Subsequence(())
 # A build's first replay may have to install it.
 _LEAST_PATIENCE_S = 900
-_MOST_CONTROLS = 5
-_HIDDEN = (
-    "with this build's `warmup`, `quiet` and `speed`, the old build does not show the bug either"
-)
 
 
 @dataclass(frozen=True, eq=False)
@@ -62,37 +55,6 @@ class ReplaySite(Protocol):
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
         """One attempt for each. One that hangs, dies or cannot be made is inconclusive."""
-
-
-class ControlledReplays:
-    """Does not count a miss that the build's target file may have caused by itself.
-
-    A longer `warmup` or a slower clock can hide a bug. So if a build asks for one and misses, the
-    old build gets the same, and must still show the bug.
-    """
-
-    def __init__(self, site: ReplaySite) -> None:
-        self.at_once = site.at_once
-        self._site = site
-        self._is_hidden: dict[tuple[FailingTrace, Build], bool] = {}
-
-    def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
-        return [
-            replace(attempt, outcome="inconclusive", reason=_HIDDEN, has_run=False)
-            if attempt.outcome == "missed" and self._hides_the_bug(order)
-            else attempt
-            for order, attempt in zip(orders, self._site.run(orders), strict=True)
-        ]
-
-    def _hides_the_bug(self, order: ReplayOrder) -> bool:
-        control = order.build and control_for(order.trace.cover.header.target, order.build)
-        if control is None:
-            return False
-        key, again = (order.trace, build_of(control)), [ReplayOrder(order.trace, control, True)]
-        if key not in self._is_hidden:
-            outcomes = (self._site.run(again)[0].outcome for _ in range(_MOST_CONTROLS))
-            self._is_hidden[key] = "reproduced" not in outcomes
-        return self._is_hidden[key]
 
 
 def default_jobs() -> int:
@@ -145,14 +107,6 @@ def _replay(replayer: Replayer, subsequence: Subsequence, log: Path, *_: object)
     return replayer.attempt()
 
 
-def _less_other_causes(trace: FailingTrace, attempt: Attempt) -> Attempt:
-    """An original may end in two bugs at once. That the second remains is no doubt of this fix."""
-    recorded, seen = trace.cover.summary.violation, attempt.violation
-    if recorded and seen and has_only_other_causes(recorded, seen):
-        return replace(attempt, violation=None)
-    return attempt
-
-
 def original_of(result: FailingTrace, data: bytes) -> FailingTrace:
     """The original, which follows the same one of its causes as the search did."""
     original, certificate = (
@@ -166,26 +120,3 @@ def original_of(result: FailingTrace, data: bytes) -> FailingTrace:
     trace = parse_trace(data)
     summary = replace(trace.summary, violation=certificate.original.violation)
     return FailingTrace("original", encode_trace(replace(trace, summary=summary)))
-
-
-def check_build(
-    traces: Sequence[FailingTrace], build: Target, times: int, site: ReplaySite
-) -> FixReport:
-    """Whether `build` has fixed the bug. The first trace is replayed `times` times on each build.
-
-    Raises BadInputError, before any replay, if the build cannot be compared with the old one.
-    """
-    controls = [control_for(trace.cover.header.target, build) for trace in traces]
-
-    def replay(wanted: Sequence[tuple[int, Side]]) -> list[Attempt]:
-        orders = [
-            ReplayOrder(traces[at], build if side == "new" else controls[at], side == "old")
-            for at, side in wanted
-        ]
-        return [
-            attempt if order.trace is traces[0] else _less_other_causes(order.trace, attempt)
-            for order, attempt in zip(orders, site.run(orders), strict=True)
-        ]
-
-    rounds = {trace.name: times if trace is traces[0] else times // 3 for trace in traces}
-    return check_fix(rounds, replay)

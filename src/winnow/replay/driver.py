@@ -104,6 +104,10 @@ class Replayer:
             return replace(attempt, reason=str(error), seconds=seconds, has_run=False)
         return attempt
 
+    def whole_plan(self) -> ReplayPlan:
+        """What `attempt` plays when it is given no subsequence."""
+        return self._plan_for(None)
+
     def _plan_for(self, subsequence: Subsequence | None) -> ReplayPlan:
         trace = self._trace
         plan = stored_plan(trace) if subsequence is None else None

@@ -41,6 +41,9 @@ class ReplayPlan(Struct, frozen=True):
     has_steady_master: bool = False
     # In a log: as each input went in, the live replica that stood for each recorded one.
     casts: dict[int, tuple[int, ...]] = {}
+    # A result's plan with other waits or another order, to test a fix. Its replay goes on past the
+    # violations of other bugs, since the one that is sought may yet come.
+    is_neighbour: bool = False
 
 
 def stored_plan(trace: Trace) -> ReplayPlan | None:

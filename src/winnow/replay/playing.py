@@ -84,7 +84,7 @@ class ReplayPlayer(Player):
             return False
         numbers = [cue.number for cue in self._plan.cues if cue.number is not None]
         is_long = len(numbers) > _MOST_INPUTS_OF_A_RESULT and seen.after_input != numbers[-1]
-        if not is_long or len(self._passed) >= _MOST_PASSED:
+        if not (is_long or self._plan.is_neighbour) or len(self._passed) >= _MOST_PASSED:
             return False
         self._passed.append(seen)
         self._disturbed_s = self._testbed.now_s if self._testbed.crash else self._disturbed_s

@@ -12,9 +12,8 @@ from winnow.cli.local.runs import BuildOption, EnvOption, install_aloud, load_ta
 from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, note, write_file
 from winnow.cli.trace_argument import is_an_id
 from winnow.fixes.bisecting import Bisection
-from winnow.fixes.checking import FixReport
+from winnow.fixes.checking import DEFAULT_CONFIDENCE, FixReport, Standard
 from winnow.fixes.counts import Counts
-from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Target
 
@@ -39,6 +38,23 @@ JobsOption = Annotated[
         help="Replays at a time. Default: one for four idle cores.",
     ),
 ]
+ConfidenceOption = Annotated[
+    float,
+    typer.Option(
+        min=0.5,
+        max=0.999999,
+        metavar="P",
+        help="How sure it must be that a build which still has the bug does not pass.",
+    ),
+]
+TimesOption = Annotated[
+    int,
+    typer.Option(
+        min=1,
+        metavar="N",
+        help="At least so many clean replays of a result. The confidence may take more.",
+    ),
+]
 JunitOption = Annotated[
     Path | None, typer.Option(metavar="PATH", help="Also write the outcome as JUnit XML.")
 ]
@@ -61,12 +77,8 @@ def fixed(
     ] = None,
     env: EnvOption = None,
     label: BuildOption = None,
-    times: Annotated[
-        int,
-        typer.Option(
-            min=5, metavar="N", help="Replays of the result on each build; a third of the original."
-        ),
-    ] = 10,
+    confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
+    times: TimesOption = 1,
     on_farm: Annotated[
         bool, typer.Option("--on-farm", help="Replay on the farm's workers, and not here.")
     ] = False,
@@ -76,13 +88,15 @@ def fixed(
 ) -> None:
     """Check whether a new build fixes a bug, with the build that the trace carries as a control.
 
-    The new build is judged by the trace's invariants and grace, whatever its own file says.
+    The new build must also survive a much longer ending, other waits and the nearby orders.
+    It is judged by the trace's invariants and grace, whatever its own file says.
     It exits with 0 for fixed, 1 for still there, and 4 for inconclusive. For
     a bug on the farm, results of its other shapes are replayed too, and the verdict is recorded.
     """
     from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES
+    from winnow.fixes.clearing import check_build
     from winnow.fixes.comparable import comparable_build
-    from winnow.fixes.replaying import check_build, original_of
+    from winnow.fixes.replaying import original_of
     from winnow.trace.file import read_trace_bytes
 
     began_s = time.monotonic()
@@ -92,16 +106,18 @@ def fixed(
     )
     if original is not None:
         traces.insert(1, original_of(traces[0], read_trace_bytes(original)))
+    recorded, standard = traces[0].cover.header.target, Standard(confidence, times)
+    for trace in traces:
+        comparable_build(trace.cover.header.target, target)  # refuses it before any replay
     if on_farm:
         from winnow.farm.rechecks.farm_replays import FarmReplays
 
         with at_the_farm(as_json) as client:
-            finding = check_build(traces, target, times, FarmReplays(_with_workers(client)))
+            finding = check_build(traces, target, FarmReplays(_with_workers(client)), standard)
     else:
-        recorded = traces[0].cover.header.target
         for build in (comparable_build(recorded, target), recorded):
             install_aloud(build)
-        finding = check_build(traces, target, times, replays_here(jobs))
+        finding = check_build(traces, target, replays_here(jobs), standard)
     text, seconds = _describe(finding), time.monotonic() - began_s
     if junit is not None:
         _write_junit(junit, f"{bug} is fixed", finding, text, seconds)
@@ -125,50 +141,53 @@ def bisect(
             help="The builds, from oldest to newest. Default: the farm's, on its workers.",
         ),
     ] = None,
+    confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
     jobs: JobsOption = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Find the first of some builds that has a bug.
 
-    A build that does not start, or breaks in another way, is passed over. It exits with 4 if the
-    newest build does not show the bug, or if more than one build may have brought it in.
+    Each is judged as by `winnow fixed`, and one that is inconclusive is passed over. It exits with
+    4 if the newest build does not show the bug, or if more than one may have brought it in.
     """
+    standard = Standard(confidence)
     if builds:
-        found, names = _bisect_here(bug, builds, jobs, as_json), [*map(str, builds)]
+        found, names = _bisect_here(bug, builds, standard, jobs, as_json), [*map(str, builds)]
     else:
-        found, names = _bisect_stored(bug, as_json)
+        found, names = _bisect_stored(bug, standard, as_json)
     suspects = [names[build] for build in found.suspects]
     result = {
         "first_bad": suspects[0] if len(suspects) == 1 else None,
         "suspects": suspects,
         "probes": [
-            {"build": names[probe.build], "verdict": probe.verdict, "counts": probe.counts}
-            for probe in found.probes
+            msgspec.structs.asdict(probe) | {"build": names[probe.build]} for probe in found.probes
         ],
     }
     status = Status.DONE if len(suspects) == 1 else Status.NOT_CERTIFIED
     finish(_describe_bisection(found, names), result, as_json, status)
 
 
-def _bisect_here(bug: str, builds: list[Path], jobs: int | None, as_json: bool) -> Bisection:
+def _bisect_here(
+    bug: str, builds: list[Path], standard: Standard, jobs: int | None, as_json: bool
+) -> Bisection:
     from winnow.fixes import bisecting
+    from winnow.fixes.clearing import check_build
     from winnow.fixes.comparable import comparable_build
-    from winnow.fixes.replaying import ControlledReplays, ReplayOrder
     from winnow.trace.targets.target_file import load_target
 
-    trace = _traces_of(bug, as_json, with_original=False, other_shapes=0)[0][0]
-    targets, site = [*map(load_target, builds)], ControlledReplays(replays_here(jobs))
+    traces, _ = _traces_of(bug, as_json, with_original=False, other_shapes=0)
+    targets, site = [*map(load_target, builds)], replays_here(jobs)
     for target in targets:
-        comparable_build(trace.cover.header.target, target)  # refuses it before any replay
+        comparable_build(traces[0].cover.header.target, target)  # refuses it before any replay
 
-    def replay(build: int, times: int) -> list[Attempt]:
-        note(f"{builds[build]}:")
-        return site.run([ReplayOrder(trace, targets[build])] * times)
+    def check(at: int) -> FixReport:
+        note(f"{builds[at]}:")
+        return check_build(traces, targets[at], site, standard)
 
-    return bisecting.bisect(len(builds), replay, site.at_once)
+    return bisecting.bisect(len(builds), check)
 
 
-def _bisect_stored(bug: str, as_json: bool) -> tuple[Bisection, list[str]]:
+def _bisect_stored(bug: str, standard: Standard, as_json: bool) -> tuple[Bisection, list[str]]:
     from winnow.farm.rechecks.farm_replays import FarmReplays
     from winnow.farm.rechecks.known_bugs import bisect_stored, builds_up_to
 
@@ -182,7 +201,8 @@ def _bisect_stored(bug: str, as_json: bool) -> tuple[Bisection, list[str]]:
         stored = stored[: seen[0] + 1] if seen else stored
         if not stored:
             raise BadInputError(f"the farm has no build of {found.target} (nights store theirs)")
-        _, bisection = bisect_stored(client, found, stored, FarmReplays(_with_workers(client)))
+        site = FarmReplays(_with_workers(client))
+        _, bisection = bisect_stored(client, found, stored, site, standard)
     return bisection, [str(each.build) for each in stored]
 
 
@@ -210,7 +230,7 @@ def _traces_of(
         traces = traces_of_bug(
             client, found, with_original=with_original, other_shapes=other_shapes, warn=note
         )
-    return traces, found.bug
+        return [*traces], found.bug
 
 
 def replays_here(jobs: int | None) -> "ReplaySite":
@@ -255,7 +275,12 @@ def _describe_bisection(found: Bisection, builds: list[str]) -> str:
             answer = f"The first bad build is {builds[first]}."
         case several:
             answer = f"The first bad build is one of {', '.join(builds[at] for at in several)}."
-    return "\n".join([*table, "", answer])
+    doubts = [
+        f"{builds[probe.build]} could not be judged: {probe.reason}."
+        for probe in probes
+        if probe.verdict == "unknown"
+    ]
+    return "\n".join([*table, "", *doubts, answer])
 
 
 def _write_junit(path: Path, name: str, finding: FixReport, text: str, seconds: float) -> None:

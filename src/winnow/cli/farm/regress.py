@@ -7,7 +7,13 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import msgspec
 import typer
 
-from winnow.cli.farm.fixes import JobsOption, JunitOption, replays_here
+from winnow.cli.farm.fixes import (
+    ConfidenceOption,
+    JobsOption,
+    JunitOption,
+    TimesOption,
+    replays_here,
+)
 from winnow.cli.farm.jobs import at_the_farm
 from winnow.cli.local.runs import (
     BuildOption,
@@ -17,6 +23,7 @@ from winnow.cli.local.runs import (
     load_target_with,
 )
 from winnow.cli.output import JsonFlag, Status, example, finish, note, write_file
+from winnow.fixes.checking import DEFAULT_CONFIDENCE, FixReport, Standard
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Target
 from winnow.trace.words import counted
@@ -24,17 +31,18 @@ from winnow.trace.words import counted
 if TYPE_CHECKING:
     from winnow.farm.client import Client
     from winnow.farm.triage.records import Bug
-    from winnow.fixes.regressing import Regression
     from winnow.fixes.replaying import FailingTrace, ReplaySite
 
 app = typer.Typer()
 
-# A farm gets this many times the budget before replays that have not ended are given up.
-_OVERRUN = 5
+# Replays on a farm that have not ended so long after the budget are given up.
+_OVERRUN_S = 300
 
+# The verdicts of a check, as they are called here, where the bug had been fixed before.
+_VERDICTS = {"fixed": "clean", "still-there": "back", "inconclusive": "inconclusive"}
 _JUNIT_OUTCOMES: dict[str, Literal["passed", "failure", "error"]] = {
-    "clean": "passed",
-    "back": "failure",
+    "fixed": "passed",
+    "still-there": "failure",
     "inconclusive": "error",
 }
 
@@ -53,15 +61,16 @@ def regress(
             metavar="[RESULTS]...", help="Results, or folders of them, in place of a farm's bugs."
         ),
     ] = None,
-    times: Annotated[
-        int, typer.Option(min=1, metavar="N", help="Clean replays that are wanted of each bug.")
-    ] = 5,
+    confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
+    times: TimesOption = 1,
     seconds: Annotated[
         float,
         typer.Option(
-            min=0, metavar="S", help="Begin no more replays after this long. Each bug gets one."
+            min=0,
+            metavar="S",
+            help="Begin no more replays after this long. A bug that needs more is inconclusive.",
         ),
-    ] = 100,
+    ] = 1800,
     on_farm: Annotated[
         bool | None,
         typer.Option(
@@ -77,22 +86,23 @@ def regress(
 ) -> None:
     """Replay the bugs that were fixed against a build, and see that none is back.
 
-    It exits with 1 if one is, and otherwise with 4 if one could not be judged. It changes no bug's
-    state, since the build may never be merged.
+    Each is judged as by `winnow fixed`. It exits with 1 if one is back, and otherwise with 4 if one
+    could not be judged. It changes no bug's state, since the build may never be merged.
     """
-    from winnow.fixes.regressing import look_for
+    from winnow.fixes.clearing import check_bugs
 
     began_s = time.monotonic()
     target = load_target_with(target_path, env, build)
-    deadline_s = began_s + _OVERRUN * max(seconds, 60)
+    deadline_s = began_s + seconds + _OVERRUN_S
 
     def look(traces: dict[str, list["FailingTrace"]], site: "ReplaySite | None") -> None:
         if site is None and traces:
             install_aloud(target)
         budget_s = began_s + seconds - time.monotonic()
-        found.update(look_for(traces, target, times, site or replays_here(jobs), budget_s))
+        site, standard = site or replays_here(jobs), Standard(confidence, times)
+        found.update(check_bugs(traces, target, site, standard, budget_s))
 
-    found: dict[str, Regression] = {}
+    found: dict[str, FixReport] = {}
     bugs: dict[str, Bug] = {}
     if results and not on_farm:
         look(_traces_in(results), None)
@@ -114,7 +124,7 @@ def _traces_in(paths: list[Path]) -> dict[str, list["FailingTrace"]]:
         if not within:
             raise BadInputError(f"{path}: it holds no trace (`winnow fetch BUG` gives a bug's)")
         files += within
-    return {str(file): [FailingTrace(str(file), read_trace_bytes(file))] for file in files}
+    return {str(file): [FailingTrace(f"trace {file}", read_trace_bytes(file))] for file in files}
 
 
 def _fixed_bugs(client: "Client") -> dict[str, "Bug"]:
@@ -126,17 +136,17 @@ def _traces_of(
     client: "Client", bugs: dict[str, "Bug"], target: Target
 ) -> dict[str, list["FailingTrace"]]:
     """Of this controller's bugs. Its name may have changed, as "faucet-1.9" to "faucet-1.10"."""
-    from winnow.farm.rechecks.bug_traces import traces_of_bug
+    from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
     from winnow.fixes.comparable import is_one_controller
     from winnow.fixes.replaying import FailingTrace
 
     own, others = {}, set()
     for name, bug in bugs.items():
-        traces = traces_of_bug(client, bug, with_original=False, other_shapes=1)
+        traces = [*traces_of_bug(client, bug, with_original=False, other_shapes=MOST_OTHER_SHAPES)]
         # A build of it that cannot be compared is not left out: that bug is inconclusive.
         if bug.target == target.name or is_one_controller(traces[0].cover.header.target, target):
             own[name] = [
-                FailingTrace(f"{name}, {each.name}", each.data, each.blob) for each in traces
+                FailingTrace(f"{each.name} of {name}", each.data, each.blob) for each in traces
             ]
         else:
             others.add(bug.target)
@@ -167,7 +177,7 @@ def _farm_site(
 
 def _report(
     target: Target,
-    found: dict[str, "Regression"],
+    found: dict[str, FixReport],
     bugs: dict[str, "Bug"],
     seconds: float,
     junit: Path | None,
@@ -177,10 +187,11 @@ def _report(
     from winnow.trace.targets.build import build_of
 
     verdicts = [each.verdict for each in found.values()]
-    back, doubtful = verdicts.count("back"), verdicts.count("inconclusive")
+    back, doubtful = verdicts.count("still-there"), verdicts.count("inconclusive")
     titles = {name: f"{name} {bugs[name].name}" if name in bugs else name for name in found}
     lines = [
-        f"{each.verdict:<12}  {titles[name]}\n{'':14}{each.reason}" for name, each in found.items()
+        f"{_VERDICTS[each.verdict]:<12}  {titles[name]}\n{'':14}{each.reason}"
+        for name, each in found.items()
     ]
     lines.append(
         f"{counted(len(found), 'fixed bug')} of {target.name} in {seconds:.0f} s: {back} back"
@@ -195,6 +206,7 @@ def _report(
     rows = [
         (msgspec.structs.asdict(bugs[name]) if name in bugs else {"bug": name})
         | msgspec.structs.asdict(each)
+        | {"verdict": _VERDICTS[each.verdict]}
         for name, each in found.items()
     ]
     result = {"bugs": rows, "back": back, "build": build_of(target), "seconds": round(seconds, 3)}

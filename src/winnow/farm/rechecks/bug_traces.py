@@ -1,6 +1,6 @@
 """Fetches the traces by which a farm's bug is looked for in another build."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from winnow.farm.client import Client
 from winnow.farm.triage.records import Bug
@@ -18,28 +18,25 @@ def traces_of_bug(
     with_original: bool,
     other_shapes: int,
     warn: Callable[[str], None] = lambda text: None,
-) -> list[FailingTrace]:
-    """Its smallest result first. Raises BadInputError if there is no trace at all."""
+) -> Iterator[FailingTrace]:
+    """Its smallest result first. Raises BadInputError if that cannot be had."""
     if bug.state == "unsorted":
         raise BadInputError(f"{bug.bug} may be several bugs (give it a trace of one, as a file)")
     job = client.status(bug.job)
-    blobs = {"minimal trace": job.result}
-    if with_original or job.result is None:
-        blobs["original"] = job.trace
+    first, name = (job.result, "minimal trace") if job.result else (job.trace, "original")
+    assert first is not None
+    yield FailingTrace(name, client.fetch(first), first)
+    blobs = {"original": job.trace} if with_original and job.result else {}
     others = _latest_of_each_other_shape(client, bug) if other_shapes and bug.shapes > 1 else []
     for other in others[:other_shapes]:
         blobs[f"result of job {other}"] = client.status(other).result
     if others[other_shapes:]:
         warn(f"Of its {len(others)} other shapes, {other_shapes} are replayed.")
-    traces = []
     for name, blob in blobs.items():
         try:
-            traces += [FailingTrace(name, client.fetch(blob), blob)] if blob else []
+            yield from [FailingTrace(name, client.fetch(blob), blob)] if blob else []
         except BadInputError as error:
-            if not traces:
-                raise
             warn(f"Going on without the {name}: {error}")
-    return traces
 
 
 def _latest_of_each_other_shape(client: Client, bug: Bug) -> list[str]:

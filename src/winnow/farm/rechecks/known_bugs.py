@@ -1,10 +1,10 @@
 """What a night does besides fuzzing: it replays the known bugs first, and bisects new ones last.
 
-    a bug that is     its smallest result    and then
-    open or muted     reproduces             it is noted as seen in this build
-    open or muted     is clean five times    the full check of a fix, with the old build as control
-    fixed             reproduces             it has come back
-    fixed             is clean five times    nothing: the build that fixed it stays the same
+    a bug that is     the check of a fix finds it    and then
+    open or muted     still there                    it is noted as seen in this build
+    open or muted     fixed                          it is marked as fixed by this build
+    fixed             still there                    it has come back
+    fixed             fixed                          nothing: the build that fixed it stays the same
 
 Every request has a key that follows from the night's, so the same night begun again finds its jobs
 and verdicts already there.
@@ -12,7 +12,6 @@ and verdicts already there.
 
 import time
 from collections.abc import Callable, Sequence
-from functools import cache
 from multiprocessing.pool import ThreadPool
 from typing import Literal, TypeVar
 
@@ -21,21 +20,17 @@ from msgspec import Struct
 from winnow.farm.client import Client, FarmError
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.triage.records import Bug, BugFilter, FixCheck, FixVerdict, StoredBuild
+from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
-from winnow.fixes.regressing import DEFAULT_TIMES, look_for
-from winnow.fixes.replaying import ControlledReplays, FailingTrace, ReplayOrder, check_build
-from winnow.replay.attempt import Attempt
+from winnow.fixes.checking import FixReport, Standard
+from winnow.fixes.clearing import check_build
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Target
 
 # A thread for each bug only waits for the farm, but holds that bug's traces in memory.
 BUGS_AT_ONCE = 32
-CHECK_TIMES = 10
 RETRY_S = 5.0
-# Of one build, in a bisection. One hit settles it, so many more would mostly be wasted.
-PROBES_AT_ONCE = 10
 
 Answer = TypeVar("Answer")
 
@@ -77,7 +72,7 @@ class KnownBugs:
         def origin_of(bug: Bug) -> Origin:
             site = self._site(bug, deadline_s)
             try:
-                return bisect_stored(self._client, bug, builds, site, self._key)[0]
+                return bisect_stored(self._client, bug, builds, site, Standard(), self._key)[0]
             except BadInputError as error:
                 return Origin(bug.bug, [], str(error))
 
@@ -103,10 +98,12 @@ class KnownBugs:
 
     def _recheck(self, bug: Bug, site: FarmReplays) -> Recheck:
         was_fixed = bug.state == "fixed"
-        try:
-            verdict, reason = self._judge(bug, site)
-        except BadInputError as error:
-            verdict, reason = "inconclusive", str(error)
+        # The original has had its say on a bug that is fixed, and is by far the dearest to replay.
+        traces = traces_of_bug(
+            self._client, bug, with_original=not was_fixed, other_shapes=MOST_OTHER_SHAPES
+        )
+        report = check_build(traces, self._target, site, Standard())
+        verdict, reason = report.verdict, report.reason
         if was_fixed and verdict == "fixed":
             return Recheck(bug, "still-fixed", reason)
         build = self._stored.build
@@ -117,18 +114,6 @@ class KnownBugs:
         if verdict == "fixed":
             return Recheck(bug, "gone" if bug.state == "fixed" else "still-there", reason)
         return Recheck(bug, "back" if was_fixed else "still-there", reason)
-
-    def _judge(self, bug: Bug, site: FarmReplays) -> tuple[FixVerdict, str]:
-        # Most bugs are as they were yesterday, and a few replays of small traces show that.
-        small = traces_of_bug(self._client, bug, with_original=False, other_shapes=1)
-        glance = look_for({bug.bug: small}, self._target, DEFAULT_TIMES, site)[bug.bug]
-        if glance.verdict != "clean":
-            return "still-there" if glance.verdict == "back" else "inconclusive", glance.reason
-        if bug.state == "fixed":
-            return "fixed", glance.reason
-        every = traces_of_bug(self._client, bug, with_original=True, other_shapes=MOST_OTHER_SHAPES)
-        finding = check_build(every, self._target, CHECK_TIMES, site)
-        return finding.verdict, finding.reason
 
 
 def builds_up_to(client: Client, target: str, last: StoredBuild | None = None) -> list[StoredBuild]:
@@ -144,18 +129,24 @@ def builds_up_to(client: Client, target: str, last: StoredBuild | None = None) -
 
 
 def bisect_stored(
-    client: Client, bug: Bug, builds: list[StoredBuild], site: FarmReplays, key: str | None = None
+    client: Client,
+    bug: Bug,
+    builds: list[StoredBuild],
+    site: FarmReplays,
+    standard: Standard,
+    key: str | None = None,
 ) -> tuple[Origin, Bisection]:
     """Finds the first of `builds` that has the bug, and records that on the farm."""
-    trace: FailingTrace = traces_of_bug(client, bug, with_original=False, other_shapes=0)[0]
-    controlled, fetch = ControlledReplays(site), cache(site.fetch)
+    traces = [*traces_of_bug(client, bug, with_original=False, other_shapes=0)]
 
-    def replay(at: int, times: int) -> list[Attempt]:
-        return controlled.run([ReplayOrder(trace, fetch(builds[at]))] * times)
+    def check(at: int) -> FixReport:
+        return check_build(traces, site.fetch(builds[at]), site, standard)
 
-    found = bisect(len(builds), replay, PROBES_AT_ONCE)
+    found = bisect(len(builds), check)
     if not found.suspects:
-        return Origin(bug.bug, [], "the newest stored build does not show it"), found
+        return Origin(
+            bug.bug, [], f"the newest stored build does not show it: {found.probes[0].reason}"
+        ), found
     if 0 in found.suspects:
         reason = f"no stored build is known to be free of it, back to {builds[0].build}"
         return Origin(bug.bug, [], reason), found

@@ -1,0 +1,78 @@
+"""Makes the replays that the checks of some bugs want, against one build. checking.py decides.
+
+The replays go in rounds, each with every bug that is still undecided. So when time runs out, every
+bug has been tried, and all about equally.
+"""
+
+import math
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from winnow.fixes.checking import BugCheck, FixReport, Standard, Trial
+from winnow.fixes.comparable import control_for
+from winnow.fixes.neighbourhood import neighbours_of
+from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
+from winnow.replay.driver import Replayer
+from winnow.replay.plan import PLAN
+from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.targets.target import Target
+
+# A round has this many replays for each that can run at once. With fewer, the quick ones would
+# wait for the slow ones. With more, many would be made after the hit that settles the matter.
+_ROUND_IN_SLOTS = 4
+
+
+def check_bugs(
+    bugs: Mapping[str, Iterable[FailingTrace]],
+    build: Target,
+    site: ReplaySite,
+    standard: Standard,
+    budget_s: float = math.inf,
+) -> dict[str, FixReport]:
+    """Whether `build` is free of each bug. No round but the first begins after `budget_s`.
+
+    A bug's smallest result comes first among its traces. The others are taken only when needed.
+    """
+    deadline_s = time.monotonic() + budget_s
+    orders: dict[tuple[Trial, bool], ReplayOrder] = {}
+
+    def trials_of(traces: Iterable[FailingTrace]) -> Iterator[Trial]:
+        for trace, is_neighbour in _with_neighbours(iter(traces)):
+            assert trace.cover.summary.violation is not None
+            trial = Trial(trace.name, trace.cover.summary.violation, is_neighbour)
+            control = control_for(trace.cover.header.target, build)
+            orders[trial, True] = ReplayOrder(trace, control, is_control=True)
+            orders[trial, False] = ReplayOrder(trace, build)
+            yield trial
+
+    checks = {bug: BugCheck(trials_of(traces), standard) for bug, traces in bugs.items()}
+    while wishes := [*filter(None, (each.wanted() for each in checks.values()))]:
+        share = math.ceil(_ROUND_IN_SLOTS * site.at_once / len(wishes))
+        wanted = [*chain.from_iterable(each[:share] for each in wishes)]
+        attempts = site.run([orders[each] for each in wanted])
+        for (trial, is_old), attempt in zip(wanted, attempts, strict=True):
+            (trial.old if is_old else trial.new).append(attempt)
+        if time.monotonic() >= deadline_s:
+            break
+    return {bug: check.report() for bug, check in checks.items()}
+
+
+def check_build(
+    traces: Iterable[FailingTrace], build: Target, site: ReplaySite, standard: Standard
+) -> FixReport:
+    return check_bugs({"bug": traces}, build, site, standard)["bug"]
+
+
+def _with_neighbours(traces: Iterator[FailingTrace]) -> Iterator[tuple[FailingTrace, bool]]:
+    """A neighbour is the result with another plan, so a farm replays it like any trace."""
+    result = next(traces)
+    yield result, False
+    trace = parse_trace(result.data, result.name)
+    for words, plan in neighbours_of(Replayer(trace).whole_plan()).items():
+        neighbour = replace(trace, attachments={PLAN: msgpack.encode(plan)})
+        yield FailingTrace(f"{result.name} {words}", encode_trace(neighbour)), True
+    yield from ((each, False) for each in traces)

@@ -1,0 +1,76 @@
+"""Changes that move a bug out of its result's way, on a real controller, are not called fixes."""
+
+from collections.abc import Mapping, Sequence
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.toys import toy
+from winnow import api
+from winnow.fixes.checking import FixReport, Standard
+from winnow.fixes.clearing import check_build
+from winnow.fixes.neighbourhood import neighbours_of
+from winnow.fixes.replaying import FailingTrace, LocalReplays
+from winnow.replay.history import Habits
+from winnow.replay.plan import ReplayPlan
+from winnow.testbed.gate.player import Cue
+from winnow.trace.file import encode_trace
+from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
+
+DOWN, UP = ({"do": do, "a": 1, "b": 2} for do in ("link-down", "link-up"))
+REST = {"do": "settle"}
+
+
+def _check(
+    scenario: Sequence[Mapping[str, object]], old: dict[str, str], new: dict[str, str]
+) -> FixReport:
+    target = replace(toy(grace_s=0.4), env=old)
+    trace = FailingTrace("trace", encode_trace(api.record(target, "ring:4", scenario)))
+    return check_build([trace], replace(target, env=new), LocalReplays(2), Standard(0.9))
+
+
+def _crashing_between(least_s: float, most_s: float) -> dict[str, str]:
+    return {"MODE": "window", "WINDOW": f"{least_s} {most_s}"}
+
+
+def test_a_timer_that_fires_later_shows_at_a_longer_ending() -> None:
+    found = _check([DOWN], {"MODE": "resign", "DELAY": "0.1"}, {"MODE": "resign", "DELAY": "5"})
+    assert (found.verdict, "more at its end" in found.reason) == ("still-there", True)
+
+
+@pytest.mark.parametrize(
+    ("scenario", "old", "new", "words"),
+    [
+        ([DOWN, REST, {**UP, "wait": 0.4}], (0.3, 99), (1.4, 99), "times as long"),
+        ([DOWN, {**UP, "wait": 0.6}], (0, 1), (0, 0.3), "0.25 times as long"),
+        ([DOWN, UP], (0, 0.3), (0.05, 0.3), "more between the inputs"),
+    ],
+    ids=["a longer timer", "a narrower race", "a race that has moved"],
+)
+def test_a_window_that_has_moved_shows_at_other_waits(
+    scenario: list[dict[str, object]], old: tuple[int, int], new: tuple[int, int], words: str
+) -> None:
+    found = _check(scenario, _crashing_between(*old), _crashing_between(*new))
+    assert (found.verdict, words in found.reason) == ("still-there", True), found.reason
+
+
+def test_another_bug_in_the_neighbourhood_is_told_of_and_not_taken_for_this_one() -> None:
+    found = _check([DOWN], {"MODE": "crash"}, {"MODE": "resign", "DELAY": "2"})
+    assert (found.verdict, "another bug (one-master" in found.reason) == ("fixed", True)
+
+
+def test_nor_does_it_hide_this_one() -> None:
+    found = _check([DOWN], {"MODE": "crash"}, {"MODE": "resign", "DELAY": "2", "THEN_CRASH": "3"})
+    assert (found.verdict, "more at its end" in found.reason) == ("still-there", True)
+
+
+def test_each_ordering_is_reversed_in_a_neighbour_of_its_own() -> None:
+    update, ack = Selector(contains="update"), Selector(contains="ack")
+    raced = Line("link-down", a=1, b=2, orderings=(Ordering(first=update), Ordering(then=ack)))
+    cues = (Cue(Line("link-up", a=1, b=2), 0), Cue(raced, 1), Cue(SETTLE, is_last=True))
+    plan = ReplayPlan(cues, (), Habits(0.01, 2.0, True, False), None)
+    found = neighbours_of(plan)
+    assert [found[f"with ordering {at} reversed"].cues[1].line.orderings for at in (1, 2)] == [
+        (Ordering(then=update), Ordering(then=ack)),
+        (Ordering(first=update), Ordering(first=ack)),
+    ]
