@@ -100,7 +100,7 @@ class StandinPerformer:
             case messages.Fuzz(book=str(), seconds=seconds):
                 self.warm_job = None
                 await asyncio.sleep(seconds)
-                knowledge = Knowledge({f"{task.job} | at last": Reached(times=1)})
+                knowledge = Knowledge({f"hold {task.job} | after link-down": Reached(times=1)})
                 lesson = Lesson(task.job, knowledge, runs=1, seconds=seconds)
                 log = await self._blobs.put(_clean_log(0, None)) if task.work.is_one_run else None
                 return messages.Fuzzed(0, lesson=await self._blobs.put(pack(lesson)), log=log)

@@ -29,6 +29,7 @@ from winnow.fixes.counts import Counts, count
 from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
 from winnow.fuzz import campaign
 from winnow.replay.attempt import Attempt
+from winnow.report.story import steps_of
 from winnow.testbed import recorder
 from winnow.testbed.options import Options
 from winnow.trace import file
@@ -106,7 +107,7 @@ def read_trace(path: PathLike) -> Trace:
 
 def inputs_of(trace: Trace) -> list[str]:
     """What was done to the network, in words."""
-    return [describe_line(each.line) for each in trace.records if isinstance(each, Input)]
+    return [describe_line(each.line) for each in steps_of(trace) if isinstance(each, Input)]
 
 
 def record(

@@ -14,6 +14,8 @@ import pytest
 from msgspec.structs import replace
 
 from bench.corpus import Case, kestrel, make_case
+from tests.testbed.toys import LINK_DOWN, toy
+from winnow import api
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
@@ -200,3 +202,9 @@ def test_replicas_with_shares_of_their_own_are_never_swapped(tmp_path: Path) -> 
         for run in (trace, read_trace(tmp_path / "log"))
     )
     assert replayed.line.replica == recorded.line.replica == recorded.master != replayed.master
+
+
+def test_a_violation_before_the_first_input_is_no_hit_of_the_inputs() -> None:
+    trace = api.record(toy(MODE="resign"), "ring:4", [LINK_DOWN])
+    attempt = Replayer(trace, toy(MODE="masterless")).attempt()
+    assert attempt.outcome == "inconclusive"

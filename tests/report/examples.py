@@ -54,11 +54,13 @@ def trace_of(*lines: Line, words: str = "plain", topology: str = "leaf-spine:6")
     return Trace(header, records, summary)
 
 
-def result_of(trace: Trace, last: Trace | None = None, starts: tuple[HostStart, ...] = ()) -> bytes:
+def result_of(
+    trace: Trace, last: Trace | None = None, starts: tuple[HostStart, ...] = (), inputs: int = 0
+) -> bytes:
     """As if all five replays had gone just like the trace; or the last of them like `last`."""
     violation = trace.summary.violation
     assert violation is not None
-    kept = Subsequence(tuple(range(trace.summary.inputs)), starts=starts)
+    kept = Subsequence(tuple(range(inputs or trace.summary.inputs)), starts=starts)
     attempts, logs = [], {}
     for number in range(1, 6):
         attempt = Attempt("reproduced", kept.identity(), f"{number:032}", violation=violation)

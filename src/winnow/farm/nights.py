@@ -41,7 +41,7 @@ from winnow.farm.store.interface import DamagedError, NoSuchBlobError, Storage, 
 from winnow.farm.triage.sorting import Sorter
 from winnow.fuzz.drawing import usable_weights
 from winnow.night.book import Book, Settlement, pack, unpack
-from winnow.night.coverage import coverage_of
+from winnow.night.coverage import count_faults, coverage_of
 from winnow.night.pace import fuzzers_allowed, fuzzing_seconds, shift_length_s
 from winnow.night.shift import Lesson
 from winnow.trace.errors import BadInputError
@@ -300,7 +300,7 @@ class Nights:
             booked_up_to=draft.booked_up_to,
             workers=draft.workers,
             runs=book.runs,
-            faults=sum(book.faults.values()),
+            faults=count_faults(book),
             situations=len(book.reached),
             failures=sum(book.failures.values()),
         )

@@ -211,9 +211,9 @@ class BugCheck:
         if new.other_violations:
             return f"the new build breaks in another way ({new.complaint})"
         has_too_few = new.clean < max(old.conclusive, self._standard.least_clean)
-        if has_too_few and new.inconclusive:
+        if new.inconclusive > new.clean and has_too_few:
             return f"only {new.clean} replays on the new build were conclusive ({new.complaint})"
-        if has_too_few or old.reproduced < self._standard.hits_needed:
+        if old.reproduced < self._standard.hits_needed or has_too_few:
             why = f" ({old.complaint})" if old.inconclusive > old.conclusive else ""
             return (
                 f"the old build reproduced it in only {old.reproduced} of {old.replays} replays"

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
+from winnow.replay.plan import whole_inputs
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
@@ -19,6 +20,12 @@ from winnow.trace.targets.target import Target
 from winnow.trace.violation import Violation
 
 CERTIFICATE = "certificate"
+# Version 0.1 kept a replay's plan under this name, and no later one does.
+_PLAN_OF_VERSION_0_1 = "plan"
+OLD_RESULT = (
+    "it is a result of Winnow 0.1, whose certificates this version cannot check "
+    "(it still replays, and `winnow minimize` certifies it anew)"
+)
 
 
 class CertificateError(BadInputError):
@@ -45,7 +52,9 @@ def build_result(certificate: Certificate, logs: Mapping[int, bytes]) -> bytes:
 
 def assemble(certificate: Certificate, logs: Mapping[int, bytes]) -> Verified:
     hits = [each for each in certificate.attempts if each.attempt.outcome == "reproduced"]
-    shown = parse_trace(logs[hits[0].number], f"the log of attempt {hits[0].number}")
+    # A replay stops at its violation, which in some may come before the last inputs.
+    number = max((each.number for each in hits), key=lambda at: _inputs_in(logs[at], at))
+    shown = parse_trace(logs[number], f"the log of attempt {number}")
     attachments = {**shown.attachments, CERTIFICATE: msgpack.encode(certificate)}
     attachments |= {log_name(each.number): logs[each.number] for each in certificate.attempts}
     for each in certificate.replaced:
@@ -56,9 +65,17 @@ def assemble(certificate: Certificate, logs: Mapping[int, bytes]) -> Verified:
     return verified(replace(shown, attachments=attachments))
 
 
+def _inputs_in(log: bytes, number: int) -> int:
+    return parse_cover(log, f"the log of attempt {number}").summary.inputs
+
+
+def is_old_result(attachments: Mapping[str, bytes]) -> bool:
+    return CERTIFICATE in attachments and _PLAN_OF_VERSION_0_1 in attachments
+
+
 def read_certificate(attachments: Mapping[str, bytes]) -> Certificate | None:
-    """What a trace claims, unchecked. None if it is not a result."""
-    if CERTIFICATE not in attachments:
+    """What a trace claims, unchecked. None if it is not a result, or is an old one."""
+    if CERTIFICATE not in attachments or is_old_result(attachments):
         return None
     try:
         return msgpack.decode(attachments[CERTIFICATE], type=Certificate)
@@ -75,6 +92,7 @@ def verify_trace(result: Trace) -> Certificate:
 
 
 def verified(result: Trace) -> Verified:
+    _require(not is_old_result(result.attachments), OLD_RESULT)
     certificate = read_certificate(result.attachments)
     if certificate is None:
         raise CertificateError("it has no certificate (`winnow minimize` makes one)")
@@ -122,8 +140,7 @@ def audit_log(
 
 def audit_whole_log(original: bytes, build: Target | None, attempt: Attempt, data: bytes) -> None:
     """The same for a replay of all of a trace, on its own build or another."""
-    records = parse_trace(original).records
-    whole = Subsequence(tuple(each.number for each in records if isinstance(each, Input)))
+    whole = Subsequence(whole_inputs(parse_trace(original)))
     audit_log(parse_cover(original), whole, attempt, data, build)
 
 

@@ -1,5 +1,6 @@
 """The entries of a search's log. Its whole state is a function of these, in their order."""
 
+from collections.abc import Sequence
 from typing import Literal
 
 from msgspec import Struct
@@ -34,6 +35,17 @@ class Rate(Struct, frozen=True):
 
     hits: int = 0
     replays: int = 0
+
+
+def has_missed_by_chance(attempts: Sequence[Attempt]) -> bool:
+    """Whether a candidate's own replays missed, more than once, with nothing to explain it.
+
+    A miss says nothing of the controller's dice if it ended in another violation, or if it gave up
+    more of its orderings than any hit did.
+    """
+    given_up = [each.tally.given_up for each in attempts if each.outcome == "reproduced"]
+    clean = [each for each in attempts if each.outcome == "missed" and each.violation is None]
+    return sum(each.tally.given_up <= max(given_up, default=0) for each in clean) > 1
 
 
 class Uncertified(Struct, frozen=True):

@@ -33,9 +33,8 @@ class Coverage(Struct, frozen=True, kw_only=True):
     unjudged: int
     why_unjudged: str
     events: int
-    faults: dict[
-        str, int
-    ]  # by kind; recoveries too. Holds and drops count if they caught something
+    # By kind; recoveries too. Holds and drops count if they caught something.
+    faults: dict[str, int]
     steered_round: int  # inputs that were left out for the sake of a known bug
     topologies: list[TopologyShare]
     situations: int
@@ -82,6 +81,11 @@ class Coverage(Struct, frozen=True, kw_only=True):
         ]
         more = f"; and {len(self.never) - 5:,} more" if len(self.never) > 5 else ""
         return [*lines, f"Never: {'; '.join(self.never[:5])}{more}."] if self.never else lines
+
+
+def count_faults(book: Book) -> int:
+    """The one count that every page and command gives."""
+    return sum(coverage_of(book, (), ()).faults.values())
 
 
 def coverage_of(book: Book, kinds: Collection[str], states: Collection[str]) -> Coverage:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from winnow.replay.attempt import ATTEMPT, MAX_INPUTS_WITH_HISTORY, Attempt, Phases, Subsequence
 from winnow.replay.derive.planner import Planner
-from winnow.replay.plan import PLAN, ReplayPlan, stored_plan
+from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_inputs
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.proposals import history_of
 from winnow.replay.roles import Roles
@@ -56,7 +56,7 @@ class Replayer:
         plan = self._plan_for(subsequence)
         # A build that only puts the violation off for a moment has not fixed it.
         options = replace(self._options, watches_out_grace=subsequence is None)
-        subsequence = subsequence or Subsequence(self.planner.numbers)
+        subsequence = subsequence or Subsequence(whole_inputs(self._trace))
         header = new_header("replay", self._target, self.planner.topology_of(subsequence))
         attempt = Attempt(
             "inconclusive", subsequence.identity(), header.run_id, orderings=len(plan.edges)

@@ -14,7 +14,7 @@ from winnow.replay.history import Habits
 from winnow.replay.learn.fingerprints import ControllerProfile
 from winnow.testbed.gate.player import Cue
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Trace
+from winnow.trace.events import Input, Trace
 from winnow.trace.scenarios.lines import ReplicaName
 from winnow.trace.scenarios.selecting import Renaming, renamed_line, renamed_selector
 from winnow.trace.violation import Violation
@@ -54,6 +54,13 @@ def stored_plan(trace: Trace) -> ReplayPlan | None:
         return msgpack.decode(trace.attachments[PLAN], type=ReplayPlan)
     except DecodeError as error:
         raise BadInputError(f"the plan in this trace is damaged: {error}") from error
+
+
+def whole_inputs(trace: Trace) -> tuple[int, ...]:
+    """Those that a replay of all of it puts in. A log may have ended before the last of them."""
+    plan = stored_plan(trace)
+    steps = plan.cues if plan else (each for each in trace.records if isinstance(each, Input))
+    return tuple(each.number for each in steps if each.number is not None)
 
 
 def as_played(plan: ReplayPlan) -> ReplayPlan:

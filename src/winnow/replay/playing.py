@@ -115,7 +115,9 @@ class ReplayPlayer(Player):
         is_unprovoked = seen is not None and seen.after_input is None
         if doubt := strain.doubt(was_odd=bool(self._drift) or is_unprovoked):
             return replace(attempt, violation=None, reason=doubt)
-        if recorded and seen and same_violation(recorded, seen):
+        # What fails before the first of its inputs says nothing of them, however alike it looks.
+        is_too_soon = is_unprovoked and any(cue.number is not None for cue in self._plan.cues)
+        if recorded and seen and same_violation(recorded, seen) and not is_too_soon:
             return self._as_a_hit(attempt)
         doubt = strain.shortage or self._drift
         if is_unprovoked:

@@ -1,10 +1,13 @@
 """A minimized trace, told as a story: what was done, in which order, and what broke."""
 
 import shlex
+from itertools import dropwhile
 
 from msgspec.structs import replace
 
+from winnow.minimize.certificate import CERTIFICATE
 from winnow.minimize.entries import Certificate
+from winnow.replay.plan import as_played, stored_plan
 from winnow.report.orderings import has_a_burst, orderings_in_words
 from winnow.trace.events import Input, Settle, Trace
 from winnow.trace.words import (
@@ -26,7 +29,8 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
     path = shlex.quote(file_name)
     return [
         f"Inputs ({certificate.inputs} of {original.inputs:,}{where}):",
-        *(_input_lines(result) or ["  none: it happens at start-up"]),
+        *(_input_lines(result) if certificate.inputs else ["  none: it happens at start-up"]),
+        *(f"  {each}" for each in early_hits_in_words(certificate)),
         *(f"  {each}" for each in starts_in_words(certificate, result)),
         "",
         "Order and timing:" if orderings else _without_orderings(result),
@@ -45,6 +49,29 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
     ]
 
 
+def steps_of(trace: Trace) -> list[Input | Settle]:
+    """The inputs and settles of its run, and then those of its plan that the run never reached."""
+    steps = [each for each in trace.records if isinstance(each, Input | Settle)]
+    plan, reached = stored_plan(trace), {each.number for each in steps if isinstance(each, Input)}
+    cues = as_played(plan).cues if plan and CERTIFICATE in trace.attachments else ()
+    for cue in dropwhile(lambda cue: cue.number is None or cue.number in reached, cues):
+        if cue.number is None:
+            steps.append(Settle(0, cue.line, 0, cue.master))
+        else:
+            steps.append(Input(0, cue.number, cue.line, cue.master, changed=False))
+    return steps
+
+
+def early_hits_in_words(certificate: Certificate) -> list[str]:
+    hits = [each.attempt for each in certificate.attempts if each.attempt.outcome == "reproduced"]
+    last = max(certificate.subsequence.inputs, default=None)
+    early = sum(each.violation is not None and each.violation.after_input != last for each in hits)
+    told = (
+        f"In {early} of the {len(hits)} replays that failed, that was before input {last} went in."
+    )
+    return [told] if early else []
+
+
 def starts_in_words(certificate: Certificate, result: Trace) -> list[str]:
     """Moves that were pruned may still decide where a host is, so the reader must be told."""
     hosts = {host.name for host in result.header.topology.hosts}  # others went with their switch
@@ -55,14 +82,18 @@ def starts_in_words(certificate: Certificate, result: Trace) -> list[str]:
 
 def rate_in_words(certificate: Certificate) -> list[str]:
     rate = certificate.rate
-    if not rate.replays:  # an older version made it
+    misses = len(certificate.attempts) - certificate.reproduced
+    # The search leaves a candidate's first hit out of its rate, and that may have been one of five.
+    has_the_five = rate.hits >= certificate.reproduced and rate.replays - rate.hits >= misses
+    if not (has_the_five and rate.replays > len(certificate.attempts)):
         return []
     measured = f"Its measured rate is {rate.hits} of {rate.replays} replays, those five among them."
     if not certificate.is_random:
         return [measured]
     return [
         measured,
-        "No order of events made it dependable, so it seems to be random inside the controller.",
+        "It missed with its orderings kept, and no other order made it dependable. So it is random "
+        "inside the controller, or rests on a race that does not show from outside.",
     ]
 
 
@@ -75,10 +106,10 @@ def _without_orderings(result: Trace) -> str:
 def _input_lines(result: Trace) -> list[str]:
     lines: list[str] = []
     has_settled = False
-    for record in result.records:
+    for record in steps_of(result):
         if isinstance(record, Settle):
             has_settled = bool(lines)
-        elif isinstance(record, Input):
+        else:
             if has_settled:
                 lines.append(f"{'':>8}  (the network settles)")
             lines.append(f"{record.number:>8}  {_describe(record)}")

@@ -68,6 +68,8 @@ def test_a_night_keeps_every_worker_busy_to_its_end_though_its_coordinators_are_
         assert world.job(night).state == "done" and world.now_s - began_s > 530
         coverage = (await _report(world, night)).coverage
         assert coverage.fuzzing_s > 0.75 * 10 * 540
+        booked = world.job(night).night
+        assert booked and booked.faults == sum(coverage.faults.values()) > 0
         # A stand-in makes one run in each shift, so no lesson was lost or counted twice.
         ended = [job for job in _jobs(world, "campaign") if job.state == "done"]
         assert coverage.runs == len(ended) == coverage.situations

@@ -219,10 +219,16 @@ def _page_of(bug: Bug) -> str:
 
 def _describe(outcome: _Night) -> str:
     bugs = [bug for bug, _ in outcome.bugs if bug.state != "unsorted"]
-    new = sum(bug.state == "new" for bug in bugs)
+    states = Counter(bug.state for bug in bugs)
+    # Whatever can fail the night is in its first line.
+    news = f"{states['new']:,} new"
+    news += f" and {states['came-back']:,} back after a fix" if states["came-back"] else ""
+    unsorted = [(bug, times) for bug, times in outcome.bugs if bug.state == "unsorted"]
+    if unknown := sum(times for bug, times in unsorted if bug.bug in outcome.alarms):
+        news += f"; and {counted(unknown, 'failure')} with no result yet, which may be new"
     lines = [
         f"{counted(outcome.report.coverage.runs, 'run')}: {outcome.clean:,} clean, "
-        f"{outcome.failing:,} failing. {counted(len(bugs), 'bug')}, of which {new:,} new.",
+        f"{outcome.failing:,} failing. {counted(len(bugs), 'bug')}, of which {news}.",
         *outcome.report.coverage.in_words(),
         f"What it covered: {_address()}/jobs/{outcome.report.job.job}",
     ]

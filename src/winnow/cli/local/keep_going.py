@@ -14,7 +14,7 @@ from winnow.cli.output import Status, finish, note
 from winnow.farm.jobs import Job
 from winnow.farm.solo_night import SoloNight, SoloPlan
 from winnow.fuzz.drawing import usable_weights
-from winnow.night.coverage import coverage_of
+from winnow.night.coverage import count_faults, coverage_of
 from winnow.night.topologies import with_smaller
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
@@ -51,7 +51,7 @@ def keep_going(
         nonlocal told_s
         if time.monotonic() - told_s > _PROGRESS_EVERY_S:
             told_s, book = time.monotonic(), night.book
-            faults = counted(sum(book.faults.values()), "fault")
+            faults = counted(count_faults(book), "fault")
             note(
                 f"{counted(book.runs, 'run')}, {faults}, {counted(len(book.reached), 'situation')}."
             )

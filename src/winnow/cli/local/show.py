@@ -147,7 +147,7 @@ def _fields_of(trace: Trace) -> dict[str, object]:
 
 
 def _summary_lines(trace: Trace, path: Path) -> list[str]:
-    from winnow.minimize.certificate import read_certificate
+    from winnow.minimize.certificate import OLD_RESULT, is_old_result, read_certificate
     from winnow.report.listing import Filter, rows_of
     from winnow.report.story import story_of
 
@@ -168,6 +168,8 @@ def _summary_lines(trace: Trace, path: Path) -> list[str]:
     ]
     if trace.attachments:
         lines.append(f"Attached  {', '.join(trace.attachments)}")
+    if is_old_result(trace.attachments):
+        lines.append(f"Note      {OLD_RESULT}")
     if certificate := read_certificate(trace.attachments):
         return [*lines, "", *warning_lines(summary), *story_of(trace, certificate, str(path))]
     inputs = list(rows_of(trace, Filter(kinds=frozenset(["input"]))))

@@ -315,9 +315,9 @@ def _store_row(name: str, report: "Report | None") -> tuple[str, dict[str, objec
     remarks += ["leads"] if report.leads else []
     remarks += ["NEARLY FULL"] if report.nearly_full else []
     remarks += [report.detail] if report.detail else []
-    line = f"{name:8} {report.state:11} {report.free_bytes / 2**30:7.1f} GiB free  "
-    fields = ("name", "state", "detail", "free_bytes", "nearly_full", "leads")
-    row = {field: getattr(report, field) for field in fields}
+    line = f"{name:8} {report.shown_state:11} {report.free_bytes / 2**30:7.1f} GiB free  "
+    fields = ("name", "detail", "free_bytes", "nearly_full", "leads")
+    row = {"state": report.shown_state} | {field: getattr(report, field) for field in fields}
     return (line + "; ".join(remarks)).rstrip(), row | {"ledger": ledger, "whole": report.is_whole}
 
 

@@ -97,6 +97,11 @@ class Report(Struct, frozen=True):
     def is_serving(self) -> bool:
         return self.state == "serving" and self.in_touch
 
+    @property
+    def shown_state(self) -> str:
+        """To its operator, a store that runs but lacks a quorum is waiting for the others."""
+        return "waiting" if self.state == "serving" and not self.is_serving else self.state
+
 
 class ReplacedError(StoreError):
     """An operator's word or a restore has replaced the ledger that the caller knew."""

@@ -99,7 +99,7 @@ class StoreMonitor:
     def health(self) -> Health:
         reports = self.reports()
         stores = tuple(
-            StoreHealth(report.name, report.state, self._detail_of(report), report.free_bytes)
+            StoreHealth(report.name, report.shown_state, self._detail_of(report), report.free_bytes)
             if (report := reports.get(store.name))
             else StoreHealth(store.name, "unreachable")
             for store in self._caller.access.stores

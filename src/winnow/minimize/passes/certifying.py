@@ -8,7 +8,15 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from winnow.minimize.entries import BATCH_SIZE, Certificate, Original, Rate, Reported, Uncertified
+from winnow.minimize.entries import (
+    BATCH_SIZE,
+    Certificate,
+    Original,
+    Rate,
+    Reported,
+    Uncertified,
+    has_missed_by_chance,
+)
 from winnow.minimize.evidence.agenda import Agenda
 from winnow.minimize.evidence.leads import may_have_batch
 from winnow.minimize.evidence.rates import DEPENDABLE, is_beyond_luck
@@ -75,6 +83,7 @@ class Certifying:
         pooled = _rate_of(self._near_kin(trial))
         is_shaky = DEPENDABLE.blame(pooled.hits, pooled.replays - pooled.hits) > 0
         is_random = not DEPENDABLE.trusts(trial) or (is_shaky and not is_beyond_luck(trial))
+        is_random &= has_missed_by_chance(trial.attempts)
         certificate = Certificate(
             subsequence=trial.subsequence,
             orderings=trial.ordering_count,

@@ -21,7 +21,7 @@ from winnow.report.page.sketch import Sketch, sketch_of, switches_of
 from winnow.report.page.timeline import Timeline, timeline_of
 from winnow.report.shape import shape_of
 from winnow.report.stack import crash_output_of
-from winnow.report.story import rate_in_words, starts_in_words
+from winnow.report.story import early_hits_in_words, rate_in_words, starts_in_words, steps_of
 from winnow.report.why.blame import Blame, blame_of
 from winnow.report.why.chatter import Chatter
 from winnow.report.why.comparison import Comparer, Comparison
@@ -71,7 +71,7 @@ class Proof(Struct, frozen=True):
     orderings: int
     logs: list[ShownReplay]
     rate: list[str]  # sentences
-    starts: list[str]  # a sentence, if hosts start elsewhere than in the original
+    starts: list[str]  # sentences, if it failed early or hosts start elsewhere than in the original
 
     @property
     def reproduced(self) -> int:
@@ -119,7 +119,7 @@ def explain_result(checked: Verified, beside: Trace | None = None) -> Explanatio
         certificate.orderings,
         logs,
         rate_in_words(certificate),
-        starts_in_words(certificate, checked.result),
+        early_hits_in_words(certificate) + starts_in_words(certificate, checked.result),
     )
     failing, passing = [], [*_passing_runs(checked.result)]
     for claim in claims:
@@ -158,14 +158,15 @@ def _explanation_of(
     orderings = orderings_in_words(trace) if len(shown) == len(inputs) else []
     if len(orderings) > _MOST_ORDERINGS:
         orderings[_MOST_ORDERINGS:] = [f"and {len(orderings) - _MOST_ORDERINGS:,} more"]
+    told = _story_steps(trace)
     return Explanation(
         target=header.target.name,
         switches=len(header.topology.switches),
-        inputs=len(inputs),
+        inputs=len(told),
         events=summary.events,
         violation=violation,
         unjudged=summary.unjudged,
-        steps=_steps_from(trace, start),
+        steps=told[len(inputs) - len(shown) :],
         orderings=orderings,
         has_a_burst=has_a_burst(trace),
         timeline=timeline_of(run, suspects, steps, switches, blame),
@@ -219,12 +220,12 @@ def decode_explanation(data: bytes) -> Explanation | None:
     return None
 
 
-def _steps_from(trace: Trace, start: int) -> list[StoryStep]:
+def _story_steps(trace: Trace) -> list[StoryStep]:
     steps, has_settled = [], False
-    for record in trace.records[start:]:
+    for record in steps_of(trace):
         if isinstance(record, Settle):
-            has_settled = True
-        elif isinstance(record, Input):
+            has_settled = bool(steps)
+        else:
             text = describe_input(record)
             steps.append(StoryStep(record.number, text, record.line.id or "", has_settled))
             has_settled = False
