@@ -85,7 +85,10 @@ def make(winnow: Path, folder: Path, bug: str) -> None:
                 lines[-2]["wait"] = 4.5
             scenario.write_text("".join(f"{json.dumps(line)}\n" for line in lines))
         record = [winnow, "record", target, "-t", topology, "--scenario", scenario, "-o", original]
-        any(subprocess.run(record, capture_output=True).returncode == 1 for _ in range(5))
+        any(
+            subprocess.run([*map(str, record)], capture_output=True).returncode == 1
+            for _ in range(5)
+        )
         subprocess.run([winnow, "minimize", original, "-o", folder / f"{bug}.trace"])
 
 

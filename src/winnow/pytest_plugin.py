@@ -80,15 +80,15 @@ class ResultTest(_WinnowTest):
     """As `winnow regress` judges it."""
 
     def runtest(self) -> None:
-        from winnow.fixes.checking import DEFAULT_CONFIDENCE, Standard
+        from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance
         from winnow.fixes.clearing import check_build
         from winnow.fixes.replaying import FailingTrace, LocalReplays
         from winnow.trace.file import read_trace_bytes
 
         trace = FailingTrace(f"trace {self.path.name}", read_trace_bytes(self.path))
         confidence = float(self.config.getini("winnow_confidence") or DEFAULT_CONFIDENCE)
-        standard = Standard(confidence, int(self.config.getini("winnow_replays")))
-        found = check_build([trace], _target(self.config), LocalReplays(None), standard)
+        assurance = Assurance(confidence, int(self.config.getini("winnow_replays")))
+        found = check_build([trace], _target(self.config), LocalReplays(None), assurance)
         if found.verdict != "fixed":
             what = "The bug is back" if found.verdict == "still-there" else "It could not be judged"
             advice = f"`winnow report {self.path}` tells its story."

@@ -4,7 +4,7 @@ import random
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from winnow.fixes.checking import BugCheck, FixReport, Standard, Trial
+from winnow.fixes.checking import Assurance, BugCheck, FixReport, PairedReplays
 from winnow.replay.attempt import Attempt, Tally
 from winnow.trace.violation import Violation, Witness
 
@@ -36,12 +36,12 @@ RECORDED = Violation("loop", (Witness("loop", "switch 1", "A frame goes round.")
 def checked(
     pairs: Sequence[tuple[FakeBuild, FakeBuild]],
     chance: random.Random,
-    standard: Standard = Standard(),  # noqa: B008 (frozen)
+    assurance: Assurance = Assurance(),  # noqa: B008 (frozen)
 ) -> FixReport:
     """An old and a new build for each trace of a bug."""
     names = ("minimal trace", "original")
-    builds = {Trial(name, RECORDED): pair for name, pair in zip(names, pairs, strict=False)}
-    check = BugCheck(builds, standard)
+    builds = {PairedReplays(name, RECORDED): pair for name, pair in zip(names, pairs, strict=False)}
+    check = BugCheck(builds, assurance)
     while wanted := check.wanted():
         for trial, is_old in wanted:
             old, new = builds[trial]

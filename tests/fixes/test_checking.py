@@ -4,13 +4,13 @@ from collections import Counter
 import pytest
 
 from tests.fixes.builds import FakeBuild, checked
-from winnow.fixes.checking import FixReport, Standard
+from winnow.fixes.checking import Assurance, FixReport
 
 BAD, GOOD = FakeBuild(1.0), FakeBuild()
 
 
 def check(*pairs: tuple[FakeBuild, FakeBuild], seed: int = 0, least_clean: int = 1) -> FixReport:
-    return checked(pairs, random.Random(seed), Standard(least_clean=least_clean))
+    return checked(pairs, random.Random(seed), Assurance(least_clean=least_clean))
 
 
 def test_a_bug_that_the_old_build_shows_and_the_new_does_not_is_fixed() -> None:
@@ -75,8 +75,8 @@ def test_a_flaky_bug_that_only_a_related_run_shows_is_missed_once_in_fifty_at_mo
 
 
 def test_more_confidence_takes_more_replays_and_fewer_cannot_be_asked_for() -> None:
-    standards = (Standard(0.9), Standard(0.99, least_clean=2), Standard(0.999))
-    reports = (checked([(BAD, GOOD)], random.Random(), each) for each in standards)
+    assurances = (Assurance(0.9), Assurance(0.99, least_clean=2), Assurance(0.999))
+    reports = (checked([(BAD, GOOD)], random.Random(), each) for each in assurances)
     assert [each.counts.clean for each in reports] == [4, 7, 10]
 
 

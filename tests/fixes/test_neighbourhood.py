@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tests.testbed.toys import toy
 from winnow import api
-from winnow.fixes.checking import FixReport, Standard
+from winnow.fixes.checking import Assurance, FixReport
 from winnow.fixes.clearing import check_build
 from winnow.fixes.neighbourhood import neighbours_of
 from winnow.fixes.replaying import FailingTrace, LocalReplays
@@ -26,7 +26,7 @@ def _check(
 ) -> FixReport:
     target = replace(toy(grace_s=0.4), env=old)
     trace = FailingTrace("trace", encode_trace(api.record(target, "ring:4", scenario)))
-    return check_build([trace], replace(target, env=new), LocalReplays(2), Standard(0.9))
+    return check_build([trace], replace(target, env=new), LocalReplays(2), Assurance(0.9))
 
 
 def _crashing_between(least_s: float, most_s: float) -> dict[str, str]:

@@ -11,7 +11,7 @@ from tests.cli.test_commands import as_json
 from tests.fixes.builds import FakeBuild
 from tests.fixes.toy_builds import crash_trace, toy_build
 from tests.report.examples import trace_of
-from winnow.fixes.checking import Standard
+from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import check_bugs
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
 from winnow.replay.attempt import Attempt
@@ -43,7 +43,7 @@ class FakeSite:
 
     def verdicts(self, budget_s: float = 60, times: int = 1) -> list[str]:
         bugs = {name: [FailingTrace(name, DATA)] for name in self.builds}
-        found = check_bugs(bugs, TRACE.header.target, self, Standard(least_clean=times), budget_s)
+        found = check_bugs(bugs, TRACE.header.target, self, Assurance(least_clean=times), budget_s)
         return [each.verdict for each in found.values()]
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tests.minimize.test_certificate import CLAIM, LOGS
 from tests.report.examples import trace_of
 from tests.trace.test_sameness import DEAD_LINK, FIRST, lost, showing
-from winnow.fixes.checking import Standard
+from winnow.fixes.checking import Assurance
 from winnow.fixes.clearing import check_build
 from winnow.fixes.replaying import FailingTrace, ReplayOrder, original_of
 from winnow.minimize.certificate import build_result
@@ -49,7 +49,7 @@ def test_the_second_bug_may_remain_but_nothing_else(left: Violation, verdict: st
             ]
 
     build = minimal.cover.header.target
-    assert check_build([minimal, original], build, Site(), Standard()).verdict == verdict
+    assert check_build([minimal, original], build, Site(), Assurance()).verdict == verdict
 
 
 def test_the_original_follows_the_cause_that_the_search_chose() -> None:

@@ -38,7 +38,7 @@ _PATIENCE = 6
 _MOST_FALSE_STARTS = 2
 
 
-class Standard(Struct, frozen=True):
+class Assurance(Struct, frozen=True):
     """What it takes to call a build free of a bug."""
 
     confidence: float = DEFAULT_CONFIDENCE  # that a build with the bug as it was does not pass
@@ -71,7 +71,7 @@ class FixReport(Struct, frozen=True):
 
 
 @dataclass(eq=False)
-class Trial:
+class PairedReplays:
     """The replays of one trace on both builds. Whoever makes them adds them to `old` and `new`."""
 
     name: str
@@ -101,7 +101,7 @@ class Trial:
             return replace(attempt, violation=None)
         return attempt
 
-    def replays_to_have(self, times: int) -> list[tuple["Trial", bool]]:
+    def replays_to_have(self, times: int) -> list[tuple["PairedReplays", bool]]:
         """So that each build has had so many conclusive ones. The two builds take turns."""
         lacking = {}
         for is_old, made, counts in ((False, self.new, self.on_new), (True, self.old, self.on_old)):
@@ -119,12 +119,12 @@ def _is_futile(replays: int, telling: int) -> bool:
 class BugCheck:
     """Ask it what it wants replayed until that is nothing, and then for its report."""
 
-    def __init__(self, trials: Iterable[Trial], standard: Standard) -> None:
+    def __init__(self, trials: Iterable[PairedReplays], assurance: Assurance) -> None:
         """The first of `trials` is the result. The others are not taken if that reproduces."""
         self._untaken = iter(trials)
-        self._trials: list[Trial] = []
+        self._trials: list[PairedReplays] = []
         self._obstacle = ""
-        self._standard = standard
+        self._assurance = assurance
         self._take(1)
 
     def _take(self, most: int | None) -> None:
@@ -134,14 +134,14 @@ class BugCheck:
             self._obstacle = str(error)
 
     @property
-    def _result(self) -> Trial:
+    def _result(self) -> PairedReplays:
         return self._trials[0]
 
     @property
-    def _others(self) -> list[Trial]:
+    def _others(self) -> list[PairedReplays]:
         return self._trials[1:]
 
-    def wanted(self) -> list[tuple[Trial, bool]]:
+    def wanted(self) -> list[tuple[PairedReplays, bool]]:
         """Each replay as its trial and whether it is on the old build, the most urgent first."""
         if not self._trials or self._hit():
             return []
@@ -149,8 +149,8 @@ class BugCheck:
         if not result.new:
             return [(result, False)]  # a bug that is still there mostly needs no more
         if not _is_futile(old.conclusive, old.reproduced):
-            lacking = max(self._standard.hits_needed - old.reproduced, 0)
-            times = max(old.conclusive + lacking, self._standard.least_clean)
+            lacking = max(self._assurance.hits_needed - old.reproduced, 0)
+            times = max(old.conclusive + lacking, self._assurance.least_clean)
             if wanted := result.replays_to_have(times):
                 return wanted
         if any(each.has_run for each in result.new):
@@ -176,13 +176,13 @@ class BugCheck:
                 return f"the {trial.name} reproduced in {len(hits)} of {replays} ({seen})"
         return ""
 
-    def _times(self, trial: Trial) -> int:
+    def _times(self, trial: PairedReplays) -> int:
         """By the result's rate on the old build, or by the trial's own there if that is lower."""
         own = trial.on_old
         measured = [self._result.on_old, *([own] if own.reproduced < own.conclusive else [])]
         # Half a miss is added, since a few hits in a row do not show that it never misses.
         rates = [(on.reproduced + 0.5) / (on.conclusive + 1) for on in measured if on.reproduced]
-        return self._standard.replays_to_see(max(min(rates), 1 / _PATIENCE)) if rates else 1
+        return self._assurance.replays_to_see(max(min(rates), 1 / _PATIENCE)) if rates else 1
 
     def _judge(self) -> tuple[Verdict, str]:
         if hit := self._hit():
@@ -200,7 +200,7 @@ class BugCheck:
             f"the {self._result.name} reproduced in {old.reproduced} of {old.conclusive} replays "
             f"on the old build, and in none of {new.clean} on the new one, which also survives "
             f"{counted(telling, 'related run')} in which the old one fails "
-            f"({100 * self._standard.confidence:g}% confidence)"
+            f"({100 * self._assurance.confidence:g}% confidence)"
         )
         if other := next((each for each in self._others if each.on_new.other_violations), None):
             reason += f"; but the {other.name} meets another bug ({other.on_new.complaint})"
@@ -210,10 +210,10 @@ class BugCheck:
         old, new = self._result.on_old, self._result.on_new
         if new.other_violations:
             return f"the new build breaks in another way ({new.complaint})"
-        has_too_few = new.clean < max(old.conclusive, self._standard.least_clean)
+        has_too_few = new.clean < max(old.conclusive, self._assurance.least_clean)
         if new.inconclusive > new.clean and has_too_few:
             return f"only {new.clean} replays on the new build were conclusive ({new.complaint})"
-        if old.reproduced < self._standard.hits_needed or has_too_few:
+        if old.reproduced < self._assurance.hits_needed or has_too_few:
             why = f" ({old.complaint})" if old.inconclusive > old.conclusive else ""
             return (
                 f"the old build reproduced it in only {old.reproduced} of {old.replays} replays"
@@ -223,7 +223,7 @@ class BugCheck:
             return "the new build never sends what the trace waits for, so its race was not set up"
         return ""
 
-    def _doubt_about_other(self, trial: Trial) -> str:
+    def _doubt_about_other(self, trial: PairedReplays) -> str:
         old, new, times = trial.on_old, trial.on_new, self._times(trial)
         if not old.reproduced and old.conclusive >= times:
             return ""  # it says nothing of this bug

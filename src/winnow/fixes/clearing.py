@@ -12,7 +12,7 @@ from itertools import chain
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from winnow.fixes.checking import BugCheck, FixReport, Standard, Trial
+from winnow.fixes.checking import Assurance, BugCheck, FixReport, PairedReplays
 from winnow.fixes.comparable import control_for
 from winnow.fixes.neighbourhood import neighbours_of
 from winnow.fixes.replaying import FailingTrace, ReplayOrder, ReplaySite
@@ -30,7 +30,7 @@ def check_bugs(
     bugs: Mapping[str, Iterable[FailingTrace]],
     build: Target,
     site: ReplaySite,
-    standard: Standard,
+    assurance: Assurance,
     budget_s: float = math.inf,
 ) -> dict[str, FixReport]:
     """Whether `build` is free of each bug. No round but the first begins after `budget_s`.
@@ -38,18 +38,18 @@ def check_bugs(
     A bug's smallest result comes first among its traces. The others are taken only when needed.
     """
     deadline_s = time.monotonic() + budget_s
-    orders: dict[tuple[Trial, bool], ReplayOrder] = {}
+    orders: dict[tuple[PairedReplays, bool], ReplayOrder] = {}
 
-    def trials_of(traces: Iterable[FailingTrace]) -> Iterator[Trial]:
+    def trials_of(traces: Iterable[FailingTrace]) -> Iterator[PairedReplays]:
         for trace, is_neighbour in _with_neighbours(iter(traces)):
             assert trace.cover.summary.violation is not None
-            trial = Trial(trace.name, trace.cover.summary.violation, is_neighbour)
+            trial = PairedReplays(trace.name, trace.cover.summary.violation, is_neighbour)
             control = control_for(trace.cover.header.target, build)
             orders[trial, True] = ReplayOrder(trace, control, is_control=True)
             orders[trial, False] = ReplayOrder(trace, build)
             yield trial
 
-    checks = {bug: BugCheck(trials_of(traces), standard) for bug, traces in bugs.items()}
+    checks = {bug: BugCheck(trials_of(traces), assurance) for bug, traces in bugs.items()}
     while wishes := [*filter(None, (each.wanted() for each in checks.values()))]:
         share = math.ceil(_ROUND_IN_SLOTS * site.at_once / len(wishes))
         wanted = [*chain.from_iterable(each[:share] for each in wishes)]
@@ -62,9 +62,9 @@ def check_bugs(
 
 
 def check_build(
-    traces: Iterable[FailingTrace], build: Target, site: ReplaySite, standard: Standard
+    traces: Iterable[FailingTrace], build: Target, site: ReplaySite, assurance: Assurance
 ) -> FixReport:
-    return check_bugs({"bug": traces}, build, site, standard)["bug"]
+    return check_bugs({"bug": traces}, build, site, assurance)["bug"]
 
 
 def _with_neighbours(traces: Iterator[FailingTrace]) -> Iterator[tuple[FailingTrace, bool]]:

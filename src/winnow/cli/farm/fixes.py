@@ -12,7 +12,7 @@ from winnow.cli.local.runs import BuildOption, EnvOption, install_aloud, load_ta
 from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, note, write_file
 from winnow.cli.trace_argument import is_an_id
 from winnow.fixes.bisecting import Bisection
-from winnow.fixes.checking import DEFAULT_CONFIDENCE, FixReport, Standard
+from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
 from winnow.fixes.counts import Counts
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Target
@@ -106,18 +106,18 @@ def fixed(
     )
     if original is not None:
         traces.insert(1, original_of(traces[0], read_trace_bytes(original)))
-    recorded, standard = traces[0].cover.header.target, Standard(confidence, times)
+    recorded, assurance = traces[0].cover.header.target, Assurance(confidence, times)
     for trace in traces:
         comparable_build(trace.cover.header.target, target)  # refuses it before any replay
     if on_farm:
         from winnow.farm.rechecks.farm_replays import FarmReplays
 
         with at_the_farm(as_json) as client:
-            finding = check_build(traces, target, FarmReplays(_with_workers(client)), standard)
+            finding = check_build(traces, target, FarmReplays(_with_workers(client)), assurance)
     else:
         for build in (comparable_build(recorded, target), recorded):
             install_aloud(build)
-        finding = check_build(traces, target, replays_here(jobs), standard)
+        finding = check_build(traces, target, replays_here(jobs), assurance)
     text, seconds = _describe(finding), time.monotonic() - began_s
     if junit is not None:
         _write_junit(junit, f"{bug} is fixed", finding, text, seconds)
@@ -150,11 +150,11 @@ def bisect(
     Each is judged as by `winnow fixed`, and one that is inconclusive is passed over. It exits with
     4 if the newest build does not show the bug, or if more than one may have brought it in.
     """
-    standard = Standard(confidence)
+    assurance = Assurance(confidence)
     if builds:
-        found, names = _bisect_here(bug, builds, standard, jobs, as_json), [*map(str, builds)]
+        found, names = _bisect_here(bug, builds, assurance, jobs, as_json), [*map(str, builds)]
     else:
-        found, names = _bisect_stored(bug, standard, as_json)
+        found, names = _bisect_stored(bug, assurance, as_json)
     suspects = [names[build] for build in found.suspects]
     result = {
         "first_bad": suspects[0] if len(suspects) == 1 else None,
@@ -168,7 +168,7 @@ def bisect(
 
 
 def _bisect_here(
-    bug: str, builds: list[Path], standard: Standard, jobs: int | None, as_json: bool
+    bug: str, builds: list[Path], assurance: Assurance, jobs: int | None, as_json: bool
 ) -> Bisection:
     from winnow.fixes import bisecting
     from winnow.fixes.clearing import check_build
@@ -182,12 +182,12 @@ def _bisect_here(
 
     def check(at: int) -> FixReport:
         note(f"{builds[at]}:")
-        return check_build(traces, targets[at], site, standard)
+        return check_build(traces, targets[at], site, assurance)
 
     return bisecting.bisect(len(builds), check)
 
 
-def _bisect_stored(bug: str, standard: Standard, as_json: bool) -> tuple[Bisection, list[str]]:
+def _bisect_stored(bug: str, assurance: Assurance, as_json: bool) -> tuple[Bisection, list[str]]:
     from winnow.farm.rechecks.farm_replays import FarmReplays
     from winnow.farm.rechecks.known_bugs import bisect_stored, builds_up_to
 
@@ -202,7 +202,7 @@ def _bisect_stored(bug: str, standard: Standard, as_json: bool) -> tuple[Bisecti
         if not stored:
             raise BadInputError(f"the farm has no build of {found.target} (nights store theirs)")
         site = FarmReplays(_with_workers(client))
-        _, bisection = bisect_stored(client, found, stored, site, standard)
+        _, bisection = bisect_stored(client, found, stored, site, assurance)
     return bisection, [str(each.build) for each in stored]
 
 

@@ -23,7 +23,7 @@ from winnow.cli.local.runs import (
     load_target_with,
 )
 from winnow.cli.output import JsonFlag, Status, example, finish, note, write_file
-from winnow.fixes.checking import DEFAULT_CONFIDENCE, FixReport, Standard
+from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.target import Target
 from winnow.trace.words import counted
@@ -99,8 +99,8 @@ def regress(
         if site is None and traces:
             install_aloud(target)
         budget_s = began_s + seconds - time.monotonic()
-        site, standard = site or replays_here(jobs), Standard(confidence, times)
-        found.update(check_bugs(traces, target, site, standard, budget_s))
+        site, assurance = site or replays_here(jobs), Assurance(confidence, times)
+        found.update(check_bugs(traces, target, site, assurance, budget_s))
 
     found: dict[str, FixReport] = {}
     bugs: dict[str, Bug] = {}

@@ -22,7 +22,7 @@ from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
 from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
-from winnow.fixes.checking import FixReport, Standard
+from winnow.fixes.checking import Assurance, FixReport
 from winnow.fixes.clearing import check_build
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
@@ -72,7 +72,7 @@ class KnownBugs:
         def origin_of(bug: Bug) -> Origin:
             site = self._site(bug, deadline_s)
             try:
-                return bisect_stored(self._client, bug, builds, site, Standard(), self._key)[0]
+                return bisect_stored(self._client, bug, builds, site, Assurance(), self._key)[0]
             except BadInputError as error:
                 return Origin(bug.bug, [], str(error))
 
@@ -102,7 +102,7 @@ class KnownBugs:
         traces = traces_of_bug(
             self._client, bug, with_original=not was_fixed, other_shapes=MOST_OTHER_SHAPES
         )
-        report = check_build(traces, self._target, site, Standard())
+        report = check_build(traces, self._target, site, Assurance())
         verdict, reason = report.verdict, report.reason
         if was_fixed and verdict == "fixed":
             return Recheck(bug, "still-fixed", reason)
@@ -133,14 +133,14 @@ def bisect_stored(
     bug: Bug,
     builds: list[StoredBuild],
     site: FarmReplays,
-    standard: Standard,
+    assurance: Assurance,
     key: str | None = None,
 ) -> tuple[Origin, Bisection]:
     """Finds the first of `builds` that has the bug, and records that on the farm."""
     traces = [*traces_of_bug(client, bug, with_original=False, other_shapes=0)]
 
     def check(at: int) -> FixReport:
-        return check_build(traces, site.fetch(builds[at]), site, standard)
+        return check_build(traces, site.fetch(builds[at]), site, assurance)
 
     found = bisect(len(builds), check)
     if not found.suspects:

@@ -221,7 +221,8 @@ def decode_explanation(data: bytes) -> Explanation | None:
 
 
 def _story_steps(trace: Trace) -> list[StoryStep]:
-    steps, has_settled = [], False
+    steps: list[StoryStep] = []
+    has_settled = False
     for record in steps_of(trace):
         if isinstance(record, Settle):
             has_settled = bool(steps)
