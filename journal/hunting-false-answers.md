@@ -101,7 +101,7 @@ The tests that were changed or removed since version 0.1 were gone through, and 
 | Test | What had happened | Now |
 |---|---|---|
 | a trace that kills its workers | its bound of 30 deaths was dropped (c93313c) when they had become 71 | the bound is back. A job whose workers all fall silent gets one at a time: 23. To stop only its guesses gave 38 |
-| a flaky bug is nearly always exact | 60 inputs and 20 seeds in place of 200 and 40, and 85% exact in place of 90% | as it was: 39, 40 and 36 of 40 are exact. At 50%, 38 are certified and not all 40, since the same inputs no longer get a second batch |
+| a flaky bug is nearly always exact | 60 inputs and 20 seeds in place of 200 and 40, and 85% exact in place of 90% | back to 200 inputs, but **still weaker than it was**, and the figures that stood here were out of date: see below |
 | every kind of fault comes | it was held against the fuzzer's own list | against the table of kinds again |
 | feedback opens a lock | three kinds of fault were taken out of its alphabet | back in. On three sets of seeds it opens 42 to 90 times, and never by chance |
 | a missed aim costs little | ten times the limit | as it was |
@@ -110,3 +110,36 @@ The tests that were changed or removed since version 0.1 were gone through, and 
 These were rightly changed. A miss on one core counts if Winnow waited only for its own controller ([why](runs-with-no-verdict.md)). A late deletion spares a trace that was submitted
 again, where the submission used to be refused. The corpus's noise must still have every kind that it had. The watcher of etcd is started again only after "no leader".
 A timer of under 0.1 s needs no edge, since the last settle waits longer than that.
+
+## The search had got worse, and its test hid it
+
+This page used to say that 36 of 40 results were exact for a planted bug that comes every other time. That was no longer so: 31 were, and the test asked for only 30, on seeds that happened to be good ones.
+Over seeds 0 to 199 (200 inputs, four of them needed, 15 slots):
+
+| Commit | Exact, of 200 | In each block of 40 | Certified | Replays, median |
+|---|---|---|---|---|
+| `4488833` | 185 | 39, 35, 38, 35, 38 | 200 | 312 |
+| just before `70ace3d` | 175 | 35, 37, 31, 35, 37 | 190 | 391 |
+| `70ace3d` | 157 | 33, 32, 29, 35, 28 | 188 | 394 |
+| `efcab87` | 146 | 31, 28, 27, 32, 28 | 188 | 440 |
+| that, without the pooling of `70ace3d` | 158 | 34, 32, 26, 35, 31 | 191 | 432 |
+| that, without the other change of `70ace3d` | 146 | 31, 28, 27, 32, 28 | 189 | 440 |
+
+`70ace3d` pooled the misses of all leads with the same faults, and passed them all over if the pool fell short of a larger lead. A pool of unlucky ones then condemned the exact answer. But the pooling gains more elsewhere.
+Take a bug that comes 85% of the time with one more input, and 26% without it. With the pooling, 100 searches of 100 keep that input. Without it 91 do, and five certify nothing. So to undo it would trade six results
+in a hundred for nine, and it stays. The other change of `70ace3d`, which asks less of fewer orderings, does no harm here. On 200 seeds, the share that the test asks for is 150, which this search misses.
+
+## A certified result that missed three times
+
+The test of large builds once got a certified result of Kestrel's `takeover-gap` from a farm, and then saw it miss in three replays of three. That result was not kept. So at `efcab87` we recorded and
+minimized the same scenario six times, on four cores that also ran the fuzzer. Four results have the one ordering that the scenario has: the link fails after a replica logs that it leads. The other two keep three and four
+orderings, which time the failure by the new leader's first messages.
+
+| The result's orderings | Stated rate | Under hash seeds 1 to 8 | On two idle cores | There, three replays at once | There, beside four busy loops |
+|---|---|---|---|---|---|
+| after "leader" is logged | 13 of 13 | 8 of 8, for each of the four | 15 of 15 | 15 of 15 | 15 of 15 |
+| after an update is sent, and before it and a role request arrive | 12 of 13 | 5 of 8 | **8 of 15** | 14 of 15 | 9 of 15 |
+
+So one search in six gave a result that leaves the race to the machine's speed. It is won nine times in ten beside other replays, as a search measures it, and about every other time in a lone
+replay. Three misses in a row then come one time in ten. A lucky batch alone would not explain the 14 of 15. We did not find a hash seed that matters, though eight replays cannot exclude one.
+The mend is to measure a result under more than one load. Until then it is a [known defect](../docs/guarantees.md#known-defects).
