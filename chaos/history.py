@@ -32,6 +32,9 @@ FLOOD_TARGET = "flood"
 # How the targets' names begin of the nights that go on until they are cancelled.
 ENDLESS = "endless"
 
+# How the labels begin of jobs whose controllers go past a worker's limit. Its name comes next.
+GREEDY = "greedy"
+
 # What a user can say of a bug. A check is one that found it fixed, and is known by its reason.
 NOTES = ("title", "ticket", "muted", "check")
 

@@ -33,6 +33,8 @@ from chaos.machine import Machine, Role
 
 # A store refuses new work once it has less than this free.
 RESERVE_BYTES = 256 * 2**20
+# What a job may take of a worker. It is less than the default, so that this machine is spared.
+LIMITS = {"memory_bytes": 2**30, "disk_bytes": 2**28, "files": 5000, "threads": 200}
 
 _INSIDE = "CHAOS_IS_ISOLATED"
 # With its own process namespace, nothing that the run starts can outlive it.
@@ -231,6 +233,7 @@ class Lab:
         self.starts.touch()
         self.starts.chmod(0o666)
         _add_setting(config / "worker.json", "writable", [str(self.starts)])
+        _add_setting(config / "worker.json", "limits", LIMITS)
 
 
 def _add_setting(path: Path, key: str, value: object) -> None:

@@ -139,6 +139,15 @@ class Load:
         with ThreadPoolExecutor(_POURERS) as pool:
             list(pool.map(partial(self._act, role=upload), names))
 
+    def submit_job(self, specimen: Specimen, label: str) -> None:
+        """One more job, beside the rest of the load."""
+        data = self._plant(specimen, label)
+
+        def submit(client: Client) -> None:
+            self._submit(client, lambda: client.submit(data, label, label))
+
+        self._act(f"guest{next(self._guests)}", submit)
+
     def probe(self, traces: list[str], patience_s: float) -> None:
         """Fetches each until it comes, or until nothing has come for that long."""
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from typing import NamedTuple
 
-from chaos.aimed import backups, catch_ups, epochs, intruder
+from chaos.aimed import backups, catch_ups, epochs, greedy, intruder
 from chaos.lab import RESERVE_BYTES
 from chaos.stage import REFUSING_S, TWO_LOST_S, Stage, image_of
 
@@ -199,5 +199,6 @@ PLOTS = {
     "go-on-with-three": Plot(epochs.go_on_with_three),
     "power-cut-a-return": Plot(epochs.cut_the_power_of_a_return, needs_root=True),
     "misuse-a-workers-password": Plot(intruder.try_to_hide_traces),
+    "run-greedy-controllers": Plot(greedy.run_greedy_controllers),
     "back-up-among-faults": Plot(backups.back_up_among_faults),
 }

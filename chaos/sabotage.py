@@ -42,6 +42,16 @@ _ANSWER_BEFORE_SAVING = (
 )
 
 SABOTAGES = {
+    "a-controller-may-take-all": Sabotage(
+        "jobs-end-right",
+        ("run-greedy-controllers",),
+        (Edit("farm/worker/limits.py", "used[resource] += amount", "pass"),),
+    ),
+    "deep-folders-stop-a-worker": Sabotage(
+        "farm-recovers",
+        ("run-greedy-controllers",),
+        (Edit("trace/removal.py", "suppress(RecursionError)", "suppress()"),),
+    ),
     "stores-do-not-sync": Sabotage(
         "traces-survive",
         ("blackout",),

@@ -117,6 +117,15 @@ class CoordinatorConfig(Section, frozen=True):
             raise ValueError("two tokens share a secret, so one would get the other's rights")
 
 
+class Limits(Section, frozen=True):
+    """How much one job may take of a worker's machine, with all of its controller's processes."""
+
+    memory_bytes: int = 4 * 2**30
+    disk_bytes: int = 2 * 2**30
+    files: int = 100_000
+    threads: int = 4096
+
+
 class WorkerConfig(Section, frozen=True):
     access: Access
     sandbox: str = "auto"
@@ -126,6 +135,7 @@ class WorkerConfig(Section, frozen=True):
     hide: tuple[str, ...] = ()
     # Whether to run a target's `install` command, which needs the network. See docs/farm.md.
     may_install: bool = False
+    limits: Limits = Limits()
 
 
 class AnyConfig(Struct, frozen=True):

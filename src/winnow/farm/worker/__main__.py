@@ -4,7 +4,6 @@ import asyncio
 import fcntl
 import logging
 import random
-import shutil
 import socket
 from pathlib import Path
 
@@ -20,6 +19,7 @@ from winnow.farm.worker.node import Worker
 from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox, sandbox_for
 from winnow.trace.errors import BadInputError
+from winnow.trace.removal import remove_folder
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +31,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise BadInputError(f"{folder}: another worker uses it (give each its own)") from None
-        shutil.rmtree(folder / "scratch", ignore_errors=True)
+        remove_folder(folder / "scratch")
         sandbox = await _wait_for_sandbox(config, config_path, folder)
         if sandbox.warning:
             logger.warning(sandbox.warning)

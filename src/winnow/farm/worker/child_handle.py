@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import shutil
 import signal
 import sys
 from collections.abc import Sequence
@@ -13,25 +12,32 @@ import msgspec
 
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest
+from winnow.farm.worker.limits import exceeded_limit
 from winnow.farm.worker.sandbox import Sandbox
+from winnow.trace.removal import remove_folder
 
 ABORT_PATIENCE_S = 1.0
+MEASURE_EVERY_S = 0.25
 _TAIL_BYTES = 1500
 
 CHILD = (sys.executable, "-P", "-m", "winnow.farm.worker.child")
 
 
 class ChildFailedError(Exception):
-    """It died, hung or talked nonsense, and has been killed."""
+    """It died, hung, took too much of the machine or talked nonsense, and has been killed."""
 
 
 class ChildHandle:
-    def __init__(self, process: asyncio.subprocess.Process, scratch: Path) -> None:
+    def __init__(
+        self, process: asyncio.subprocess.Process, sandbox: Sandbox, scratch: Path
+    ) -> None:
         self.is_alive = True
         self._process = process
         self._scratch = scratch
         self._tail = b""
         self._listener = asyncio.create_task(self._keep_tail())
+        self._stopped_for: Exception | None = None
+        self._watcher = asyncio.create_task(self._stop_if_harmful(sandbox))
 
     @classmethod
     async def open(cls, sandbox: Sandbox, child: Sequence[str] = CHILD) -> "ChildHandle":
@@ -50,7 +56,7 @@ class ChildHandle:
         # When memory runs out, the kernel should take the replay and leave the worker.
         with suppress(OSError):
             Path(f"/proc/{process.pid}/oom_score_adj").write_text("1000")
-        return cls(process, scratch)
+        return cls(process, sandbox, scratch)
 
     @property
     def pid(self) -> int | None:
@@ -71,15 +77,39 @@ class ChildHandle:
                 exchange.cancel()
                 await self.close()
             raise
-        if exchange.done() and not exchange.exception():
+        if exchange.done() and not exchange.exception() and not self._stopped_for:
             return exchange.result()
         trouble = "died" if exchange.done() else f"was stopped after {limit_s:.0f} s"
         exchange.cancel()
         await self.close()
+        if self._stopped_for:
+            raise self._stopped_for
         last_words = self._tail.decode(errors="replace").strip()
         raise ChildFailedError(f"the process that ran it {trouble}. {last_words}".strip())
 
     async def close(self) -> None:
+        self._watcher.cancel()
+        await self._kill_and_clear_up()
+
+    async def _stop_if_harmful(self, sandbox: Sandbox) -> None:
+        """Runs between tasks too, since a controller's stray process may outlast its replay."""
+        while self._stopped_for is None:
+            await asyncio.sleep(MEASURE_EVERY_S)
+            if self.pid is None:
+                break
+            if limit := await asyncio.to_thread(
+                exceeded_limit, sandbox.limits, self.pid, self._scratch
+            ):
+                self._stopped_for = ChildFailedError(limit)
+                break
+            try:
+                sandbox.require_room()
+            except OSError as error:
+                # A controller that meets a full disk may go wrong, and that proves nothing.
+                self._stopped_for = error
+        await self._kill_and_clear_up()
+
+    async def _kill_and_clear_up(self) -> None:
         self.is_alive = False
         if self._process.returncode is None:
             with suppress(ProcessLookupError):
@@ -87,9 +117,11 @@ class ChildHandle:
         assert self._process.stdin is not None
         self._process.stdin.close()
         # Without a sandbox, a stray descendant may hold the pipe open for ever.
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._process.wait(), ABORT_PATIENCE_S)
         await asyncio.wait([self._listener], timeout=ABORT_PATIENCE_S)
         self._listener.cancel()
-        await asyncio.to_thread(shutil.rmtree, self._scratch, ignore_errors=True)
+        await asyncio.to_thread(remove_folder, self._scratch)
 
     def _write(self, request: ChildRequest) -> None:
         assert self._process.stdin is not None

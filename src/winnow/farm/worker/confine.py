@@ -81,7 +81,7 @@ def main(arguments: list[str]) -> None:
     devices = [word for name in _DEVICES for word in ("--ro-bind", *[f"/dev/{name}"] * 2)]
     for number, name in enumerate(("stdin", "stdout", "stderr")):
         devices += ["--symlink", f"/proc/self/fd/{number}", f"/dev/{name}"]
-    devices += ["--symlink", "/proc/self/fd", "/dev/fd", "--tmpfs", "/dev/shm"]
+    devices += ["--symlink", "/proc/self/fd", "/dev/fd"]
     words = iter([*devices, *arguments])
     mounts = _read_mounts(words)
     _mount("tmpfs", _NEW_ROOT, "tmpfs", 0)
@@ -93,7 +93,8 @@ def main(arguments: list[str]) -> None:
     os.chdir(_NEW_ROOT)
     _check(_libc.pivot_root(b".", b"."), _NEW_ROOT)
     _check(_libc.umount2(b".", _MNT_DETACH), "the old root")
-    _make_read_only("/", 0)
+    for place in ("/", *(path for option, _, path in mounts if option == "--tmpfs")):
+        _make_read_only(place, 0)
     for kernel_knobs in ("/proc/sys", "/proc/sysrq-trigger", "/proc/irq", "/proc/bus"):
         if Path(kernel_knobs).exists():
             _mount(kernel_knobs, kernel_knobs, "", _MS_BIND_RECURSIVE)

@@ -3,7 +3,6 @@
 import asyncio
 import dataclasses
 import os
-import shutil
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -13,6 +12,7 @@ from winnow.farm.worker.child_handle import ChildFailedError
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.installs import install, is_installed
+from winnow.trace.removal import remove_folder
 from winnow.trace.targets import bundles
 from winnow.trace.targets.bundles import installs_folder
 from winnow.trace.targets.target import Bundle, Target
@@ -76,4 +76,4 @@ class Installer:
         try:
             install(target, confine)
         finally:
-            shutil.rmtree(scratch, ignore_errors=True)
+            remove_folder(scratch)

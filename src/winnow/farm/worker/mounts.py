@@ -34,7 +34,7 @@ _MOST_LINKS = 40  # in one path, as in the kernel
 class Mounts:
     def __init__(self, scratch: Path) -> None:
         self._by_place: dict[Path, list[str]] = {
-            Path(place): ["--bind", str(scratch)] for place in ("/tmp", SCRATCH_INSIDE)
+            Path(place): ["--bind", str(scratch)] for place in ("/tmp", SCRATCH_INSIDE, "/dev/shm")
         }
         self._shown: list[Path] = []
 

@@ -2,8 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Awaitable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -59,7 +59,6 @@ MAX_EXPLANATION_BYTES = 2**20
 MAX_REASON_LENGTH = 2000
 SAVE_PATIENCE_S = 20.0
 HAND_IN_PATIENCE_S = 3.0
-ROOM_CHECK_S = 0.25
 _HIDDEN_FILES_ADVICE = (
     "(Workers show a controller only its own files and the system's. "
     "List others in the target's `files`, or under `readable` in worker.json.)"
@@ -302,36 +301,11 @@ class SandboxedPerformer:
 
     async def _ask(self, task: Task, request: ChildRequest) -> ChildAnswer:
         assert self._child is not None
-        async with self._with_room_throughout():
-            answer = await self._child.ask(request, task.limit_s)
+        answer = await self._child.ask(request, task.limit_s)
+        self._sandbox.require_room()
         if answer.complaint is not None:
             raise ChildFailedError(answer.complaint)
         return answer
-
-    @asynccontextmanager
-    async def _with_room_throughout(self) -> AsyncIterator[None]:
-        """A controller that meets a full disk may crash or go wrong, and that proves nothing."""
-        lacks: list[OSError] = []
-
-        async def watch() -> None:
-            try:
-                while True:
-                    await asyncio.sleep(ROOM_CHECK_S)
-                    self._sandbox.require_room()
-            except OSError as error:
-                lacks.append(error)
-
-        watching = asyncio.create_task(watch())
-        try:
-            yield
-        except ChildFailedError:
-            if not lacks:
-                raise
-        finally:
-            watching.cancel()
-        if lacks:
-            raise lacks[0]
-        self._sandbox.require_room()
 
 
 async def _seen_through(handing_in: Awaitable[Fuzzed]) -> Fuzzed:

@@ -3,15 +3,17 @@
 import errno
 import os
 import pwd
+import resource
 import shutil
 import subprocess
 import sys
 import tempfile
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
+from itertools import pairwise
 from pathlib import Path
 
-from winnow.farm.config import WorkerConfig
+from winnow.farm.config import Limits, WorkerConfig
 from winnow.farm.worker import confine
 from winnow.farm.worker.mounts import SCRATCH_INSIDE, Mounts, python_paths, system_paths
 from winnow.trace.errors import BadInputError
@@ -33,6 +35,7 @@ class Sandbox:
     folder: Path  # the worker's own
     readable: tuple[Path, ...] = ()
     writable: tuple[Path, ...] = ()
+    limits: Limits = field(default_factory=Limits)
 
     @property
     def warning(self) -> str:
@@ -70,11 +73,17 @@ class Sandbox:
     ) -> list[str]:
         """An install, which is `filling` a folder, may write there and use the network."""
         mounts = self._mounts(scratch, filling) if self.kind in TIGHT else []
+        if self.kind in TIGHT:
+            inner = ["prlimit", f"--nproc={self._thread_ceiling()}", "--", *inner]
         if self.kind == "bubblewrap":
             walls = "--unshare-all --unshare-user --die-with-parent --cap-drop ALL --chdir /"
             walls += " --share-net" if filling else ""
             walls += " --dev /dev --proc /proc"
-            return ["bwrap", *walls.split(), *mounts, "--remount-ro", "/", "--", *inner]
+            # Whatever could be written in memory would escape the limit on disk.
+            hidden = [place for option, place in pairwise(mounts) if option == "--tmpfs"]
+            for place in (*hidden, "/dev", "/"):
+                mounts += ["--remount-ro", place]
+            return ["bwrap", *walls.split(), *mounts, "--", *inner]
         if self.kind == "unshare":
             walls = "--user --map-root-user --mount --pid --ipc --uts --fork --kill-child"
             walls += "" if filling else " --net"
@@ -85,6 +94,12 @@ class Sandbox:
             identity = [f"--reuid={user.pw_uid}", f"--regid={user.pw_gid}", "--clear-groups"]
             return ["setpriv", *identity, "--no-new-privs", "--inh-caps=-all", *inner]
         return list(inner)
+
+    def _thread_ceiling(self) -> int:
+        """A fork bomb outruns the worker's measuring, so the kernel stops it further on."""
+        _, allowed = resource.getrlimit(resource.RLIMIT_NPROC)
+        ceiling = 2 * self.limits.threads
+        return ceiling if allowed == resource.RLIM_INFINITY else min(ceiling, allowed)
 
     def _mounts(self, scratch: Path, filling: Path | None) -> list[str]:
         mounts = Mounts(scratch)
@@ -130,7 +145,8 @@ def sandbox_for(config: WorkerConfig, config_path: Path, folder: Path) -> Sandbo
     neighbours = map(config_path.with_name, _OTHER_ROLES_FILES)
     secrets = [config_path, *neighbours, *map(Path, config.hide)]
     readable, writable = list(map(Path, config.readable)), list(map(Path, config.writable))
-    return choose_sandbox(config.sandbox, secrets, folder, readable, writable)
+    sandbox = choose_sandbox(config.sandbox, secrets, folder, readable, writable)
+    return replace(sandbox, limits=config.limits)
 
 
 def choose_sandbox(

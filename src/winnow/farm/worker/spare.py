@@ -40,7 +40,7 @@ class Spare:
                 if not self._is_humble or await _renice_session(child, _ORDINARY):
                     await child.ask(child_requests.Greet(), READY_WITHIN_S)
                     return child
-            except ChildFailedError:
+            except (ChildFailedError, OSError):
                 pass
             except asyncio.CancelledError:
                 await child.close()

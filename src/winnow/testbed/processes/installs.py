@@ -7,7 +7,6 @@ recipe fills is named by a hash of all that the recipe can read, so no target ca
 import fcntl
 import hashlib
 import os
-import shutil
 import socket
 import subprocess
 import sys
@@ -19,6 +18,7 @@ import msgspec
 
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes import reaper
+from winnow.trace.removal import remove_folder
 from winnow.trace.targets import bundles
 from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.targets.placeholders import expand
@@ -83,7 +83,7 @@ def _recipe(target: Target) -> Target:
 
 
 def _fill(folder: Path, recipe: Target, confine: Confinement) -> None:
-    shutil.rmtree(folder, ignore_errors=True)
+    remove_folder(folder)
     here = folder / ".recipe"
     unpack_files(recipe, here)
     values = {"python": sys.executable, "here": here, "installed": folder}
@@ -91,7 +91,7 @@ def _fill(folder: Path, recipe: Target, confine: Confinement) -> None:
     command, env = confine(folder, ["env", "--chdir", str(here), *words])
     status, output = _run(command, env)
     if status != "0":
-        shutil.rmtree(folder, ignore_errors=True)
+        remove_folder(folder)
         ending = f"exited with status {status}" if status else f"took over {_LONGEST_S} s"
         tail = "\n".join(output.splitlines()[-_TAIL_LINES:])
         raise StartError(f"`install` {ending}. The end of its output:\n{tail}")

@@ -3,7 +3,6 @@
 import fcntl
 import importlib.util
 import os
-import shutil
 import tempfile
 import time
 from collections.abc import Callable
@@ -13,6 +12,7 @@ from typing import Any
 
 from winnow.testbed.processes.installs import installed_folder
 from winnow.trace.errors import BadInputError
+from winnow.trace.removal import remove_folder
 from winnow.trace.targets import bundles
 from winnow.trace.targets.target import INVARIANTS, RECORDED_FILES, Target
 from winnow.trace.targets.target_file import unpack_files, uses_own_keys
@@ -79,14 +79,14 @@ class Workspace:
         return function
 
     def close(self) -> None:
-        shutil.rmtree(self.folder, ignore_errors=True)
+        remove_folder(self.folder)
         os.close(self._lock)
         if self._bundle_hold is not None:
             os.close(self._bundle_hold)
 
 
 def empty_folder(folder: Path) -> None:
-    shutil.rmtree(folder, ignore_errors=True)
+    remove_folder(folder)
     _made(folder)
 
 
@@ -104,6 +104,6 @@ def _remove_abandoned() -> None:
             lock = os.open(folder, os.O_RDONLY)
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                shutil.rmtree(folder, ignore_errors=True)
+                remove_folder(folder)
             finally:
                 os.close(lock)

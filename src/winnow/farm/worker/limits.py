@@ -1,0 +1,54 @@
+"""Measures how much of the machine one job's controller takes.
+
+The worker measures from outside, and stops a controller that takes too much. It does not have the
+kernel refuse memory or disk: the controller would then crash, and that would pass for a bug.
+"""
+
+import os
+import stat
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from winnow.farm.config import Limits
+from winnow.testbed.processes.reaper import descendants
+
+_STAT_BLOCK_BYTES = 512
+
+
+def exceeded_limit(limits: Limits, pid: int, scratch: Path) -> str | None:
+    """Which limit this process, its descendants and their folder are over, as a sentence."""
+    used = dict.fromkeys(Limits.__struct_fields__, 0)
+    for resource, amount in (each for uses in (_processes(pid), _files(scratch)) for each in uses):
+        used[resource] += amount
+        # Counting stops here, so a million files cost no more time than the limit allows.
+        if used[resource] > (limit := getattr(limits, resource)):
+            return (
+                f"the controller took more than a worker allows: `{resource}` is {limit:,} "
+                "(if it needs more, raise that under `limits` in worker.json)"
+            )
+    return None
+
+
+def _processes(pid: int) -> Iterator[tuple[str, int]]:
+    for process in (pid, *descendants(pid)):
+        with suppress(OSError):  # it has ended
+            for line in Path(f"/proc/{process}/status").read_bytes().splitlines():
+                # The pages of programs and libraries are left out, since all replays share them.
+                if line.startswith((b"RssAnon:", b"RssShmem:", b"VmSwap:")):
+                    yield "memory_bytes", 1024 * int(line.split()[1])
+                elif line.startswith(b"Threads:"):
+                    yield "threads", int(line.split()[1])
+
+
+def _files(scratch: Path) -> Iterator[tuple[str, int]]:
+    folders = [str(scratch)]
+    while folders:
+        with suppress(OSError), os.scandir(folders.pop()) as entries:
+            for entry in entries:
+                with suppress(OSError):  # it has been removed
+                    details = entry.stat(follow_symlinks=False)
+                    yield "files", 1
+                    yield "disk_bytes", details.st_blocks * _STAT_BLOCK_BYTES
+                    if stat.S_ISDIR(details.st_mode):
+                        folders.append(entry.path)

@@ -1,0 +1,104 @@
+"""A controller that takes too much of the machine fails its own job, and the worker goes on."""
+
+import asyncio
+import math
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from chaos.aimed.greedy import APPETITES, NESTING
+from chaos.lab import LIMITS
+from tests.farm.store.memory import MemoryStorage
+from winnow.farm.config import Limits
+from winnow.farm.jobs import Campaign, CampaignPlan
+from winnow.farm.messages import Failed, Fuzz, Outcome, Task
+from winnow.farm.worker.disk import Outbox
+from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.meter import Meter
+from winnow.farm.worker.performer import SandboxedPerformer
+from winnow.farm.worker.sandbox import TIGHT, Sandbox
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology_file import load_topology
+
+_GIVE_UP = "echo it ran; exit 2"
+
+
+def _fuzz_each(commands: list[str], sandbox: Sandbox) -> list[Outcome | OSError]:
+    """One worker gets a job for each of these controllers, one after the other."""
+
+    async def permit() -> float:
+        return math.inf
+
+    async def offer(campaign: str, trace: str) -> None:
+        return None
+
+    async def work() -> list[Outcome | OSError]:
+        blobs, folder = MemoryStorage().blobs, sandbox.folder
+        installer, outbox = Installer(sandbox, blobs, False), Outbox(folder / "out", blobs, offer)
+        performer = SandboxedPerformer(sandbox, installer, blobs, outbox, folder, "me", Meter())
+        outcomes: list[Outcome | OSError] = []
+        try:
+            for job, command in enumerate(commands):
+                plan = CampaignPlan(Target("test", ("sh", "-c", command)), load_topology("ring:4"))
+                campaign = Campaign(await blobs.put(msgspec.msgpack.encode(plan)), 1, 100)
+                try:
+                    task = Task("task", str(job), Fuzz(campaign), 120)
+                    outcomes.append(await performer.perform(task, permit))
+                except OSError as error:
+                    outcomes.append(error)
+        finally:
+            await performer.close()
+        return outcomes
+
+    return asyncio.run(work())
+
+
+def _blames_the_job(outcome: Outcome | OSError, words: str) -> bool:
+    return isinstance(outcome, Failed) and outcome.blame == "task" and words in outcome.reason
+
+
+@pytest.mark.parametrize("resource", APPETITES)
+@pytest.mark.parametrize("kind", TIGHT)
+def test_a_controller_that_takes_too_much_is_blamed_and_the_next_job_runs(
+    kind: str, resource: str, tmp_path: Path
+) -> None:
+    sandbox = Sandbox(kind, (), tmp_path, limits=Limits(**LIMITS))
+    greedy, following = _fuzz_each([f"{APPETITES[resource]}; sleep 100", _GIVE_UP], sandbox)
+    assert _blames_the_job(greedy, f"`{resource}`")
+    assert _blames_the_job(following, "it ran")
+    assert not list((tmp_path / "scratch").iterdir())
+
+
+@pytest.mark.parametrize("place", ["/tmp", "{state_dir}"])
+def test_folders_nested_thousands_deep_are_cleared_away(place: str, tmp_path: Path) -> None:
+    nesting = f"cd {place}; {NESTING}; {_GIVE_UP}"
+    outcomes = _fuzz_each([nesting, _GIVE_UP], Sandbox("bubblewrap", (), tmp_path))
+    assert all(_blames_the_job(outcome, "it ran") for outcome in outcomes)
+    assert not list((tmp_path / "scratch").iterdir())
+
+
+def test_a_disk_that_a_controller_filled_has_room_again_for_the_next_job(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def disk_usage(_: object) -> SimpleNamespace:
+        return SimpleNamespace(free=0 if list(tmp_path.glob("scratch/*/junk")) else 2**40)
+
+    monkeypatch.setattr(shutil, "disk_usage", disk_usage)
+    commands = ["touch /tmp/junk; sleep 2", _GIVE_UP]
+    filling, following = _fuzz_each(commands, Sandbox("bubblewrap", (), tmp_path))
+    assert isinstance(filling, OSError)
+    assert _blames_the_job(following, "it ran")
+
+
+@pytest.mark.parametrize("kind", TIGHT)
+def test_a_controller_can_write_nowhere_that_is_not_measured(kind: str, tmp_path: Path) -> None:
+    sandbox = Sandbox(kind, (Path("/usr/share/doc"),), tmp_path)
+    scratch = sandbox.make_scratch()
+    attack = "for place in /dev /dev/shm /usr/share/doc; do touch $place/new && echo $place; done"
+    ran = subprocess.run(sandbox.command(scratch, ["sh", "-c", attack]), capture_output=True)
+    assert (ran.stdout, os.listdir(scratch)) == (b"/dev/shm\n", ["new"])  # noqa: PTH208
