@@ -1,5 +1,6 @@
 """Drives the testbed with the fuzzer, for one run."""
 
+import random
 from collections.abc import Callable, Iterator
 from itertools import takewhile
 from pathlib import Path
@@ -13,8 +14,11 @@ from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
 from winnow.trace.output import OutputLine
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.seeds import Seed, with_the_rest_drawn
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
+
+_SHARE_OF_RUNS_WITH_ONE_SEED = 0.75
 
 
 def fuzz(
@@ -44,7 +48,17 @@ def fuzz(
                 return
             yield from fuzzer.next_burst()
 
-    return record(target, topology, bursts, out, options, made_by="fuzz", seed=seed)
+    return record(target, topology, bursts, out, options, "fuzz", seed, _seeds_for(target, seed))
+
+
+def _seeds_for(target: Target, seed: int) -> tuple[Seed, ...]:
+    """In most runs the replicas share their seeds, so a failure comes back whichever leads then.
+
+    In the others each has its own, as in production, since a bug may need two to disagree.
+    """
+    chance = random.Random(f"seeds {seed}")
+    count = 1 if chance.random() < _SHARE_OF_RUNS_WITH_ONE_SEED else target.replicas
+    return with_the_rest_drawn((), target.drawn_seeds, count, chance)
 
 
 def _output_since(recording: Recording, position: int) -> list[OutputLine]:

@@ -35,6 +35,7 @@ class Candidates:
         self.whole = Subsequence(tuple(sorted(self.inputs)))
         self.network = SwitchPicker(outline.topology, outline.original.violation.witnesses[0])
         self._topology = outline.topology
+        self._recorded_seeds = outline.seeds
         self._moves = {
             each.number: each.line
             for each in outline.inputs
@@ -56,7 +57,9 @@ class Candidates:
         gaps_s = sum(gap.seconds for gap in candidate.gaps)
         added = len(candidate.added)
         is_ordered = candidate.orderings != () or added > 0
-        return Size(len(candidate.inputs), complexity, switches, gaps_s, is_ordered, added)
+        named = self._recorded_seeds if candidate.seeds is None else candidate.seeds
+        seeds = sum(len(seed.values) for seed in named)
+        return Size(len(candidate.inputs), complexity, switches, gaps_s, is_ordered, added, seeds)
 
     def lines_of(self, candidate: Subsequence) -> dict[int, Line]:
         """Its inputs by number, with every move still aimed where it was recorded."""

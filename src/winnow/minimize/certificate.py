@@ -185,6 +185,7 @@ def _log_of(
         logged == attempt and log.header.run_id == attempt.run_id,
         f"{name} tells of another run or outcome than the certificate does",
     )
+    _require(set(subsequence.seeds or ()) <= set(log.header.seeds), f"{name} had other seeds")
     _require(attempt.outcome != "inconclusive", f"{name} is inconclusive, and does not count")
     applied = {record.number for record in log.records if isinstance(record, Input)}
     _require(

@@ -8,6 +8,7 @@ from winnow.minimize.entries import Original
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology import Topology
 
 
@@ -36,6 +37,7 @@ class Outline(Struct, frozen=True):
     doubt: str = ""  # as in the trace's summary
     processes: tuple[str, ...] = ()  # of a replica, if it has several
     late_violation_s: float | None = None  # as in the summary, but since the end of the start-up
+    seeds: tuple[Seed, ...] = ()  # as they were recorded
 
 
 def outline_of(trace: Trace) -> Outline:
@@ -75,4 +77,5 @@ def outline_of(trace: Trace) -> Outline:
         doubt=summary.doubt,
         processes=tuple(each.name for each in header.target.processes if not each.on),
         late_violation_s=summary.late_violation_s and summary.late_violation_s - summary.startup_s,
+        seeds=header.seeds,
     )

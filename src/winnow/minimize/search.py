@@ -38,6 +38,7 @@ from winnow.minimize.passes.delaying import ask_for_a_late_hit, ask_for_late_mes
 from winnow.minimize.passes.inputs import InputPass
 from winnow.minimize.passes.orderings import OrderingPass, ask_for_no_orderings
 from winnow.minimize.passes.rewriting import ask_for_simpler_faults, ask_for_simpler_faults_again
+from winnow.minimize.passes.seeds import ask_for_other_seeds
 from winnow.minimize.passes.slipping import ask_whether_it_slipped
 from winnow.minimize.passes.steadying import Steadying
 from winnow.minimize.passes.switches import ask_for_far_fewer_switches, ask_for_fewer_switches
@@ -226,6 +227,10 @@ class Search:
 
         is_open = ask_for_far_fewer_switches(bench, trial, agenda)
         is_open |= ask_for_no_orderings(bench, trial, agenda)
+        if ask_for_other_seeds(bench, trial, self.outline.seeds, agenda):
+            if trial.subsequence.seeds is not None:
+                return self._busy("making it dependable", trial)
+            is_open = True
         steadying.ask_for_guesses_again(agenda)
         is_confining = ask_for_confined_faults(bench, self.outline.processes, agenda)
         if is_confining or ask_for_awaited_events(bench, agenda):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from winnow.replay.graph import Edge
 from winnow.replay.history import History
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering
+from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology import HostStart
 from winnow.trace.violation import Violation
 
@@ -47,6 +48,9 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
     added: tuple[Edge, ...] = ()  # on top of the orderings
     longest_ending_s: float | None = None  # cuts the wait for timers after the last input short
     starts: tuple[HostStart, ...] = ()  # hosts that begin where pruned moves had put them
+    # The controller's seeds that it names. Each replay draws the others afresh. None names all,
+    # as they were recorded.
+    seeds: tuple[Seed, ...] | None = None
 
     @property
     def opening(self) -> Line:
@@ -55,8 +59,10 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
 
     def identity(self) -> str:
         rewrites = tuple((at, _with_default_waits(line)) for at, line in self.rewrites)
-        encoded = msgspec.msgpack.encode(replace(self, rewrites=rewrites))
-        return hashlib.sha256(encoded).hexdigest()[:32]
+        fields = msgspec.structs.asdict(replace(self, rewrites=rewrites))
+        if self.seeds is None:  # so that a result from before there were seeds keeps its identity
+            del fields["seeds"]
+        return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:32]
 
 
 def _with_default_waits(line: Line) -> Line:

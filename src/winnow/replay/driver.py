@@ -57,7 +57,8 @@ class Replayer:
         # A build that only puts the violation off for a moment has not fixed it.
         options = replace(self._options, watches_out_grace=subsequence is None)
         subsequence = subsequence or Subsequence(whole_inputs(self._trace))
-        header = new_header("replay", self._target, self.planner.topology_of(subsequence))
+        topology = self.planner.topology_of(subsequence)
+        header = new_header("replay", self._target, topology, seeds=plan.seeds)
         attempt = Attempt(
             "inconclusive", subsequence.identity(), header.run_id, orderings=len(plan.edges)
         )

@@ -17,6 +17,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.scenarios.lines import ReplicaName
 from winnow.trace.scenarios.selecting import Renaming, renamed_line, renamed_selector
+from winnow.trace.seeds import Seed
 from winnow.trace.violation import Violation
 
 # The attachment of a replay's log that holds its ReplayPlan, as MessagePack.
@@ -44,6 +45,7 @@ class ReplayPlan(Struct, frozen=True):
     # A result's plan with other waits or another order, to test a fix. Its replay goes on past the
     # violations of other bugs, since the one that is sought may yet come.
     is_neighbour: bool = False
+    seeds: tuple[Seed, ...] = ()  # those that are not drawn afresh
 
 
 def stored_plan(trace: Trace) -> ReplayPlan | None:

@@ -52,9 +52,9 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
         lines = _as_brief_as_replayed(lines, plan.habits.quiet_s)
     # On the whole network, the controller might choose a path that the bug does not lie on.
     certificate = read_certificate(trace.attachments)
-    if certificate and (opening := certificate.subsequence.opening).sets_the_network:
-        lines.insert(0, opening)
-    return lines
+    opening = certificate.subsequence.opening if certificate else SETTLE
+    opening = replace(opening, seeds=plan.seeds if plan else trace.header.seeds)
+    return [opening, *lines] if opening.is_opening else lines
 
 
 def _as_they_went_in(cues: Sequence[Cue], log: Trace) -> tuple[Cue, ...]:

@@ -77,7 +77,9 @@ def starts_in_words(certificate: Certificate, result: Trace) -> list[str]:
     hosts = {host.name for host in result.header.topology.hosts}  # others went with their switch
     starts = [each for each in certificate.subsequence.starts if each.host in hosts]
     places = ", ".join(f"{each.host} at port {each.switch}:{each.port}" for each in starts)
-    return [f"Hosts start elsewhere than in the original: {places}."] if starts else []
+    lines = [f"Hosts start elsewhere than in the original: {places}."] if starts else []
+    named = plan.seeds if (plan := stored_plan(result)) else ()
+    return [*lines, *(f"The controller starts with {seed}." for seed in named)]
 
 
 def rate_in_words(certificate: Certificate) -> list[str]:

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from winnow.trace.seeds import Seed
+
 
 class Options(Struct, frozen=True):
     # Whether the switches share Winnow's process, or have one each.
@@ -12,6 +14,7 @@ class Options(Struct, frozen=True):
     wrapper: tuple[str, ...] = ()
     # Added to the controller's environment, over the target's own.
     env: dict[str, str] = {}
+    seeds: tuple[Seed, ...] = ()  # a run takes them from its header
     # The inputs, by number, whose commands may fail. If another does, the run gets no verdict.
     may_fail: frozenset[int] | None = None  # None for all
     # Whether a run that looks sound is watched until `grace` after its last input, since a timer

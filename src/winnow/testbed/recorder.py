@@ -13,6 +13,7 @@ from winnow.testbed.run import new_header, open_run
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
 from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
@@ -27,13 +28,14 @@ def record(
     options: Options = Options(),  # noqa: B008 (frozen)
     made_by: Literal["record", "fuzz"] = "record",
     seed: int | None = None,
+    seeds: tuple[Seed, ...] = (),
 ) -> Summary:
     """Takes the lines a burst at a time, each when the one before has settled."""
-    if isinstance(lines, list) and lines and lines[0].sets_the_network:
-        topology, lines = lines[0].network_of(topology), lines[1:]
+    if isinstance(lines, list) and lines and lines[0].is_opening:
+        topology, seeds, lines = lines[0].network_of(topology), lines[0].seeds, lines[1:]
     names = ScenarioNames()
     gate = Gate(names.number_of, target.check.grace_s)
-    with open_run(new_header(made_by, target, topology, seed), gate, out, options) as run:
+    with open_run(new_header(made_by, target, topology, seed, seeds), gate, out, options) as run:
         names.testbed = run.testbed
         run.start()
         if not run.is_over:

@@ -29,6 +29,7 @@ from winnow.trace.output import OUTPUT, pack_output
 from winnow.trace.sameness import is_due_to_moves, with_followed_first
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.seeds import Seed, with_the_rest_drawn
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, fault_made_by
@@ -236,8 +237,11 @@ def new_header(
     target: Target,
     topology: Topology,
     seed: int | None = None,
+    seeds: tuple[Seed, ...] = (),
 ) -> Header:
-    return Header(secrets.token_hex(16), made_by, time.time(), target, topology, seed)
+    """Of the controller's seeds, each replica draws its own for those that `seeds` leaves out."""
+    seeds = with_the_rest_drawn(seeds, target.drawn_seeds, target.replicas, secrets.SystemRandom())
+    return Header(secrets.token_hex(16), made_by, time.time(), target, topology, seed, seeds)
 
 
 @contextmanager
@@ -252,7 +256,7 @@ def open_run(
     install(header.target)
     with ExitStack() as resources:
         writer = resources.enter_context(_writing(out, header)) if out else None
-        recording = Recording(writer)
+        recording, options = Recording(writer), replace(options, seeds=header.seeds)
         testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
         # Only now, so that building the testbed can still set off a collection of earlier runs.
         resources.enter_context(_without_full_collections())

@@ -12,6 +12,7 @@ from typing import Literal
 from msgspec import Struct
 
 from winnow.trace.scenarios.lines import Line
+from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
@@ -113,7 +114,8 @@ class Header(Struct, frozen=True):
     started_unix_s: float
     target: Target
     topology: Topology
-    seed: int | None = None
+    seed: int | None = None  # the fuzzer's
+    seeds: tuple[Seed, ...] = ()  # the controller's
 
 
 class Summary(Struct, frozen=True):

@@ -78,6 +78,7 @@ def may_have_batch(trial: Trial, evidence: Evidence) -> bool:
         return False
     return not any(
         failed.inputs == trial.inputs
+        and trial.subsequence.seeds in ((), failed.subsequence.seeds)
         and trial.size.gaps_s <= failed.size.gaps_s
         and (failed.orderings is None or trial.binding <= failed.orderings)
         for failed in evidence.flaky

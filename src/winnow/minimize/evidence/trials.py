@@ -32,6 +32,7 @@ class Size(NamedTuple):
     gaps_s: float
     is_ordered: bool  # False if it has no orderings at all, and so is the quickest to replay
     added: int
+    seeds: int = 0  # the values that it names
 
 
 @dataclass(eq=False, slots=True)

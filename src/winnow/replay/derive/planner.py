@@ -96,6 +96,7 @@ class Planner:
             self._trace.summary.violation,
             study.profile,
             study.has_steady_master,
+            seeds=self._trace.header.seeds if subsequence.seeds is None else subsequence.seeds,
         )
 
     def _derive(self, bursts: list[Burst], kept: list[int]) -> Iterator[Edge]:

@@ -46,7 +46,8 @@ class Member:
         self._reapers_env = reapers_env
         self._around = around
         self._here = Path(placeholders["here"])
-        self._env = target.env | spec.env | around.options.env
+        seeds = {seed.name: seed.value_for(machine) for seed in around.options.seeds}
+        self._env = seeds | target.env | spec.env | around.options.env
         self._patterns = [
             (state.name, re.compile(state.pattern))
             for state in target.states

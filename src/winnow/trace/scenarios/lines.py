@@ -4,6 +4,7 @@ from typing import Literal, get_args
 
 from msgspec import Struct
 
+from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology import HostStart, Topology
 
 Action = Literal[
@@ -114,12 +115,13 @@ class Line(Struct, frozen=True, omit_defaults=True):
     # Of a scenario's opening settle: the switches that it runs on, and hosts that start elsewhere.
     only: tuple[int, ...] = ()
     starts: tuple[HostStart, ...] = ()
+    seeds: tuple[Seed, ...] = ()  # of the opening settle too: those that are not drawn afresh
     # Of a settle: the controller's batching delay, if it is not to be learned. "quiet" in a file.
     quiet_s: float | None = None
 
     @property
-    def sets_the_network(self) -> bool:
-        return bool(self.only or self.starts)
+    def is_opening(self) -> bool:
+        return bool(self.only or self.starts or self.seeds)
 
     def network_of(self, topology: Topology) -> Topology:
         """That a scenario runs on, if it opens with this line."""

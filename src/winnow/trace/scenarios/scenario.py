@@ -23,6 +23,7 @@ from winnow.trace.scenarios.lines import (
     Way,
 )
 from winnow.trace.scenarios.openflow_types import SUBTYPES, TYPE_NAMES
+from winnow.trace.seeds import Seed
 from winnow.trace.targets.declaration_checks import declaration_of
 from winnow.trace.targets.layout import Layout, machine_count
 from winnow.trace.targets.placeholders import check_placeholders
@@ -91,6 +92,7 @@ class _WrittenLine(Struct, omit_defaults=True):
     orderings: tuple[_WrittenOrdering, ...] = field(default=(), name="order")
     only: tuple[int, ...] = ()
     starts: tuple[HostStart, ...] = ()
+    seeds: tuple[Seed, ...] = ()
     quiet_s: Annotated[float, Meta(gt=0, le=3600)] | None = field(default=None, name="quiet")
 
 
@@ -113,7 +115,7 @@ def load_scenario(
         try:
             line = _parse_line(text)
             checker.check(line)
-            if line.sets_the_network:
+            if line.is_opening:
                 _check_opening(line, topology, is_first=not lines)
                 checker = _Checker(line.network_of(topology), replicas, states, target)
         except FlawError as flaw:
@@ -123,8 +125,8 @@ def load_scenario(
 
 
 def _check_opening(line: Line, topology: Topology, is_first: bool) -> None:
-    if not is_first or line != Line("settle", only=line.only, starts=line.starts):
-        key = "only" if line.only else "starts"
+    if not is_first or line != Line("settle", only=line.only, starts=line.starts, seeds=line.seeds):
+        key = "only" if line.only else "starts" if line.starts else "seeds"
         raise _flaw(f'"{key}" is out of place', "give it a settle of its own, as the first line")
     ports = [(host.switch, host.port) for host in topology.with_hosts_at(line.starts).hosts]
     for each in line.starts:
@@ -177,7 +179,7 @@ def _parse_line(text: str) -> Line:
     required = tuple(_KEY_OF_FIELD.get(name, name) for name in kind.required)
     optional = tuple(_KEY_OF_FIELD.get(name, name) for name in kind.optional)
     own_keys = _SELECTOR_KEYS if kind.has_selector else required + optional
-    own_keys += ("only", "starts", "quiet") if action == "settle" else ()
+    own_keys += ("only", "starts", "seeds", "quiet") if action == "settle" else ()
     for key in document:
         if key not in own_keys and key not in _COMMON_KEYS:
             raise _flaw(f'{action} takes no "{key}"', suggestion(key, own_keys + _COMMON_KEYS))

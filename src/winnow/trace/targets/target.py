@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from winnow.trace.seeds import RUNTIMES_SEEDS
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
 from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, ProcessSpec
 from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
@@ -101,3 +102,9 @@ class Target(Struct, frozen=True):
     lists: dict[str, str] = {}  # placeholders: a text for each replica, joined with commas
     openflow: OpenFlowSpec = OpenFlowSpec()
     label: str = ""  # of this build, for people: `--build`, or else the git commit
+    seeds: tuple[str, ...] = ()  # environment variables from which it seeds its own randomness
+
+    @property
+    def drawn_seeds(self) -> list[str]:
+        """The variables that get a new value in each run. The target may fix one in its `env`."""
+        return [name for name in (*RUNTIMES_SEEDS, *self.seeds) if name not in self.env]

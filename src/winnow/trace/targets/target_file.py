@@ -14,6 +14,7 @@ from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
 from winnow.trace.hashing import is_blob_id
 from winnow.trace.positions import toml_line
 from winnow.trace.scenarios.kinds import FAULT_KINDS
+from winnow.trace.seeds import VariableName
 from winnow.trace.targets.bundles import MAX_BUNDLE_BYTES, pack_bundle
 from winnow.trace.targets.declaration_checks import check_declarations, declared_texts
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
@@ -73,6 +74,7 @@ class _Document(Struct, forbid_unknown_fields=True):
     speed: float = 1.0
     speed_when: SpeedWhen = "always"
     env: dict[str, str] = {}
+    seeds: tuple[VariableName, ...] = ()
     process: tuple[ProcessTable, ...] = ()
     machines: dict[str, int] = {}
     lists: dict[str, str] = {}
@@ -202,6 +204,7 @@ def _target_of(document: _Document, path: Path) -> Target:
         fuzz_commands=document.fuzz.commands,
         install=document.install,
         logs=document.logs,
+        seeds=document.seeds,
         speed=document.speed,
         speed_when=document.speed_when,
         bundle=_packed(path.parent / document.bundle) if document.bundle else None,

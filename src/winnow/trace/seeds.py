@@ -1,0 +1,55 @@
+"""The seeds that a controller's runtime lets anyone set, such as PYTHONHASHSEED.
+
+Python draws a hash seed at each start, and it decides the order in which a set is walked. A bug may
+strike under one seed and never under another. So Winnow draws the seeds itself and records them. A
+result names a seed only if its bug needs it, and every replay draws the others afresh.
+"""
+
+import random
+from collections.abc import Iterable, Iterator
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+RUNTIMES_SEEDS = ("PYTHONHASHSEED",)
+
+VariableName = Annotated[str, Meta(pattern=r"^[A-Za-z_]\w*$")]
+_SEEDS = range(1, 2**31)  # every language can read these, and to some 0 means "no seed"
+
+
+class Seed(Struct, frozen=True, forbid_unknown_fields=True):
+    """An environment variable, and its value for each replica in turn. One value is for all."""
+
+    name: VariableName
+    values: Annotated[tuple[int, ...], Meta(min_length=1)]
+
+    def value_for(self, machine: int) -> str:
+        return str(self.values[machine % len(self.values)])
+
+    def __str__(self) -> str:
+        if len(self.values) == 1:
+            return f"{self.name}={self.values[0]}"
+        return f"{self.name}={', '.join(map(str, self.values))} in the replicas' order"
+
+
+def with_the_rest_drawn(
+    named: Iterable[Seed], names: Iterable[str], count: int, chance: random.Random
+) -> tuple[Seed, ...]:
+    """A seed for each of `names`: the named one if there is one, or else `count` new values."""
+    given = {seed.name: seed for seed in named}
+    return tuple(
+        given.get(name) or Seed(name, tuple(chance.choices(_SEEDS, k=count))) for name in names
+    )
+
+
+def simpler_seeds(seeds: tuple[Seed, ...]) -> Iterator[tuple[Seed, ...]]:
+    """What a search may try in place of these, the simplest first.
+
+    Another replica may lead next time, so a bug that needs its leader's seed comes back most
+    often when every replica has that one.
+    """
+    for at in range(len(seeds)):
+        yield seeds[:at] + seeds[at + 1 :]
+    for at, seed in enumerate(seeds):
+        for value in seed.values if len(seed.values) > 1 else ():
+            yield (*seeds[:at], Seed(seed.name, (value,)), *seeds[at + 1 :])
