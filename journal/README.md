@@ -68,6 +68,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [Sharing workers among jobs](sharing-workers.md)
 - [How a replay is kept from starting after its verdict](fencing-replays.md)
 - [Not taking a worker at its word](not-trusting-workers.md)
+- [What one controller may take of a worker](limits-of-a-job.md)
 - [Breaking the farm](breaking-the-farm.md)
 - [The baseline](baseline.md)
 - [The figures of the first version](figures-of-the-first-version.md)

@@ -277,6 +277,7 @@ def test_all_that_changes_a_replay_is_in_its_identity() -> None:
         "switches": (1, 2),
         "added": (edge,),
         "starts": (HostStart("h1", 2, 9),),
+        "seeds": (),
     }
     changes |= {"gaps": ((1, 1.0),), "rewrites": ((1, link_down(3)),), "longest_ending_s": 1.0}
     assert set(changes) == set(Subsequence.__struct_fields__)

@@ -53,7 +53,8 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
     # On the whole network, the controller might choose a path that the bug does not lie on.
     certificate = read_certificate(trace.attachments)
     opening = certificate.subsequence.opening if certificate else SETTLE
-    opening = replace(opening, seeds=plan.seeds if plan else trace.header.seeds)
+    if trace.header.made_by != "record":
+        opening = replace(opening, seeds=plan.seeds if plan else trace.header.seeds)
     return [opening, *lines] if opening.is_opening else lines
 
 
