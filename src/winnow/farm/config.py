@@ -117,7 +117,7 @@ class CoordinatorConfig(Section, frozen=True):
             raise ValueError("two tokens share a secret, so one would get the other's rights")
 
 
-class Limits(Section, frozen=True):
+class JobLimits(Section, frozen=True):
     """How much one job may take of a worker's machine, with all of its controller's processes."""
 
     memory_bytes: int = 4 * 2**30
@@ -135,7 +135,7 @@ class WorkerConfig(Section, frozen=True):
     hide: tuple[str, ...] = ()
     # Whether to run a target's `install` command, which needs the network. See docs/farm.md.
     may_install: bool = False
-    limits: Limits = Limits()
+    limits: JobLimits = JobLimits()
 
 
 class AnyConfig(Struct, frozen=True):

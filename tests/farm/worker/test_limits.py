@@ -14,7 +14,7 @@ import pytest
 from chaos.aimed.greedy import APPETITES, NESTING
 from chaos.lab import LIMITS
 from tests.farm.store.memory import MemoryStorage
-from winnow.farm.config import Limits
+from winnow.farm.config import JobLimits
 from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Failed, Fuzz, Outcome, Task
 from winnow.farm.worker.disk import Outbox
@@ -67,7 +67,7 @@ def _blames_the_job(outcome: Outcome | OSError, words: str) -> bool:
 def test_a_controller_that_takes_too_much_is_blamed_and_the_next_job_runs(
     kind: str, resource: str, tmp_path: Path
 ) -> None:
-    sandbox = Sandbox(kind, (), tmp_path, limits=Limits(**LIMITS))
+    sandbox = Sandbox(kind, (), tmp_path, limits=JobLimits(**LIMITS))
     greedy, following = _fuzz_each([f"{APPETITES[resource]}; sleep 100", _GIVE_UP], sandbox)
     assert _blames_the_job(greedy, f"`{resource}`")
     assert _blames_the_job(following, "it ran")

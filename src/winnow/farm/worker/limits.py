@@ -10,15 +10,15 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from winnow.farm.config import Limits
+from winnow.farm.config import JobLimits
 from winnow.testbed.processes.reaper import descendants
 
 _STAT_BLOCK_BYTES = 512
 
 
-def exceeded_limit(limits: Limits, pid: int, scratch: Path) -> str | None:
+def exceeded_limit(limits: JobLimits, pid: int, scratch: Path) -> str | None:
     """Which limit this process, its descendants and their folder are over, as a sentence."""
-    used = dict.fromkeys(Limits.__struct_fields__, 0)
+    used = dict.fromkeys(JobLimits.__struct_fields__, 0)
     for resource, amount in (each for uses in (_processes(pid), _files(scratch)) for each in uses):
         used[resource] += amount
         # Counting stops here, so a million files cost no more time than the limit allows.

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from pathlib import Path
 
-from winnow.farm.config import Limits, WorkerConfig
+from winnow.farm.config import JobLimits, WorkerConfig
 from winnow.farm.worker import confine
 from winnow.farm.worker.mounts import SCRATCH_INSIDE, Mounts, python_paths, system_paths
 from winnow.trace.errors import BadInputError
@@ -35,7 +35,7 @@ class Sandbox:
     folder: Path  # the worker's own
     readable: tuple[Path, ...] = ()
     writable: tuple[Path, ...] = ()
-    limits: Limits = field(default_factory=Limits)
+    limits: JobLimits = field(default_factory=JobLimits)
 
     @property
     def warning(self) -> str:
