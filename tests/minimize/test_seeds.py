@@ -53,7 +53,7 @@ def test_a_seed_that_the_bug_needs_is_named_in_its_result_story_and_export(tmp_p
     assert "PYTHONHASHSEED=7" in "".join(story_of(checked.result, checked.certificate, "file"))
     exported = tmp_path / "exported.jsonl"
     exported.write_text("\n".join(map(format_line, scenario_of(checked.result))))
-    assert record(target, TOPOLOGY, load_scenario(exported, TOPOLOGY, target), None).violation
+    assert record(target, TOPOLOGY, load_scenario(exported, TOPOLOGY, 1), None).violation
 
 
 def test_a_seed_that_does_not_matter_is_drawn_afresh_for_the_certificate(tmp_path: Path) -> None:
