@@ -67,6 +67,12 @@ class Machine:
     def resume(self) -> None:
         self._signal(signal.SIGCONT)
 
+    def terminate(self) -> None:
+        """As systemd does: only the process that it started is told."""
+        with self._lock:
+            if self._process:
+                self._process.terminate()
+
     def kill(self) -> None:
         with self._lock:
             self._signal(signal.SIGKILL)
@@ -111,13 +117,23 @@ class Machine:
 
 def pids_of(main_pid: int, part: Part) -> list[int]:
     if part == "main":
-        return [main_pid]
+        return _launcher_of(main_pid) or [main_pid]
     word = b"nats-server" if part == "nats" else b"winnow.farm.blobs"
     found = []
     for pid in _descendants(main_pid):
         with contextlib.suppress(OSError):
             found += [pid] if word in Path(f"/proc/{pid}/cmdline").read_bytes() else []
     return found
+
+
+def _launcher_of(pid: int) -> list[int]:
+    """A store's first process is only its watchdog, which forks the launcher."""
+    with contextlib.suppress(OSError):
+        command = Path(f"/proc/{pid}/cmdline").read_bytes()
+        if b"store.json" in command:
+            for child in _descendants(pid)[:1]:
+                return [child] if Path(f"/proc/{child}/cmdline").read_bytes() == command else []
+    return []
 
 
 def send_signal(pids: Iterable[int], number: signal.Signals) -> None:

@@ -38,8 +38,7 @@ def build_router() -> None:
 
 def plug_in(number: int, namespace: Path) -> tuple[str, ...]:
     """Makes a machine's namespace. Gives the prefix that runs a command in it."""
-    namespace.touch()
-    subprocess.run(["unshare", f"--net={namespace}", "true"], check=True)
+    inside = new_namespace(namespace)
     cable, gateway = f"cable{number}", gateway_of(number)
     _ip(
         [
@@ -48,17 +47,37 @@ def plug_in(number: int, namespace: Path) -> tuple[str, ...]:
             f"link set dev {cable} up",
         ]
     )
-    inside = ("nsenter", f"--net={namespace}")
+    _take_address(address_of(number), inside)
+    return inside
+
+
+def new_namespace(namespace: Path) -> tuple[str, ...]:
+    namespace.touch()
+    subprocess.run(["unshare", f"--net={namespace}", "true"], check=True)
+    return _inside(namespace)
+
+
+def move_cable(address: str, old_namespace: Path, new_namespace: Path) -> None:
+    """The sockets of the old namespace stay as they are, and hear nothing of what follows."""
+    _ip([f"link set eth0 netns {new_namespace}"], _inside(old_namespace))
+    _take_address(address, _inside(new_namespace))
+
+
+def _inside(namespace: Path) -> tuple[str, ...]:
+    return ("nsenter", f"--net={namespace}")
+
+
+def _take_address(address: str, inside: tuple[str, ...]) -> None:
+    gateway = f"{address.rpartition('.')[0]}.1"
     _ip(
         [
             "link set lo up",
-            f"address add {address_of(number)}/24 dev eth0",
+            f"address add {address}/24 dev eth0",
             "link set dev eth0 up",
             f"route add default via {gateway}",
         ],
         inside,
     )
-    return inside
 
 
 @contextmanager

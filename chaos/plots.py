@@ -5,7 +5,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from typing import NamedTuple
 
-from chaos.aimed import backups, catch_ups, epochs, greedy, intruder
+from chaos.aimed import backups, catch_ups, epochs, greedy, hangs, intruder, reverts
 from chaos.lab import RESERVE_BYTES
 from chaos.stage import REFUSING_S, TWO_LOST_S, Stage, image_of
 
@@ -198,6 +198,9 @@ PLOTS = {
     "strike-the-start-of-an-epoch": Plot(epochs.strike_the_start),
     "go-on-with-three": Plot(epochs.go_on_with_three),
     "power-cut-a-return": Plot(epochs.cut_the_power_of_a_return, needs_root=True),
+    "restart-three-beside-two-slow": Plot(hangs.restart_three_beside_two_slow),
+    "freeze-launchers-for-good": Plot(hangs.freeze_launchers_for_good),
+    "revert-a-store": Plot(reverts.revert_beside_two_laggards, needs_root=True),
     "misuse-a-workers-password": Plot(intruder.try_to_hide_traces),
     "run-greedy-controllers": Plot(greedy.run_greedy_controllers),
     "back-up-among-faults": Plot(backups.back_up_among_faults),

@@ -70,6 +70,16 @@ SABOTAGES = {
         ("destroy-the-holders",) * 3,
         (Edit("farm/launcher/epochs.py", "return max(held,", "return min(held,"),),
     ),
+    "a-reverted-store-votes": Sabotage(
+        "accepted-work-is-kept",
+        ("revert-a-store",),
+        (Edit("farm/launcher/witnesses.py", "raise WentBackError(", "WentBackError("),),
+    ),
+    "a-stuck-launcher-is-left-alone": Sabotage(
+        "farm-recovers",
+        ("freeze-launchers-for-good",),
+        (Edit("farm/launcher/watchdog.py", "silent_s += 1", "pass"),),
+    ),
     "a-store-is-whole-too-soon": Sabotage(
         "stores-have-no-holes",
         ("power-cut-a-catch-up",) * 3,

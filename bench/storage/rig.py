@@ -55,7 +55,7 @@ class Rig:
                 node.signal(number)
 
     async def kill(self, *names: str) -> None:
-        servers = [pid for name in names for pid in self.children(name)]
+        servers = [pid for name in names for pid in self.launchers(name) + self.children(name)]
         self.signal(signal.SIGKILL, *names)
         await until(lambda: not any(node.alive for node in self.farm.nodes() if node.name in names))
         await until(lambda: not any(map(_is_running, servers)))
@@ -66,21 +66,20 @@ class Rig:
 
     def signal_launchers(self, number: int, *names: str) -> None:
         """And not their NATS servers or blob servers."""
-        for node in self.farm.nodes():
-            if node.name in names:
-                os.kill(node.pid, number)
+        for pid in self.launchers(*names):
+            os.kill(pid, number)
+
+    def launchers(self, *names: str) -> list[int]:
+        """A node's own pid is that of its watchdog."""
+        watchdogs = [node.pid for node in self.farm.nodes() if node.name in names]
+        return [pid for watchdog in watchdogs for pid in _children_of(watchdog)]
 
     def server_pids(self, name: str) -> list[int]:
         """Of its NATS server, if it has one."""
         return [pid for pid in self.children(name) if _is_nats(pid)]
 
     def children(self, name: str) -> list[int]:
-        (node,) = [node for node in self.farm.nodes() if node.name == name]
-        try:
-            children = Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text()
-        except OSError:
-            return []
-        return [int(pid) for pid in children.split()]
+        return [pid for launcher in self.launchers(name) for pid in _children_of(launcher)]
 
     def wipe(self, *names: str) -> None:
         for name in names:
@@ -188,6 +187,13 @@ async def until(holds: Callable[[], bool], timeout_s: float = 120) -> None:
         if time.monotonic() > deadline_s:
             raise TimeoutError
         await asyncio.sleep(0.02)
+
+
+def _children_of(pid: int) -> list[int]:
+    try:
+        return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+    except OSError:
+        return []
 
 
 def _is_nats(pid: int) -> bool:

@@ -10,8 +10,8 @@ from pathlib import Path
 import pytest
 
 from bench.storage.rig import flip_bit
-from winnow.farm.launcher.copy import COMPACTION_LAG, PAGE_BYTES, Copy, send
-from winnow.farm.store.calls import Epoch, Head, Read, Write
+from winnow.farm.launcher.copy import COMPACTION_LAG, PAGE_BYTES, Copy, send, verify
+from winnow.farm.store.calls import Epoch, Head, MismatchError, Read, Write
 from winnow.farm.store.interface import EMPTY
 
 pytestmark = pytest.mark.anyio
@@ -99,6 +99,31 @@ async def test_case_2_copies_of_one_length_are_told_apart_by_content(tmp_path: P
     await send(copy.snapshot, other.head, partial(other.take, epoch=Epoch()))
     await other.open()
     assert other.head == copy.head
+
+
+@pytest.mark.parametrize("later_writes", [0, 1, 5])
+async def test_a_copy_with_writes_that_its_source_lacks_is_set_aside_first(
+    tmp_path: Path, later_writes: int
+) -> None:
+    source, holder = await opened(tmp_path / "source"), await opened(tmp_path / "holder")
+    fill(source, 3)
+    await send(source.snapshot, holder.head, partial(holder.take, epoch=Epoch()))
+    assert not holder.set_aside_names()
+    append(holder, "job", EMPTY, b"acknowledged")
+    held = holder.head
+    fill(source, later_writes)
+    await holder.open()
+    await send(source.snapshot, holder.head, partial(holder.take, epoch=Epoch()))
+    assert holder.head == source.head
+    (name,) = holder.set_aside_names()
+    assert verify(holder.path.with_name(name)) == held
+
+
+async def test_a_source_that_has_gone_back_since_its_fresh_write_is_refused(tmp_path: Path) -> None:
+    source, returning = await opened(tmp_path / "source"), await opened(tmp_path / "returning")
+    fill(source, 3)
+    with pytest.raises(MismatchError, match="gone back in time"):
+        await returning.take(source.snapshot(EMPTY), Epoch(), at_least=4)
 
 
 async def test_case_5_a_catch_up_that_is_cut_off_anywhere_leaves_no_hole(tmp_path: Path) -> None:

@@ -167,7 +167,8 @@ class StoredBlobs:
 
         async def ask(store: RemoteStore) -> dict[str, Stock]:
             with contextlib.suppress(CallFailedError, TimeoutError):
-                return {store.name: await asyncio.wait_for(store.stock(), HEDGE_S)}
+                async with asyncio.timeout(HEDGE_S):
+                    return {store.name: await store.stock()}
             return {}
 
         answers = await asyncio.gather(*map(ask, self._stores))

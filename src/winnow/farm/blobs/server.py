@@ -120,9 +120,11 @@ class BlobServer:
             response = web.StreamResponse()
             try:
                 await response.prepare(request)
-                await asyncio.wait_for(response.write(start), SILENCE_S)
+                async with asyncio.timeout(SILENCE_S):
+                    await response.write(start)
                 async for chunk in pieces:
-                    await asyncio.wait_for(response.write(chunk), SILENCE_S)
+                    async with asyncio.timeout(SILENCE_S):
+                        await response.write(chunk)
             except StoreError:
                 # Too late for a status. The caller finds the blob short, asks for the rest, and
                 # is then told why, since the first chunk is read before the answer begins.

@@ -3,11 +3,13 @@
 import asyncio
 import logging
 import sys
+from asyncio.subprocess import Process
 from pathlib import Path
 
 from winnow.farm.blobs.remote import CallFailedError, Stock, remote_stores
 from winnow.farm.config import Access
 from winnow.farm.launcher.server import child
+from winnow.farm.launcher.watchdog import STUCK_S
 
 ASK_EVERY_S = 0.5
 ANSWER_S = 3.0
@@ -50,9 +52,19 @@ class BlobSupervisor:
 
     async def keep_running(self) -> None:
         while True:
+            self.stock = None
             async with child(self._command) as process:
-                logger.warning("the blob server exited with status %d", await process.wait())
+                await self._outlast(process)
+            logger.warning("the blob server ended with status %s", process.returncode)
             await asyncio.sleep(RESTART_S)
+
+    async def _outlast(self, process: Process) -> None:
+        """Returns once it has exited or hangs. It may take as long as it needs to start."""
+        silent_s, has_answered = 0.0, False
+        while process.returncode is None and silent_s < STUCK_S:
+            await asyncio.sleep(ASK_EVERY_S)
+            has_answered |= self.stock is not None
+            silent_s = silent_s + ASK_EVERY_S if has_answered and self.stock is None else 0.0
 
     async def keep_asking(self) -> None:
         async with remote_stores(self._access) as stores:
@@ -60,7 +72,8 @@ class BlobSupervisor:
             while True:
                 before = self.complaint()
                 try:
-                    self.stock = await asyncio.wait_for(own.stock(), ANSWER_S)
+                    async with asyncio.timeout(ANSWER_S):
+                        self.stock = await own.stock()
                 except (CallFailedError, TimeoutError) as error:
                     self.stock = None
                     self._silence = f"its blob server fails: {str(error) or 'it does not answer'}"

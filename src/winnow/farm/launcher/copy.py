@@ -7,13 +7,15 @@ hold the same. Say that a copy is at version 40, and another store's at 55:
     other.snapshot(after=40)   its head (55, digest d), and its rows 41 to 55
     copy.take(those frames)    adds the rows, and commits only if its own digest is now d
 
-If it is not, this copy was no beginning of the other, and it takes `snapshot(after=0)` instead. So
-a catch-up is whole or has not happened, wherever the power is cut.
+If it is not, this copy was no beginning of the other, and it takes `snapshot(after=0)` instead,
+once it has set aside what it held. So a catch-up is whole or has not happened, wherever the power
+is cut, and it never destroys a write.
 """
 
 import asyncio
 import contextlib
 import hashlib
+import logging
 import os
 import sqlite3
 import zlib
@@ -23,6 +25,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct, structs
 
+from winnow.farm.launcher.watchdog import pulse
 from winnow.farm.service import sync_folder
 from winnow.farm.store.calls import Answer, Epoch, Head, MismatchError, Read, Reply, Write, framed
 from winnow.farm.store.interface import EMPTY, UnavailableError
@@ -32,6 +35,7 @@ PAGE_BYTES = 2**20
 # repeats it for want of an answer is still told that it landed.
 COMPACTION_LAG = 20_000
 
+_STEPS_IN_A_PULSE = 1000  # of SQLite's virtual machine
 _FIRST_WORD = "substr(log, 1, instr(log || '.', '.') - 1)"
 _SCHEMA = f"""
 BEGIN;
@@ -48,6 +52,8 @@ _NO_VERDICT = ("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_CANTOPEN", "SQLITE_BUSY", 
 
 Row = tuple[int, str, int | None, bytes]
 Snapshots = Callable[[int], AsyncGenerator[bytes, None]]  # of one source, above a given version
+
+logger = logging.getLogger(__name__)
 
 
 class DamagedCopyError(Exception):
@@ -76,7 +82,7 @@ class Copy:
         """Checks all that is on the disk. A damaged file is quarantined."""
         self.close()
         try:
-            head = await asyncio.to_thread(verify, self.path)
+            head = await asyncio.to_thread(verify, self.path, pulse)
         except DamagedCopyError:
             self.condemn()
             head = None
@@ -202,10 +208,13 @@ class Copy:
                     await asyncio.sleep(0)
             yield framed(page)
 
-    async def take(self, frames: AsyncIterator[bytes], epoch: Epoch, is_new: bool = False) -> None:
+    async def take(
+        self, frames: AsyncIterator[bytes], epoch: Epoch, is_new: bool = False, at_least: int = 0
+    ) -> None:
         """Becomes what a snapshot shows, or stays as it is.
 
-        The source must be in `epoch`, unless that is a new one, which this snapshot starts.
+        The source must be in `epoch`, unless that is a new one, which this snapshot starts. It must
+        have reached the version `at_least`.
         """
         cover = _cover_in(await anext(frames))
         own, head = self.head or Head(), structs.replace(cover.head, epoch=epoch)
@@ -214,29 +223,42 @@ class Copy:
         # A source that has applied nothing is not running, and may itself have an old disk.
         if epoch < own.epoch or (cover.sequence < max(self.sequence, 1) and not is_new):
             raise MismatchError("it was offered a copy of the ledger that may be behind its own")
+        if head.version < at_least:
+            raise MismatchError("it was offered a copy of the ledger that has gone back in time")
         if cover.after not in (EMPTY, own.version):
             raise MismatchError("it was offered the wrong part of the ledger")
-        if cover.after == EMPTY and own.version and head.epoch.decree != own.epoch.decree:
-            self._preserve(own)
+        if cover.after == EMPTY and own.version:
+            self.set_aside()
         with self._transaction():
             if cover.after == EMPTY:
                 self._run("DELETE FROM appends")
                 self._digest = 0
             async for frame in frames:
                 self._insert(msgspec.msgpack.decode(frame[4:], type=list[Row]))
+                pulse()
             self._compact(cover.after, head.version)
             if f"{self._digest:x}" != head.digest:
                 raise MismatchError("its copy of the ledger differs from the one that it was sent")
             self._save_head(head)
         self.head, self.sequence = head, 0 if is_new else cover.sequence
 
-    def _preserve(self, own: Head) -> None:
-        """It may hold acknowledged writes that an operator has given up, perhaps by mistake."""
-        path = self.path.with_name(f"set-aside-{own.epoch.number}-{own.version}.sqlite")
-        path.unlink(missing_ok=True)
-        self._run("VACUUM INTO ?", str(path))
-        with path.open("rb") as file:
+    def set_aside(self) -> None:
+        """Keeps a copy that is no beginning of the others', and so has writes that they lack."""
+        assert self.head is not None
+        name = f"set-aside-{self.head.epoch.number}-{self.head.version}-{self.head.digest[:8]}"
+        draft = self.path.with_name("draft.sqlite")
+        draft.unlink(missing_ok=True)
+        with contextlib.closing(sqlite3.connect(self.path)) as database:
+            database.set_progress_handler(pulse, _STEPS_IN_A_PULSE)
+            database.execute("VACUUM INTO ?", [str(draft)])
+        with draft.open("rb") as file:
             os.fsync(file.fileno())
+        draft.replace(self.path.with_name(f"{name}.sqlite"))
+        sync_folder(self.path.parent)
+        logger.warning("its ledger has writes that the others lack, and is kept as %s", name)
+
+    def set_aside_names(self) -> list[str]:
+        return sorted(path.name for path in self.path.parent.glob("set-aside-*.sqlite"))
 
     def _insert(self, rows: Sequence[Row]) -> None:
         for row in rows:
@@ -293,12 +315,13 @@ def _cover_in(frame: bytes) -> SnapshotHeader:
     return msgspec.msgpack.decode(frame[4:], type=SnapshotHeader)
 
 
-def verify(path: Path) -> Head | None:
+def verify(path: Path, on_progress: Callable[[], None] | None = None) -> Head | None:
     """Reads every row afresh, and gives the head that they add up to, or None if there is none."""
     if not path.exists():
         return None
     try:
         with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+            database.set_progress_handler(on_progress, _STEPS_IN_A_PULSE)
             database.execute("BEGIN")
             if database.execute("PRAGMA integrity_check").fetchall() != [("ok",)]:
                 raise DamagedCopyError(f"SQLite finds {path} damaged")

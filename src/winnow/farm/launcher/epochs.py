@@ -39,7 +39,8 @@ from winnow.farm.store.bus import stop
 from winnow.farm.store.calls import Caller, Epoch, Head, Report, framed
 from winnow.farm.store.interface import UnavailableError
 
-# A step may have to read or copy the whole ledger. A store that falls silent is given up sooner.
+# A step may have to read or copy the whole ledger. A store that is not at it is given up sooner,
+# and one that is stuck in it is killed by its watchdog.
 STEP_S = 3600.0
 SILENT_REPORTS = 4
 
@@ -184,7 +185,9 @@ async def _from_each(
         while (await asyncio.wait(tasks, timeout=1))[1]:
             reports = await caller.reports(stores)
             for store, task in zip(stores, tasks, strict=True):
-                is_silent = store.name not in reports and not task.done()
+                # One that has rebooted answers again, and has forgotten what it was asked.
+                is_at_it = store.name in reports and reports[store.name].is_fenced
+                is_silent = not is_at_it and not task.done()
                 silences[store.name] = silences[store.name] + 1 if is_silent else 0
                 if silences[store.name] >= SILENT_REPORTS:
                     raise UnavailableError(f"{store.name} has stopped answering")

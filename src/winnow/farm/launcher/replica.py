@@ -30,6 +30,8 @@ from nats.aio.msg import Msg
 from winnow.farm.config import QUORUM, StoreAddress
 from winnow.farm.launcher import server
 from winnow.farm.launcher.copy import Copy, send
+from winnow.farm.launcher.watchdog import pulse
+from winnow.farm.launcher.witnesses import Greeting, WentBackError, Witnesses
 from winnow.farm.store.calls import Caller, Read, Reply, Write
 from winnow.farm.store.interface import StoreError, UnavailableError, UnknownOutcomeError
 
@@ -53,6 +55,10 @@ class DivergedError(Exception):
     """Three other stores agree with each other, and not with this one."""
 
 
+class MisledError(Exception):
+    """This store's server may have made a quorum with one that had gone back in time."""
+
+
 class _Proposal(Struct, frozen=True, array_like=True):
     proposer: str
     key: str
@@ -68,6 +74,7 @@ class _Receipt(Struct, frozen=True, array_like=True):
 class _Hello(Struct, frozen=True, array_like=True):
     store: str
     sequence: int
+    greeting: Greeting | None  # None is the last word of a store that has gone back in time
 
 
 @dataclass
@@ -97,6 +104,8 @@ class Replica:
         # For each other store, when it last said hello, and how far it had got.
         self.heard: dict[str, tuple[float, int]] = {}
         self.echoes = 0  # of its own hellos, which show that its server is alive
+        self._witnesses = Witnesses(name, copy.sequence, time.monotonic())
+        self._reason_to_leave: WentBackError | MisledError | None = None
 
     @property
     def reach(self) -> int:
@@ -118,20 +127,27 @@ class Replica:
         except TimeoutError:
             raise UnknownOutcomeError(f"{self._name} could not commit in time") from None
 
-    async def run(self) -> None:
+    async def start(self, tasks: asyncio.TaskGroup) -> None:
         await self._client.subscribe(server.COMMITTED, cb=self._on_committed)
         await self._client.subscribe(f"receipt.{self._name}", cb=self._on_receipt)
         await self._client.subscribe("hello", cb=self._on_hello)
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._keep_proposing())
-            tasks.create_task(self._keep_applying())
-            while True:
-                await self._tell("hello", _Hello(self._name, self._copy.sequence))
-                await asyncio.sleep(HELLO_EVERY_S)
+        tasks.create_task(self._keep_greeting())
+        tasks.create_task(self._keep_proposing())
+        tasks.create_task(self._keep_applying())
+
+    async def _keep_greeting(self) -> None:
+        while self._reason_to_leave is None:
+            greeting = self._witnesses.greet(time.monotonic())
+            await self._tell("hello", _Hello(self._name, self._copy.sequence, greeting))
+            await asyncio.sleep(HELLO_EVERY_S)
+        raise self._reason_to_leave
 
     async def _keep_proposing(self) -> None:
         """One proposal at a time, with every call that fits."""
-        while True:
+        task = asyncio.current_task()
+        assert task is not None
+        while not task.cancelling():
+            pulse()
             if not self._calls:
                 self._has_calls.clear()
                 with contextlib.suppress(TimeoutError):
@@ -186,6 +202,9 @@ class Replica:
             if copy.sequence >= self._newest:
                 self._is_behind.clear()
                 await self._is_behind.wait()
+            # Without a quorum of its own, NATS may have got one from a store that has gone back.
+            while self.reach < QUORUM:
+                await asyncio.sleep(RETRY_S)
             proposals: list[_Proposal] = []
             while data := self._unapplied.pop(copy.sequence + len(proposals) + 1, None):
                 proposals.append(msgspec.msgpack.decode(data, type=_Proposal))
@@ -258,7 +277,21 @@ class Replica:
         hello = msgspec.msgpack.decode(message.data, type=_Hello)
         if hello.store == self._name:
             self.echoes += 1
-        else:
+        elif self._reason_to_leave is None:
+            try:
+                self._hear(hello)
+            except (WentBackError, MisledError) as error:
+                self._reason_to_leave = error
+                self.heard.clear()
+                if isinstance(error, WentBackError):
+                    await self._tell("hello", _Hello(self._name, self._copy.sequence, None))
+
+    def _hear(self, hello: _Hello) -> None:
+        if hello.greeting is None:
+            self.heard.pop(hello.store, None)
+            if self.reach < QUORUM:
+                raise MisledError(f"it had no quorum but with {hello.store}, which has gone back")
+        elif self._witnesses.hear(hello.store, hello.greeting, time.monotonic()):
             # The hello before this one, since what is new in this may still be on its way to us.
             self._learn_of(self.heard.get(hello.store, (0.0, 0))[1])
             self.heard[hello.store] = (time.monotonic(), hello.sequence)

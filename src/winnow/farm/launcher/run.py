@@ -14,6 +14,7 @@ from winnow.farm.config import QUORUM, StoreAddress, StoreConfig
 from winnow.farm.launcher import server
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, verify
 from winnow.farm.launcher.replica import CONFIRMED_FOR_S, DivergedError, Replica
+from winnow.farm.launcher.watchdog import pulse
 from winnow.farm.store.bus import BEACON, BEACON_EVERY_S, dial, hang_up
 from winnow.farm.store.calls import Caller, Head, Report
 
@@ -86,36 +87,42 @@ class ServerRun:
         try:
             async with (
                 server.running(self._config, self._address, self._epoch, peers, scratch) as process,
+                contextlib.AsyncExitStack() as connections,
+                # One group for all, so that whatever fails also stops the replica's pulses.
                 asyncio.TaskGroup() as tasks,
             ):
-                tasks.create_task(self._serve())
+                tasks.create_task(self._serve(connections, tasks))
                 tasks.create_task(self._keep_scrubbing())
                 tasks.create_task(self._leave_an_old_epoch())
                 tasks.create_task(self._leave_a_hung_server())
                 raise LeaveError(f"its NATS server exited with status {await process.wait()}")
         except* (DivergedError, DamagedCopyError) as errors:
+            # A copy that adds up may be the right one, if three others have gone astray.
+            with contextlib.suppress(DamagedCopyError):
+                if errors.subgroup(DivergedError) and verify(self._copy.path, pulse):
+                    self._copy.set_aside()
             # It may look sound again later, and must never be taken for the most advanced.
             self._copy.condemn()
             logger.warning("its copy is damaged, and will be fetched afresh: %r", errors)
             raise LeaveError("its copy of the ledger is damaged") from None
 
-    async def _serve(self) -> None:
-        async with contextlib.AsyncExitStack() as stack:
-            clients = []
-            for account in ("ledger", "system", "bus"):
-                clients.append(await dial(self._config.access, self._address, account, redial=True))
-                stack.push_async_callback(hang_up, clients[-1])
-            ledger, system, bus = clients
-            self.replica = replica = Replica(self._address.name, self._copy, ledger, self._caller)
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(replica.run())
-                tasks.create_task(self._found_the_stream(replica, ledger))
-                tasks.create_task(self._watch_the_server(replica, ledger, system))
-                while True:
-                    if replica.reach >= QUORUM:
-                        with contextlib.suppress(nats.errors.Error):
-                            await bus.publish(BEACON)
-                    await asyncio.sleep(BEACON_EVERY_S)
+    async def _serve(
+        self, connections: contextlib.AsyncExitStack, tasks: asyncio.TaskGroup
+    ) -> None:
+        clients = []
+        for account in ("ledger", "system", "bus"):
+            clients.append(await dial(self._config.access, self._address, account, redial=True))
+            connections.push_async_callback(hang_up, clients[-1])
+        ledger, system, bus = clients
+        self.replica = replica = Replica(self._address.name, self._copy, ledger, self._caller)
+        await replica.start(tasks)
+        tasks.create_task(self._found_the_stream(replica, ledger))
+        tasks.create_task(self._watch_the_server(replica, ledger, system))
+        while True:
+            if replica.reach >= QUORUM:
+                with contextlib.suppress(nats.errors.Error):
+                    await bus.publish(BEACON)
+            await asyncio.sleep(BEACON_EVERY_S)
 
     async def _found_the_stream(self, replica: Replica, ledger: Client) -> None:
         if not self._founders:

@@ -3,11 +3,9 @@
 import asyncio
 import base64
 import contextlib
-import ctypes
 import json
 import os
 import shutil
-import signal
 import sysconfig
 from asyncio.subprocess import Process
 from collections.abc import AsyncIterator, Mapping, Sequence
@@ -20,6 +18,7 @@ from msgspec import Struct
 from nats.aio.client import Client
 
 from winnow.farm.config import StoreAddress, StoreConfig, host_and_port
+from winnow.farm.launcher.watchdog import die_with_parent
 from winnow.farm.store.bus import BEACON
 from winnow.farm.store.calls import Epoch
 from winnow.farm.store.interface import MAX_APPEND_BYTES
@@ -32,8 +31,6 @@ APPENDS_IN_A_MESSAGE = 3
 API_S = 2.0
 # A leader that is stopped in good order hands over, which saves the others an election.
 STOP_S = 2.0
-
-_PR_SET_PDEATHSIG = 1
 
 
 def find_binary(config: StoreConfig) -> str:
@@ -67,11 +64,8 @@ async def running(
 @contextlib.asynccontextmanager
 async def child(command: Sequence[str], descriptors: Sequence[int] = ()) -> AsyncIterator[Process]:
     """It dies with the launcher. A server that did not would go on voting, and escape a fence."""
-    libc = ctypes.CDLL(None)
     process = await asyncio.create_subprocess_exec(
-        *command,
-        pass_fds=descriptors,
-        preexec_fn=lambda: libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
+        *command, pass_fds=descriptors, preexec_fn=die_with_parent
     )
     try:
         yield process

@@ -20,6 +20,7 @@ from winnow.farm.launcher import server
 from winnow.farm.launcher.blob_supervisor import BlobSupervisor
 from winnow.farm.launcher.epochs import Fence, Start
 from winnow.farm.launcher.voter import Voter, free_bytes
+from winnow.farm.launcher.watchdog import Watchdog, pulse
 from winnow.farm.operate.ports import require_free
 from winnow.farm.store.calls import (
     SILENCE_S,
@@ -60,10 +61,16 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(blobs.keep_running())
             tasks.create_task(blobs.keep_asking())
-            if voter is not None:
-                tasks.create_task(voter.run())
+            tasks.create_task(voter.run() if voter else _keep_pulsing())
             tls = _tls(config.identity) if config.identity else None
             await web.TCPSite(runner, host, address.ledger_port, ssl_context=tls).start()
+
+
+async def _keep_pulsing() -> None:
+    """A store that holds only blobs has no steps to finish."""
+    while True:
+        pulse()
+        await asyncio.sleep(1)
 
 
 def _application(
@@ -176,4 +183,4 @@ def run_store(config_path: Path, name: str, folder: Path) -> None:
 
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name}: %(message)s")
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    asyncio.run(until_signalled())
+    Watchdog(lambda: asyncio.run(until_signalled())).run()

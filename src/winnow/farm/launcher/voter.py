@@ -13,6 +13,7 @@ import contextlib
 import logging
 import random
 import shutil
+import signal
 import sqlite3
 import time
 from collections.abc import AsyncIterator, Mapping
@@ -25,7 +26,10 @@ from winnow.farm.config import QUORUM, REPLICAS, StoreAddress, StoreConfig
 from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, send
 from winnow.farm.launcher.epochs import Fence, Fenced, Start
+from winnow.farm.launcher.replica import MisledError
 from winnow.farm.launcher.run import LeaveError, ServerRun
+from winnow.farm.launcher.watchdog import pulse
+from winnow.farm.launcher.witnesses import WentBackError
 from winnow.farm.store.bus import stop
 from winnow.farm.store.calls import Caller, Epoch, LedgerCall, ReplacedError, Reply, Report
 from winnow.farm.store.interface import StoreError, UnavailableError
@@ -78,6 +82,9 @@ class Voter:
     def describe(self, report: Report) -> Report:
         is_fenced = self._step.locked() or time.monotonic() < self._fenced_until_s
         report = structs.replace(report, head=self.copy.head, is_fenced=is_fenced)
+        if not report.detail and (names := self.copy.set_aside_names()):
+            detail = f"SET ASIDE: ledger/{names[-1]} has writes that the other stores lack"
+            report = structs.replace(report, detail=detail)
         if self._run is not None:
             return self._run.describe(report)
         waiting = {"state": "waiting", "detail": self._waiting_for}
@@ -126,6 +133,7 @@ class Voter:
                 raise UnavailableError(f"{self._address.name} is not fenced for that epoch")
             assert self._life is not None
             await stop(self._life)
+            pulse()
             self._run = None
             self._wait_for("a new epoch is being started")
             try:
@@ -143,7 +151,11 @@ class Voter:
             try:
                 self._run = self._run or await self._return()
                 await self._run.run(self._folder / "nats")
-            except* LeaveError as reasons:
+            except* WentBackError as reasons:
+                # Its blob server has gone back too, so the watchdog must start everything afresh.
+                self._wait_for(f"it may have gone back in time: {_first(reasons)}")
+                signal.raise_signal(signal.SIGTERM)
+            except* (LeaveError, MisledError) as reasons:
                 self._wait_for(str(_first(reasons)))
             except* Exception as errors:
                 # Whatever went wrong, the way back is safe, and begins by checking the disk.
@@ -155,9 +167,11 @@ class Voter:
 
     async def _return(self) -> ServerRun:
         while True:
-            while free_bytes(self._folder) < LEAST_FREE_BYTES:
+            pulse()
+            if free_bytes(self._folder) < LEAST_FREE_BYTES:
                 self._wait_for("its disk is full")
                 await asyncio.sleep(LOOK_EVERY_S)
+                continue
             if not self.copy.is_in_place():
                 await self.copy.open()
             reports = await self._caller.reports(self._voters)
@@ -178,7 +192,7 @@ class Voter:
     async def _catch_up_with(self, source: StoreAddress) -> None:
         fresh = await self._caller.ask(source, "call", LedgerCall(), Reply, RETURN_S)
         self._wait_for(f"it is fetching the ledger from {source.name}")
-        take = partial(self.copy.take, epoch=fresh.head.epoch)
+        take = partial(self.copy.take, epoch=fresh.head.epoch, at_least=fresh.head.version)
         await send(partial(self._caller.snapshot, source), self.copy.head, take)
 
     def _why_it_waits(self, reports: Mapping[str, Report]) -> str:

@@ -7,7 +7,7 @@ import logging
 import random
 import ssl
 from collections.abc import Awaitable, Callable
-from typing import Any
+from typing import Any, TypeVar, cast
 
 import nats.errors
 from nats.aio.client import Client
@@ -23,6 +23,8 @@ SILENCE_S = 2.5
 
 MAX_UNSENT_BYTES = 16 * 2**20
 CONNECT_S = 3
+
+Call = TypeVar("Call", bound=Callable[..., Awaitable[object]])
 
 logger = logging.getLogger(__name__)
 
@@ -80,12 +82,38 @@ class StoreBus:
             await hang_up(client)
 
 
+def _heeding_cancellation(call: Call) -> Call:
+    """nats-py swallows a cancellation that comes at the wrong moment, and so a timeout too.
+
+    It catches some itself, and loses others in the `asyncio.wait_for` of Python 3.11.
+    """
+
+    async def heeding(*arguments: object, **options: object) -> object:
+        task = asyncio.current_task()
+        assert task is not None
+        cancellations = task.cancelling()
+        try:
+            return await call(*arguments, **options)
+        finally:
+            if task.cancelling() > cancellations:
+                raise asyncio.CancelledError
+
+    return cast(Call, heeding)
+
+
 class _Client(Client):
     async def _close(self, status: int, do_cbs: bool = True) -> None:
         # nats-py flushes even a connection that is lost, and then never gets to its cleaning up.
         if not self.is_connected:
             self._pending, self._pending_data_size = [], 0
         await super()._close(status, do_cbs)
+
+    # Of the calls that we make, these are the parts that can lose one.
+    _connect_to_server = _heeding_cancellation(Client._connect_to_server)
+    _process_connect_init = _heeding_cancellation(Client._process_connect_init)
+    close = _heeding_cancellation(Client.close)
+    request = _heeding_cancellation(Client.request)
+    _flush_pending = _heeding_cancellation(Client._flush_pending)
 
 
 async def dial(access: Access, store: StoreAddress, account: str, redial: bool = False) -> Client:
@@ -130,7 +158,7 @@ async def hang_up(client: Client) -> None:
 
 
 async def stop(task: asyncio.Task[Any]) -> None:
-    """Cancels until it takes: nats-py swallows a cancellation that comes at the wrong moment."""
+    """Cancels until it takes: a task may be slow to clean up, or may miss the first time."""
     while not task.done():
         task.cancel()
         await asyncio.wait([task], timeout=1)

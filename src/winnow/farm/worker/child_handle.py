@@ -118,7 +118,8 @@ class ChildHandle:
         self._process.stdin.close()
         # Without a sandbox, a stray descendant may hold the pipe open for ever.
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._process.wait(), ABORT_PATIENCE_S)
+            async with asyncio.timeout(ABORT_PATIENCE_S):
+                await self._process.wait()
         await asyncio.wait([self._listener], timeout=ABORT_PATIENCE_S)
         self._listener.cancel()
         await asyncio.to_thread(remove_folder, self._scratch)

@@ -56,6 +56,7 @@ async def _stop(worker: asyncio.subprocess.Process) -> None:
     if worker.returncode is None:
         worker.terminate()
     try:
-        await asyncio.wait_for(worker.wait(), STOP_S)
+        async with asyncio.timeout(STOP_S):
+            await worker.wait()
     except TimeoutError:
         worker.kill()

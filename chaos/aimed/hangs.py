@@ -1,0 +1,61 @@
+"""Plots against a store that is alive, and gets nothing done."""
+
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from chaos.history import Stuck
+from chaos.machine import send_signal
+from chaos.stage import Machines, Stage, until
+
+_RESTARTS = 12
+# docs/operations.md promises 10 s. The rest is for a machine that is short of CPU.
+_SIGTERM_PATIENCE_S = 20
+
+
+def restart_three_beside_two_slow(stage: Stage) -> None:
+    """Each restart ends the epoch, so the two slow stores are stopped in the midst of a step."""
+    slow, restarted = stage.stores[3:], stage.stores[:3]
+    with _slowed(stage, slow):
+        for _ in range(_RESTARTS):
+            with stage.killed(restarted):
+                has_started = [store.watch_for(b"starting epoch") for store in slow]
+            if not all(until(each, patience_s=60) for each in has_started):
+                return
+            stage.wait(1, 3)
+
+
+def freeze_launchers_for_good(stage: Stage) -> None:
+    """Nobody wakes them. One is told to stop, and must; the other must be replaced unasked."""
+    stopped, forgotten = stage.rng.sample(stage.stores, 2)
+    (launcher,) = stopped.pids_of("main")
+    send_signal([launcher, *forgotten.pids_of("main")], signal.SIGSTOP)
+    stage.note("pause-one-process", [stopped, forgotten], "main, for good")
+    stopped.terminate()
+    if not until(lambda: launcher not in stopped.pids_of("main"), _SIGTERM_PATIENCE_S):
+        stage.recorder.add(Stuck(f"{stopped.name} does not stop at SIGTERM", time.time()))
+
+
+@contextmanager
+def _slowed(stage: Stage, stores: Machines) -> Iterator[None]:
+    """Their launchers run for a millisecond at a time, and find many events waiting each time."""
+    is_over = threading.Event()
+
+    def stutter() -> None:
+        while not is_over.is_set():
+            launchers = [pid for store in stores for pid in store.pids_of("main")]
+            send_signal(launchers, signal.SIGSTOP)
+            time.sleep(0.05)
+            send_signal(launchers, signal.SIGCONT)
+            time.sleep(0.001)
+
+    thread = threading.Thread(target=stutter)
+    thread.start()
+    stage.note("slow-process", stores, "main")
+    try:
+        yield
+    finally:
+        is_over.set()
+        thread.join()

@@ -1,0 +1,61 @@
+"""A store goes back in time with its memory, as a virtual machine does that is reverted.
+
+The snapshot is the store itself, frozen. A twin takes over its cable and a copy of its disk, and
+lives through the time that will be undone. Then the twin vanishes, and the snapshot wakes up.
+"""
+
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from chaos import network
+from chaos.disks import Disk
+from chaos.machine import Machine
+from chaos.stage import Stage, until
+
+
+def revert_beside_two_laggards(stage: Stage) -> None:
+    """The only two stores that still hold the latest writes are cut off when it wakes up."""
+    reverted, *others = stage.rng.sample(stage.stores, 5)
+    laggards, holders = others[:2], others[2:]
+    with ExitStack() as lagging:
+        with _undone(stage, reverted):
+            lagging.enter_context(stage.partitioned(laggards, stage.others(laggards)))
+            stage.wait(14, 18)
+            stage.await_acknowledgement()
+            cut_off = stage.partitioned(holders, stage.others(holders))
+            cut_off.__enter__()
+        # They remember how far the ledger had got, and no promise may rest on that.
+        with stage.killed(stage.lab.coordinators, "empty-disk"):
+            for coordinator in stage.lab.coordinators:
+                coordinator.disk.wipe()
+    stage.wait(25, 30)
+    cut_off.__exit__(None, None, None)
+
+
+@contextmanager
+def _undone(stage: Stage, store: Machine) -> Iterator[None]:
+    """When the block ends, the store's disk and memory are as they were when it began."""
+    lab = stage.lab
+    store.pause()
+    own_namespace = lab.folder / "networks" / store.name
+    with tempfile.TemporaryDirectory(dir=lab.folder) as scratch:
+        disk = Disk(Path(scratch))
+        subprocess.run(["cp", "-a", store.disk.folder, disk.folder], check=True)
+        namespace = own_namespace.with_name(disk.root.name)
+        inside = network.new_namespace(namespace)
+        network.move_cable(store.address, own_namespace, namespace)
+        twin = Machine(store.name, "store", store.address, inside, disk, lab.folder)
+        is_serving = twin.watch_for(b"caught up, and serving")
+        twin.start()
+        try:
+            until(is_serving, patience_s=60)
+            stage.wait(1, 3)
+            yield
+            network.move_cable(store.address, namespace, own_namespace)
+        finally:
+            twin.kill()
+    store.resume()
+    stage.note("revert", [store])

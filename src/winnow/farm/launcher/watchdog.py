@@ -1,0 +1,101 @@
+"""A store's first process. It forks the launcher, and replaces it when it dies or gets stuck.
+
+The launcher calls `pulse` wherever it has got a step further: it has tried to commit, has looked
+for a quorum to return to, or has read some more of a ledger. If the pulses stop, the watchdog does
+not ask why. It kills the launcher, whose servers die with it, and forks a new one. That is always
+safe, since it is no different from a crash. SIGTERM ends the launcher in the same way, if it does
+not stop by itself.
+
+Seconds are counted here, and not read off a clock, so a pause of the whole machine is not blamed on
+the launcher.
+"""
+
+import ctypes
+import faulthandler
+import logging
+import mmap
+import multiprocessing
+import os
+import signal
+import sys
+import time
+from collections.abc import Callable
+from multiprocessing.process import BaseProcess
+
+from winnow.trace.errors import BadInputError
+
+STUCK_S = 30
+STOP_S = 10
+
+_BAD_INPUT = 2
+_PR_SET_PDEATHSIG = 1
+_ENDINGS = (signal.SIGTERM, signal.SIGINT)
+_libc = ctypes.CDLL(None)
+# One byte that the launcher sets and the watchdog clears. A fork shares it.
+_has_pulsed = mmap.mmap(-1, 1)
+
+logger = logging.getLogger(__name__)
+
+
+def pulse() -> None:
+    _has_pulsed[0] = 1
+
+
+def die_with_parent() -> None:
+    _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+class Watchdog:
+    def __init__(self, launch: Callable[[], None]) -> None:
+        self._launch = launch
+        self._is_ending = False
+
+    def run(self) -> None:
+        """Returns after SIGTERM or SIGINT."""
+        for number in _ENDINGS:
+            signal.signal(number, self._end)
+        has_ever_pulsed = False
+        while not self._is_ending:
+            launcher = multiprocessing.get_context("fork").Process(target=self._be_the_launcher)
+            launcher.start()
+            has_ever_pulsed |= self._watch(launcher)
+            launcher.kill()
+            launcher.join(STOP_S)
+            # Later on, this only means that the last launcher's servers still hold their ports.
+            if launcher.exitcode == _BAD_INPUT and not has_ever_pulsed:
+                sys.exit(_BAD_INPUT)
+            if not self._is_ending:
+                logger.warning("the launcher ended with %s, and starts again", launcher.exitcode)
+                time.sleep(1)
+
+    def _watch(self, launcher: BaseProcess) -> bool:
+        """Returns once it has ended, or must be killed. Says whether it has ever pulsed."""
+        assert launcher.pid is not None
+        silent_s, has_ever_pulsed = 0, False
+        while launcher.is_alive() and not self._is_ending and silent_s < STUCK_S:
+            launcher.join(1)
+            silent_s += 1
+            if _has_pulsed[0]:
+                _has_pulsed[0], silent_s, has_ever_pulsed = 0, 0, True
+        if self._is_ending:
+            launcher.terminate()
+            launcher.join(STOP_S)
+        if launcher.is_alive():
+            logger.error("the launcher is stuck, and will be killed")
+            os.kill(launcher.pid, signal.SIGUSR1)
+            launcher.join(0.2)
+        return has_ever_pulsed
+
+    def _end(self, *_: object) -> None:
+        self._is_ending = True
+
+    def _be_the_launcher(self) -> None:
+        die_with_parent()
+        for number in _ENDINGS:
+            signal.signal(number, signal.SIG_DFL)
+        faulthandler.register(signal.SIGUSR1)  # so that the log shows where it was stuck
+        try:
+            self._launch()
+        except BadInputError as error:
+            print(error, file=sys.stderr)
+            sys.exit(_BAD_INPUT)

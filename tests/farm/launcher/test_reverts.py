@@ -1,0 +1,78 @@
+"""A real store that goes back in time with its memory.
+
+The snapshot is the store itself, frozen. A twin with a copy of its disk lives through the time that
+will be undone. It listens at another address, and dials the others itself.
+"""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from bench.storage.rig import STORES, Rig, until
+from tests.farm.launcher.saving import ENTRIES, entries_of
+from winnow.farm.store.interface import EMPTY, StoreError
+from winnow.farm.store.lease import Lease
+
+pytestmark = pytest.mark.anyio
+
+LAGGARDS, HOLDERS = ("store1", "store2"), ("store4", "store5")
+
+
+@contextlib.asynccontextmanager
+async def undone(rig: Rig, name: str, folder: Path) -> AsyncIterator[None]:
+    rig.signal(signal.SIGSTOP, name)
+    shutil.copytree(rig.farm.folder_of(name), folder)
+    config, log = folder / "store.json", rig.farm.log_of("twin")
+    settings = msgspec.to_builtins(rig.farm.config().store)
+    settings["access"]["stores"][STORES.index(name)]["host"] = "127.0.0.2"
+    config.write_bytes(msgspec.json.encode(settings))
+    await asyncio.sleep(4)  # until the others have dropped its connections
+    command = [sys.executable, "-m", "winnow.farm.launcher", "--name", name]
+    command += ["--config", str(config), "--dir", str(folder)]
+    with (
+        log.open("wb") as output,
+        subprocess.Popen(command, stderr=output, start_new_session=True) as twin,
+    ):
+        try:
+            await until(lambda: "caught up, and serving" in log.read_text())
+            yield
+        finally:
+            os.killpg(twin.pid, signal.SIGKILL)
+    rig.signal(signal.SIGCONT, name)
+
+
+async def test_a_reverted_store_makes_no_quorum_with_two_laggards(rig: Rig, tmp_path: Path) -> None:
+    async with undone(rig, "store3", tmp_path / "twin"):
+        await asyncio.sleep(1)
+        rig.signal(signal.SIGSTOP, *LAGGARDS)
+        await asyncio.sleep(4)
+        async with rig.client() as storage:
+            lease = Lease(storage.ledger, "job", EMPTY)
+            for entry in ENTRIES:
+                await lease.append([entry])
+        rig.signal(signal.SIGSTOP, *HOLDERS)
+    rig.signal(signal.SIGCONT, *LAGGARDS)
+
+    # This reader is new, so it remembers nothing of how far the ledger had got.
+    async with rig.client("newcomer") as storage:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(20):
+                while True:
+                    with pytest.raises(StoreError):
+                        await storage.ledger.read("job")
+                    await asyncio.sleep(0.2)
+    assert "may have gone back in time" in rig.farm.log_of("store3").read_text()
+
+    rig.signal(signal.SIGCONT, *HOLDERS)
+    await rig.whole(*STORES)
+    assert await entries_of(rig) == ENTRIES
+    assert not list(rig.farm.folder.glob("nodes/*/ledger/set-aside-*"))
