@@ -42,6 +42,7 @@ nav:
       - docs/fuzzing.md
       - docs/replay.md
       - docs/minimization.md
+      - docs/diagnosis.md
       - docs/testbed.md
       - docs/farm-design.md
       - docs/blobs.md

@@ -23,6 +23,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [The rounds of a search](rounds-of-a-search.md)
 - [Starting controllers ahead](starting-ahead.md)
 - [Two bugs, one witness](two-bugs-one-witness.md)
+- [A bug is its mistake](a-bug-is-its-mistake.md)
 - [Hunting for false answers](hunting-false-answers.md)
 - [Checking a fix](checking-a-fix.md)
 - [Builds, and what reopens a bug](builds-and-reopening.md)

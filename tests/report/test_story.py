@@ -12,6 +12,7 @@ from winnow.replay.attempt import ATTEMPT, Attempt, Tally
 from winnow.replay.history import Habits
 from winnow.replay.plan import PLAN, ReplayPlan
 from winnow.report.page.explanation import explain, explain_result
+from winnow.report.page.render import page_of
 from winnow.report.story import rate_in_words, story_of
 from winnow.testbed.gate.player import Cue
 from winnow.trace.file import encode_trace, parse_trace
@@ -82,3 +83,11 @@ def test_a_result_of_the_first_version_is_called_old_and_can_still_be_read() -> 
     with pytest.raises(CertificateError, match=r"a result of Winnow 0\.1"):
         verified(old)
     assert (explain(old).inputs, explain(old).proof) == (2, None)
+
+
+def test_a_result_that_may_be_another_bug_says_so_in_its_story_and_on_its_page() -> None:
+    doubt = "This may be another bug than the recorded one"
+    checked = verified(parse_trace(result_of(trace_of())))
+    checked = replace(checked, certificate=replace(checked.certificate, doubt=doubt))
+    assert doubt in story_of(checked.result, checked.certificate, "result")
+    assert doubt in page_of(explain_result(checked), "result")

@@ -120,6 +120,8 @@ class Job(Struct, frozen=True, kw_only=True):
     result: str | None = None
     shape: str | None = None  # of that result: what was done, whichever switches it was done to
     form: str | None = None  # of that result, by which failures are grouped
+    mistake: str | None = None  # of that result: its diagnosis, as a sentence
+    doubt: str | None = None  # why that result may show another bug than its trace, if it may
     cause: Cause | None = None  # of the final result, for probing the group's other jobs
     explanation: str | None = None  # the blob that its page is drawn from
     uncertified: str | None = None  # the best trace of a job that is not certified; never a result

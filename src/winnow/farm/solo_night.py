@@ -399,5 +399,7 @@ def _search(job: Job, path: Path, result: Path, slots: int) -> Job:
         orderings=certificate.orderings,
         shape=explain_result(checked).shape,
         form=form_of(checked.result),
-        cause=cause_of(search.outline, certificate.subsequence),
+        mistake=certificate.mistake,
+        doubt=certificate.doubt,
+        cause=cause_of(search.outline, certificate.subsequence, certificate.diagnosis),
     )

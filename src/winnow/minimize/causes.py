@@ -22,6 +22,7 @@ from itertools import islice
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.outline import Outline, OutlinedInput
 from winnow.replay.attempt import Gap, Subsequence
 from winnow.replay.graph import END
@@ -51,10 +52,12 @@ class CauseInput(Struct, frozen=True, omit_defaults=True):
 class Cause(Struct, frozen=True, omit_defaults=True):
     inputs: tuple[CauseInput, ...] = field(name="deeds")  # as the ledger has always had it
     last_gap_s: float = 0.0
+    diagnosis: Diagnosis | None = None  # of the result. The same inputs may set off two bugs
 
     def identity(self) -> str:
         """Leaves out what differs between two runs of one bug."""
-        essence = [(step.kind, step.same_thing_as) for step in self.inputs]
+        essence: list[object] = [(step.kind, step.same_thing_as) for step in self.inputs]
+        essence += [self.diagnosis.timing] if self.diagnosis else []
         return hashlib.sha256(ascii(essence).encode()).hexdigest()[:12]
 
     def needed_kinds(self) -> list[str]:
@@ -72,7 +75,9 @@ def _is_trap(kind: str) -> bool:
     return kind.partition(" ")[0] in ("hold", "drop")
 
 
-def cause_of(outline: Outline, result: Subsequence) -> Cause | None:
+def cause_of(
+    outline: Outline, result: Subsequence, diagnosis: Diagnosis | None = None
+) -> Cause | None:
     numbers = set(result.inputs)
     inputs = (each for each in outline.inputs if each.number in numbers)
     kept = tuple(sorted(inputs, key=lambda each: (each.burst, not _is_trap(each.kind))))
@@ -84,7 +89,7 @@ def cause_of(outline: Outline, result: Subsequence) -> Cause | None:
         replace(_described(each, kept[position + 1 :], named), gap_s=gaps_s.get(each.number, 0.0))
         for position, each in enumerate(kept)
     )
-    return Cause(tuple(described), gaps_s.get(END, 0.0))
+    return Cause(tuple(described), gaps_s.get(END, 0.0), diagnosis)
 
 
 class Suspicion:

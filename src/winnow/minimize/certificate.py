@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
+from winnow.diagnosis.diagnose import diagnose
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.replay.plan import whole_inputs
@@ -136,6 +137,9 @@ def audit_log(
     target = build or original.header.target
     _require(log.header.target == target, "its log is of another controller")
     _require(log.header.run_id != original.header.run_id, "its log is not of a fresh run")
+    # A failure may become a duplicate on the strength of this.
+    is_borne_out = attempt.diagnosis is None or attempt.diagnosis == diagnose(log)
+    _require(is_borne_out, "its log has another diagnosis")
 
 
 def audit_whole_log(original: bytes, build: Target | None, attempt: Attempt, data: bytes) -> None:

@@ -5,6 +5,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from winnow.diagnosis.record import Diagnosis, usual_diagnosis
+from winnow.diagnosis.wording import sentence_of
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.violation import Violation
 
@@ -70,10 +72,21 @@ class Certificate(Struct, frozen=True):
     is_random: bool = False
     # Attempts at it with one ordering or input less, in which nothing went wrong.
     passing: tuple[int, ...] = ()
+    doubt: str = ""  # why it may show another bug than the recording did, if it may
 
     @property
     def inputs(self) -> int:
         return len(self.subsequence.inputs)
+
+    @property
+    def diagnosis(self) -> Diagnosis | None:
+        """The commonest among its hits."""
+        return usual_diagnosis(each.attempt.diagnosis for each in self.attempts)
+
+    @property
+    def mistake(self) -> str:
+        """Its diagnosis as a sentence. Empty if it has too many inputs to have one."""
+        return sentence_of(self.diagnosis) if self.diagnosis else ""
 
     @property
     def logged(self) -> list[int]:

@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.clues.guesses import guess_suspicion
 from winnow.minimize.clues.history import read_steps
 from winnow.minimize.entries import Original
@@ -36,8 +38,8 @@ class Outline(Struct, frozen=True):
     topology: Topology
     doubt: str = ""  # as in the trace's summary
     processes: tuple[str, ...] = ()  # of a replica, if it has several
-    late_violation_s: float | None = None  # as in the summary, but since the end of the start-up
     seeds: tuple[Seed, ...] = ()  # as they were recorded
+    diagnosis: Diagnosis | None = None
 
 
 def outline_of(trace: Trace) -> Outline:
@@ -76,6 +78,6 @@ def outline_of(trace: Trace) -> Outline:
         topology=header.topology,
         doubt=summary.doubt,
         processes=tuple(each.name for each in header.target.processes if not each.on),
-        late_violation_s=summary.late_violation_s and summary.late_violation_s - summary.startup_s,
         seeds=header.seeds,
+        diagnosis=diagnose(trace),
     )

@@ -9,8 +9,9 @@ It is novel if it fails without a part of each known cause. Many a race that was
 neither. Such a trace is alike if it ends as a known cause does, and otherwise unexplained. Only a
 duplicate may go without a search of its own. The other findings say which to minimize first.
 
-Nor is it a duplicate if the cause does its harm at once, and the trace's harm is a timer's work
-(`clues/onset.py`).
+All of that can hold for another bug with the same witness: the match is replayed at the cause's
+pace, which may bring about a race or a timer that the trace never had. So a hit counts only if the
+trace, the hit and the known result all show one mistake (`slipping.py`).
 
 A probe's attempts are entries of the trace's own search, which takes a hit as its first lead. As
 with the search, what comes next depends only on the entries so far.
@@ -24,11 +25,11 @@ from typing import Literal
 from msgspec import Struct
 
 from winnow.minimize.causes import Cause, CauseMatcher
-from winnow.minimize.clues.onset import OnsetTest, history_of_the_fault
 from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.entries import Ended, Entry
 from winnow.minimize.ledger import SearchLedger
 from winnow.minimize.outline import Outline
+from winnow.minimize.slipping import SlipGuard
 from winnow.replay.attempt import Subsequence
 
 # Only the causes that fit the trace best are replayed, however many its group has.
@@ -58,9 +59,7 @@ class Probe:
         self._matches: dict[Cause, list[Subsequence]] = {}
         self._likelihoods: dict[Cause, float] = {}
         self._answers: Counter[Subsequence] = Counter()  # inconclusive ones too, so that it ends
-        history = history_of_the_fault(outline, self._timeline)
-        self._onset = history and OnsetTest(self._matcher.with_host_moves(history), outline.grace_s)
-        self._has_sudden_hit = self._is_history_late = False
+        self._guard = SlipGuard(outline, self._matcher.with_host_moves)
 
     def record(self, entry: Entry) -> None:
         standing = self.ledger.running.get(entry.number) if isinstance(entry, Ended) else None
@@ -68,21 +67,23 @@ class Probe:
         if standing is None or not isinstance(entry, Ended):
             return
         self._answers[standing.subsequence] += 1
-        if self._onset and entry.attempt.outcome == "reproduced":
-            self._has_sudden_hit |= self._onset.is_sudden(entry.attempt)
-            if standing.subsequence == self._onset.history:
-                self._is_history_late |= self._onset.is_late(entry.attempt)
+        self._guard.record(standing.subsequence, entry.attempt)
 
     def next_step(self, causes: Sequence[Cause]) -> Subsequence | Conclusion:
         """One replay at a time: a second worker would have to load the trace first."""
         positions = self._likeliest(causes)
         matches = {at: self._matches_of(causes[at]) for at in positions}
         staged = {at: self._matcher.with_host_moves(found[0]) for at, found in matches.items()}
-        for at, found in matches.items():
-            if self._has_hit(staged[at]):
-                return self._confirm(found[0], at)
-            if hit := next(filter(self._has_hit, found), None):
-                return self._confirm(hit, at)
+        for at, found in list(matches.items()):
+            hit = next(filter(self._has_hit, (staged[at], *found)), None)
+            if hit is None:
+                continue
+            experiment = None if self._guard.differs(hit) else self._guard.experiment(hit)
+            if experiment is not None and self.ledger.may_start(experiment, False):
+                return experiment
+            if self._guard.confirms(hit, causes[at].diagnosis):
+                return self._confirm(found[0] if hit == staged[at] else hit, at)
+            del matches[at]
         for found in matches.values():
             if self._is_due(found[0], 1):
                 return found[0]
@@ -94,12 +95,12 @@ class Probe:
             if self._is_due(candidate, 1):
                 return candidate
         for rank, times in _LATER_TRIES:
-            for at in positions[:_MOST_CAUSES_TRIED_AGAIN]:
+            for at in list(matches)[:_MOST_CAUSES_TRIED_AGAIN]:
                 found = [matches[at][0], staged[at], *matches[at][1:]]
                 if rank < len(found) and self._is_due(found[rank], times):
                     return found[rank]
         for position, cause in enumerate(causes):
-            if self._matcher.ends_like(cause):
+            if self._matcher.ends_like(cause) and self._guard.allows(cause.diagnosis):
                 return Conclusion("alike", position)
         return Conclusion("unexplained")
 
@@ -122,20 +123,12 @@ class Probe:
             yield self._without[kinds]
 
     def _confirm(self, match: Subsequence, position: int) -> Subsequence | Conclusion:
-        if self._onset and self._has_sudden_hit:
-            if self._is_history_late:
-                return Conclusion("unexplained")
-            history = self._onset.history
-            standing = self.ledger.standings.get(history)
-            if not (standing and (standing.hits or standing.misses)):
-                is_due = self._is_due(history, _MOST_INCONCLUSIVE)
-                return history if is_due else Conclusion("alike", position)
         for number in self._matcher.essentials(match):
             without = self._matcher.without(match, number)
             standing = self.ledger.standings.get(without)
-            if standing and standing.hits:
+            if standing and standing.hits and not self._guard.differs(without):
                 return Conclusion("fails-with-less", position)
-            if standing and standing.misses:
+            if standing and (standing.misses or standing.hits):
                 continue
             # An inconclusive replay does not show that the trace needs the input.
             is_due = self._is_due(without, _MOST_INCONCLUSIVE)

@@ -39,7 +39,6 @@ from winnow.minimize.passes.inputs import InputPass
 from winnow.minimize.passes.orderings import OrderingPass, ask_for_no_orderings
 from winnow.minimize.passes.rewriting import ask_for_simpler_faults, ask_for_simpler_faults_again
 from winnow.minimize.passes.seeds import ask_for_other_seeds
-from winnow.minimize.passes.slipping import ask_whether_it_slipped
 from winnow.minimize.passes.steadying import Steadying
 from winnow.minimize.passes.switches import ask_for_far_fewer_switches, ask_for_fewer_switches
 from winnow.minimize.passes.workbench import Workbench
@@ -185,7 +184,7 @@ class Search:
             entries = self._look_for_first_hit(agenda, reason)
         elif reason is not None:
             entries = self._make_do(lead, agenda, reason)
-        elif ask_whether_it_slipped(self._bench, lead.trial, agenda):
+        elif self._ask_whether_it_slipped(lead.trial, agenda):
             entries = self._busy("checking that it is the recorded bug", lead.trial)
         else:
             entries = self._report_along_the_way(lead, agenda) or self._improve(lead, agenda)
@@ -195,6 +194,13 @@ class Search:
         if entries:
             return SearchPlan(entries=entries)
         return SearchPlan(start=agenda.asks, stop=self._overtaken(lead.trial) if lead else [])
+
+    def _ask_whether_it_slipped(self, lead: Trial, agenda: Agenda) -> bool:
+        experiment = self._evidence.guard.experiment(lead.subsequence)
+        if experiment is None:
+            return False
+        trial = self._bench.trial(experiment)
+        return agenda.want(trial, trial.tries + 1)
 
     def _look_for_first_hit(self, agenda: Agenda, reason: str | None) -> list[Entry]:
         if reason is not None:

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from winnow.diagnosis.record import Diagnosis
 from winnow.replay.graph import Edge
 from winnow.replay.history import History
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering
@@ -111,6 +112,7 @@ class Attempt(Struct, frozen=True):
     phases: Phases | None = None
     late_s: float | None = None  # of a hit: from the last input until the violation first showed
     history: History | None = None  # of a small candidate; proposals.py learns from it
+    diagnosis: Diagnosis | None = None  # of a small candidate that hit
 
 
 def for_a_batch(attempt: Attempt) -> Attempt:

@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from winnow.diagnosis.diagnose import diagnose
 from winnow.replay.attempt import ATTEMPT, MAX_INPUTS_WITH_HISTORY, Attempt, Phases, Subsequence
 from winnow.replay.derive.planner import Planner
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_inputs
@@ -84,6 +85,9 @@ class Replayer:
                     )
                     history = history_of(records, player.casts, fingerprinter, plan.habits)
                     attempt = replace(attempt, history=history)
+                    if attempt.outcome == "reproduced":
+                        diagnosis = diagnose(Trace(header, records, run.summary()))
+                        attempt = replace(attempt, diagnosis=diagnosis)
                 ended_s = time.monotonic()
                 inputs_s = player.last_input_s - run.startup_s
                 ending_s = played_s - player.last_input_s

@@ -15,8 +15,8 @@ import hashlib
 
 from msgspec.structs import replace
 
+from winnow.diagnosis.stack import stack_of
 from winnow.report.shape import effects_of, shape_of_effects
-from winnow.report.stack import stack_of
 from winnow.trace.events import Input, Trace
 from winnow.trace.sameness import manner_of
 from winnow.trace.scenarios.kinds import touched_by

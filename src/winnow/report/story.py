@@ -26,6 +26,7 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
     where = f", on {counted(switches, 'switch', 'switches')}" if switches else ""
     orderings = orderings_in_words(result)
     violation = result.summary.violation or original.violation
+    mistake = certificate.mistake
     path = shlex.quote(file_name)
     return [
         f"Inputs ({certificate.inputs} of {original.inputs:,}{where}):",
@@ -39,10 +40,12 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
         "Violation:",
         f"  {describe_violation(violation)}",
         *(f"  {part}" for part in describe_evidence(violation.witnesses[0])),
+        *(["", "The controller's mistake:", f"  {mistake}."] if mistake else []),
         "",
         f"It reproduced in {certificate.reproduced} of {len(certificate.attempts)} fresh replays"
         f"{describe_speed(original.speed)}.",
         *rate_in_words(certificate),
+        *filter(None, [certificate.doubt]),
         f"  Replay it:        winnow replay {path}",
         f"  Check the proof:  winnow verify {path}",
         f"  Make it a test:   winnow export {path} --format scenario",

@@ -160,6 +160,7 @@ def status(
             finish(_listing(jobs), {"jobs": jobs}, as_json)
         job = _follow(client, job_id) if wait else client.status(job_id)
         text, result = describe(job), msgspec.structs.asdict(job)
+        text += f"\n{job.doubt}" if job.doubt else ""
         if history:
             result["history"] = log = client.history(job_id)
             text += "".join(

@@ -218,6 +218,9 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
         "orderings": certificate.orderings,
         "rate": certificate.rate,
         "is_random": certificate.is_random,
+        "mistake": certificate.mistake,
+        "diagnosis": certificate.diagnosis,
+        "doubt": certificate.doubt,
         "certificate": {
             "replays": len(certificate.attempts),
             "reproduced": certificate.reproduced,

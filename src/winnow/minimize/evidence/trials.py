@@ -1,15 +1,15 @@
 """The attempts so far, counted for each candidate."""
 
 from bisect import insort
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from winnow.minimize.clues.onset import LATE_HITS_TO_BE_SURE, OnsetTest
 from winnow.minimize.cutting.bits import Bits
 from winnow.minimize.entries import Ended, Entry, Lost, Sealed, Started, Verdict
+from winnow.minimize.slipping import SlipGuard
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.graph import Edge
 
@@ -20,7 +20,7 @@ FEW_INPUTS = 32
 # A subsequence that is always inconclusive must not hold the search up for ever.
 _INCONCLUSIVE_AS_ONE_MISS = 3
 _MOST_UNTRIED = 64
-_TOO_SOON = "the violation came at once, and the recorded one is brought by a timer"
+_ANOTHER_BUG = "the violation came, but by another mistake than the recorded one"
 
 
 class Size(NamedTuple):
@@ -44,7 +44,6 @@ class Trial:
     size: Size
     rank: int = 0  # among the trials, by when it was first started
     hits: int = 0
-    sudden_hits: int = 0  # of those; counted only where `clues/onset.py` has a test
     missed: int = 0
     inconclusive: int = 0
     running: int = 0
@@ -85,7 +84,7 @@ class Trial:
 
 
 class Evidence:
-    def __init__(self, size_of: Callable[[Subsequence], Size], onset: OnsetTest | None) -> None:
+    def __init__(self, size_of: Callable[[Subsequence], Size], guard: SlipGuard) -> None:
         self.input_trials: list[Trial] = []  # those that keep all recorded orderings, or none
         self.narrowed_trials: list[Trial] = []  # those that keep some
         self.leads: list[Trial] = []  # the input trials that have hit, from the smallest up
@@ -96,8 +95,7 @@ class Evidence:
         self.unsound_switches = 0  # of the largest small network that failed before any input
         self.strayed_after: set[int] = set()  # inputs after which another violation came
         self.last_inconclusive: Attempt | None = None
-        self.onset = onset
-        self.is_a_timers_work = False  # the recorded harm; so a sudden hit is of another bug
+        self.guard = guard
         self._size_of = size_of
         self._trials: dict[Subsequence, Trial] = {}
         self._untried: dict[Subsequence, Trial] = {}  # only to save making them again
@@ -131,43 +129,31 @@ class Evidence:
             case Ended(number, attempt):
                 trial = self.running.pop(number)
                 trial.running -= 1
-                if self.is_a_timers_work and not trial.has_batch and self._is_sudden(attempt):
-                    self._count(trial, _as_a_miss(attempt))
-                    trial.logged += number in self._logged
-                else:
-                    self._count(trial, attempt)
-                    self._note_log(trial, number, attempt)
-                if not self.is_a_timers_work and self.late_hits() >= LATE_HITS_TO_BE_SURE:
-                    self._take_sudden_hits_back()
+                version = self.guard.version
+                self.guard.record(trial.subsequence, attempt)
+                self._count(trial, attempt)
+                self._note_log(trial, number, attempt)
+                is_news = self.guard.version != version
+                self._take_slips_back(self._trials.values() if is_news else [trial])
             case Sealed(identity, verdict):
                 trial = self._by_identity[identity]
                 trial.verdict = verdict
                 if verdict == "flaky":
                     self.flaky.append(trial)
 
-    def late_hits(self) -> int:
-        """Of the history of the witness's fault. None count once one of its hits was not late."""
-        if self.onset is None or (history := self._trials.get(self.onset.history)) is None:
-            return 0
-        hits = [each for each in history.attempts if each.outcome == "reproduced"]
-        return len(hits) if all(map(self.onset.is_late, hits)) else 0
-
-    def _is_sudden(self, attempt: Attempt) -> bool:
-        is_hit = attempt.outcome == "reproduced"
-        return is_hit and self.onset is not None and self.onset.is_sudden(attempt)
-
-    def _take_sudden_hits_back(self) -> None:
-        """What has begun its batch stands, since a batch cannot be taken back."""
-        self.is_a_timers_work = True
-        for trial in self._trials.values():
-            if trial.sudden_hits and not trial.has_batch:
-                trial.hits -= trial.sudden_hits
-                trial.missed += trial.sudden_hits
-                trial.sudden_hits, trial.logged_hit = 0, None
+    def _take_slips_back(self, trials: Iterable[Trial]) -> None:
+        """Hits of another bug count as misses. A batch that has begun cannot be taken back."""
+        for trial in trials:
+            slips = sum(map(self.guard.is_another_bug, trial.attempts))
+            if slips and not trial.has_batch:
+                trial.hits -= slips
+                trial.missed += slips
+                trial.logged_hit, trial.last_reason = None, _ANOTHER_BUG
                 trial.attempts = [
-                    _as_a_miss(each) if self._is_sudden(each) else each for each in trial.attempts
+                    _as_a_miss(each) if self.guard.is_another_bug(each) else each
+                    for each in trial.attempts
                 ]
-        self.leads = [each for each in self.leads if each.hits]
+                self.leads = [each for each in self.leads if each.hits]
 
     def _add(self, subsequence: Subsequence) -> Trial:
         trial = self.trial(subsequence)
@@ -203,7 +189,6 @@ class Evidence:
                 self.strayed_after.add(attempt.violation.after_input)
             return
         trial.hits += 1
-        trial.sudden_hits += self._is_sudden(attempt)
         trial.ordering_count = max(trial.ordering_count, attempt.orderings)
         if attempt.edges is not None:
             trial.orderings = frozenset(attempt.edges)
@@ -225,7 +210,7 @@ class Evidence:
 
 
 def _as_a_miss(hit: Attempt) -> Attempt:
-    return replace(hit, outcome="missed", reason=_TOO_SOON, violation=None)
+    return replace(hit, outcome="missed", reason=_ANOTHER_BUG, violation=None)
 
 
 def _is_narrowed(subsequence: Subsequence) -> bool:

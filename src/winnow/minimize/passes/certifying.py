@@ -93,6 +93,7 @@ class Certifying:
             rate=pooled if is_random else _rate_of([trial]),
             is_random=is_random and was_steadied,
             passing=tuple(each.logged_pass for each in near if each.logged_pass is not None),
+            doubt=self._bench.evidence.guard.doubt(trial.subsequence),
         )
         return Reported(certificate)
 

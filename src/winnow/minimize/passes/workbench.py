@@ -2,12 +2,12 @@
 
 from winnow.minimize.candidates import Candidates
 from winnow.minimize.clues.network import SwitchPicker
-from winnow.minimize.clues.onset import OnsetTest, history_of_the_fault
 from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.cutting.bits import Bits
 from winnow.minimize.cutting.input_groups import InputFacts
 from winnow.minimize.evidence.trials import Evidence, Trial
 from winnow.minimize.outline import Outline
+from winnow.minimize.slipping import SlipGuard
 from winnow.replay.attempt import Subsequence
 from winnow.replay.graph import Edge
 from winnow.replay.proposals import edges_of_hit, propose_edges
@@ -24,17 +24,15 @@ class Workbench:
         self.facts = InputFacts(outline)
         self.timeline = Pacing(outline)
         self.candidates = Candidates(outline)
-        self.evidence = Evidence(self.candidates.size_of, self._onset_test(outline))
+        self.evidence = Evidence(self.candidates.size_of, SlipGuard(outline, self._staged))
         self._lessons: dict[tuple[int, int], tuple[int, Lessons]] = {}
         self._edges_of_hits: dict[tuple[str, str], tuple[Edge, ...]] = {}
 
-    def _onset_test(self, outline: Outline) -> OnsetTest | None:
-        history = history_of_the_fault(outline, self.timeline)
-        if history is None:
-            return None
+    def _staged(self, scene: Subsequence) -> Subsequence:
+        """On the witness's own path, where harm cannot lie hidden for want of a route."""
         if self.shrinks_topology:
-            history = self.candidates.on_switches(history, SwitchPicker.as_recorded)
-        return OnsetTest(self.candidates.tidied(history), outline.grace_s)
+            scene = self.candidates.on_switches(scene, SwitchPicker.as_recorded)
+        return self.candidates.tidied(scene)
 
     def trial(self, candidate: Subsequence, inputs: Bits | None = None) -> Trial:
         return self.evidence.trial(candidate, inputs)

@@ -12,6 +12,9 @@ from operator import attrgetter
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
+from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.stack import crash_output_of
+from winnow.diagnosis.wording import sentence_of
 from winnow.minimize.certificate import Verified, read_certificate, verified
 from winnow.minimize.entries import NumberedAttempt
 from winnow.replay.attempt import Attempt
@@ -20,7 +23,6 @@ from winnow.report.orderings import has_a_burst, orderings_in_words
 from winnow.report.page.sketch import Sketch, sketch_of, switches_of
 from winnow.report.page.timeline import Timeline, timeline_of
 from winnow.report.shape import shape_of
-from winnow.report.stack import crash_output_of
 from winnow.report.story import early_hits_in_words, rate_in_words, starts_in_words, steps_of
 from winnow.report.why.blame import Blame, blame_of
 from winnow.report.why.chatter import Chatter
@@ -72,6 +74,7 @@ class Proof(Struct, frozen=True):
     logs: list[ShownReplay]
     rate: list[str]  # sentences
     starts: list[str]  # sentences, if it failed early or hosts start elsewhere than in the original
+    doubt: str = ""  # why it may be another bug than the original's
 
     @property
     def reproduced(self) -> int:
@@ -97,6 +100,7 @@ class Explanation(Struct, frozen=True):
     comparisons: list[Comparison]  # with runs that pass, the most telling first
     doubt: str = ""  # why the violation may be the work of a starved machine
     unjudged: str = ""  # why the lack of a violation proves nothing
+    mistake: str = ""  # the diagnosis, as a sentence
 
 
 def explain(trace: Trace, beside: Trace | None = None) -> Explanation:
@@ -120,6 +124,7 @@ def explain_result(checked: Verified, beside: Trace | None = None) -> Explanatio
         logs,
         rate_in_words(certificate),
         early_hits_in_words(certificate) + starts_in_words(certificate, checked.result),
+        certificate.doubt,
     )
     failing, passing = [], [*_passing_runs(checked.result)]
     for claim in claims:
@@ -152,6 +157,8 @@ def _explanation_of(
     run = ToldRun(trace, start, chatter)
     blame = blame_of(run, suspects, steps)
     violation = summary.violation
+    certificate = read_certificate(trace.attachments)
+    diagnosis = (certificate and certificate.diagnosis) or diagnose(trace)
     at_fault = switches_of(violation.witnesses[0], violation.invariant) if violation else []
     named = [node for at in reversed(shown) for node in nodes_of(inputs[at]) if node >= 0]
     switches = [*at_fault, *named] if len(at_fault) <= 2 else [*named, *at_fault]
@@ -176,6 +183,7 @@ def _explanation_of(
         log_tails=_tails_of(trace),
         shape=shape_of(trace),
         proof=proof,
+        mistake=sentence_of(diagnosis) if diagnosis else "",
         traceback=_traceback_of(trace),
         blame=blame,
         comparisons=_comparisons(run, also_failing, passing, chatter, suspects, steps),

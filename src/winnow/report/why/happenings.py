@@ -6,7 +6,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from winnow.report.stack import crash_output_of
+from winnow.diagnosis.stack import crash_output_of
 from winnow.report.why.chatter import Chatter
 from winnow.report.why.wording import Wording, form_of, whole_text_of
 from winnow.trace.events import (

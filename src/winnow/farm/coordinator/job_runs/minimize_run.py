@@ -350,7 +350,9 @@ class MinimizeRun(LoggedRun):
         state, reason, cause = self._open_state(), "", None
         if ledger.finished is not None and best is ledger.best:
             state, reason = "done" if best else "not-certified", ledger.finished.reason
-            cause = cause_of(self._search.outline, best.subsequence) if best else None
+            cause = (
+                cause_of(self._search.outline, best.subsequence, best.diagnosis) if best else None
+            )
         return JobProgress(
             state,
             reason,
@@ -359,6 +361,8 @@ class MinimizeRun(LoggedRun):
             result=result.blob if result else None,
             shape=result.shape if result else None,
             form=result.form if result else None,
+            mistake=best.mistake if best else None,
+            doubt=best.doubt if best else None,
             cause=cause,
             suspected=self._suspicion.cause,
             explanation=result.explanation if result else None,

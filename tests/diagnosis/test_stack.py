@@ -1,7 +1,7 @@
 import pytest
 
 from tests.report.test_form import crash, traceback_through
-from winnow.report.stack import stack_of
+from winnow.diagnosis.stack import stack_of
 
 
 def test_a_python_stack_is_the_same_in_another_folder_and_build() -> None:

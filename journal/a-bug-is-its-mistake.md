@@ -1,0 +1,3 @@
+# A bug is its mistake
+
+The figures are being collected.

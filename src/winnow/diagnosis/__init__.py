@@ -1,0 +1,1 @@
+"""Says what a controller did wrong, from one failing trace. Start at `diagnose.py`."""

@@ -1,0 +1,63 @@
+"""What else was going on when the controller made its mistake.
+
+Faults are named by their effects, and never by their kinds. A master that is killed, paused or cut
+off from its store is a master that changes. A hold or a slow channel is no circumstance at all: it
+only arranges the timing, which another run of the same bug gets by luck or by an ordering.
+"""
+
+from collections.abc import Hashable, Iterator, Sequence
+
+from winnow.diagnosis.record import Circumstance
+from winnow.diagnosis.timeline import Step, Timeline
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of
+from winnow.trace.scenarios.openflow_types import type_of
+
+_LOSSES: dict[str, Circumstance] = {
+    "PORT_STATUS": "report-lost",
+    "PACKET_IN": "report-lost",
+    "FLOW_MOD": "write-lost",
+    "GROUP_MOD": "write-lost",
+    "ROLE_REQUEST": "role-lost",
+    "ROLE_REPLY": "role-lost",
+}
+
+
+def circumstances_of(
+    timeline: Timeline, moments: Sequence[int], news: Step | None, history: Sequence[Step]
+) -> frozenset[Circumstance]:
+    """In the bursts around these positions. `history` has the changes to what is hurt."""
+    bursts = [timeline.burst_around(moment) for moment in moments]
+    found = {effect for burst in bursts for effect in _effects_in(timeline, burst)}
+    if any(takeover in burst for burst in bursts for takeover in timeline.takeovers):
+        found.add("takeover")
+    for step in timeline.changes:
+        is_near = step is not news and any(step.position in burst for burst in bursts)
+        if news and is_near and not timeline.has_rested(*sorted((step.position, news.position))):
+            found.add("same-thing-changing" if step in history else "other-thing-changing")
+    return frozenset(found)
+
+
+def _effects_in(timeline: Timeline, burst: range) -> Iterator[Circumstance]:
+    """Of the faults that came in it, and of those that were still in force from before."""
+    in_force: dict[Hashable, Step] = {}
+    for step in timeline.steps:
+        if step.position in burst:
+            yield from _effects_of(step)
+        elif step.position < burst.start and step.line.do in FAILURE_OF:
+            in_force.pop(subject_of(step.line), None)
+        elif step.position < burst.start and KINDS[step.line.do].undone_by and not step.caught:
+            in_force[subject_of(step.line)] = step
+    for step in in_force.values():
+        yield from _effects_of(step)
+
+
+def _effects_of(step: Step) -> Iterator[Circumstance]:
+    line, caught = step.line, step.caught
+    if line.do in ("controller-start", "controller-wipe"):
+        yield "replica-restart"
+    if line.do == "drop" and caught and max(caught.source, caught.dest) >= 0:
+        yield _LOSSES.get(type_of(caught.data), "message-lost")
+    elif line.do in ("switch-up", "channel-down", "channel-reset") and line.switch is not None:
+        yield "reconnection"
+    elif KINDS[FAILURE_OF.get(line.do, line.do)].cuts_off or line.do in ("drop", "channel-reset"):
+        yield "replicas-apart"

@@ -1,0 +1,169 @@
+"""What became of the witness's frame, moment by moment, all through a trace.
+
+A trace holds every input and every write to every switch. Feeding those to fresh switch models
+gives the tables as they were at each moment, so the frame can be followed again after each change.
+Only the switches that the frame comes to are ever brought up to date.
+"""
+
+import math
+import re
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from winnow.fabric.checking.walk import Arrival, Walk, walk
+from winnow.fabric.network import Network
+from winnow.fabric.switches.pipeline import Forwarding
+from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Record, Trace
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
+from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
+from winnow.trace.violation import Witness
+
+# A role request is among them because a switch refuses the writes of a slave.
+_WRITES = frozenset(
+    bytes([TYPE_NUMBERS[name]])
+    for name in ("FLOW_MOD", "GROUP_MOD", "PORT_MOD", "METER_MOD", "ROLE_REQUEST")
+)
+_SOUND = ("", "")
+_BURSTS_FOLLOWED = 5
+
+
+class Turn(NamedTuple):
+    """From the record at this position on, the frame goes wrong in this way."""
+
+    position: int
+    kind: str  # as in a witness. Empty if it does not go wrong, or nothing joins its two hosts
+    place: str
+
+
+def onset_of(trace: Trace, witness: Witness, settles: Sequence[int]) -> int | None:
+    """The position at which the frame came to the harm that the trace ends in.
+
+    While a controller rewrites a path, the frame goes wrong in one way after another. So the onset
+    is the first time that it went wrong in the final way, since it last arrived. None if the
+    rebuilt tables do not show the harm, as when real traffic kept a flow from timing out.
+    """
+    if len(set(witness.hosts[:2]) & {host.name for host in trace.header.topology.hosts}) < 2:
+        return None
+    # Harm seldom outlasts a settle, so the frame is followed through the last few bursts first.
+    turns = _turns_of(trace, witness, since=min(settles[-_BURSTS_FOLLOWED:], default=0))
+    if all(turn.kind for turn in turns):
+        turns = _turns_of(trace, witness, since=0)
+    if not turns or turns[-1].kind != witness.kind:
+        return None
+    last_sound = max((at for at, turn in enumerate(turns) if not turn.kind), default=0)
+    return next(turn.position for turn in turns[last_sound:] if turn[1:] == turns[-1][1:])
+
+
+def _turns_of(trace: Trace, witness: Witness, since: int) -> list[Turn]:
+    follower, records = _Follower(trace, witness), trace.records
+    turns: list[Turn] = []
+    for position, record in enumerate(records):
+        may_differ = position == since or record.time_us >= follower.next_expiry_us
+        if isinstance(record, Input):
+            may_differ |= record.changed and follower.apply(record.line, record.time_us / 1e6)
+        elif isinstance(record, Connection):
+            follower.deliver(record.switch, record, record.time_us / 1e6)
+        elif sent := _write_delivered_by(record, trace):
+            may_differ |= follower.deliver(sent.dest, sent, record.time_us / 1e6)
+        if may_differ and position >= since:
+            fate = follower.fate(record.time_us / 1e6)
+            if not turns or fate != turns[-1][1:]:
+                turns.append(Turn(position, *fate))
+    return turns
+
+
+def _write_delivered_by(record: Record, trace: Trace) -> Message | None:
+    if not isinstance(record, Message | Outcome) or record.fate is not Fate.DELIVERED:
+        return None
+    sent = trace.records[record.message] if isinstance(record, Outcome) else record
+    if isinstance(sent, Message) and sent.dest >= 0 and sent.data[1:2] in _WRITES:
+        return sent
+    return None
+
+
+def _traffic_of(witness: Witness) -> str:
+    named = re.match(r"A frame \((icmp|(?:udp|tcp):\d{1,5})\)", witness.text)
+    if named:
+        return named[1]
+    return BROADCAST if witness.text.startswith("A broadcast") else PLAIN_TRAFFIC
+
+
+class _Follower:
+    def __init__(self, trace: Trace, witness: Witness) -> None:
+        target, topology = trace.header.target, trace.header.topology
+        self._network = Network(topology, target.replicas, target.switches, speed=target.speed)
+        self._witness = witness
+        self._traffic = _traffic_of(witness)
+        # What each switch has been sent, and when, since the frame last came to it.
+        self._unread: dict[int, list[tuple[Message | Connection, float]]] = defaultdict(list)
+        self._on_the_way: set[int] = set()
+        self.next_expiry_us = math.inf
+
+    def deliver(self, switch: int, record: Message | Connection, now_s: float) -> bool:
+        """True if it may change what becomes of the frame."""
+        self._unread[switch].append((record, now_s))
+        return switch in self._on_the_way
+
+    def apply(self, line: Line, now_s: float) -> bool:
+        """True if it changed the wiring."""
+        network = self._network
+        match line:
+            case Line(do="link-down" | "link-up", a=int(one_end), b=int(other_end)):
+                return network.set_link(one_end, other_end, line.do == "link-up", now_s)
+            case Line(do="switch-down" | "switch-up", switch=int(switch)):
+                self._unread.pop(switch, None)
+                return network.set_switch(switch, line.do == "switch-up", now_s)
+            case Line(do="port-down" | "port-up", switch=int(switch), port=int(port)):
+                return network.set_edge_port(switch, port, line.do == "port-up", now_s)
+            case Line(do="host-move", host=str(host), switch=int(switch), port=int(port)):
+                return network.move_host(host, switch, port, now_s)
+        return False
+
+    def fate(self, now_s: float) -> tuple[str, str]:
+        """The kind and the place of what goes wrong with the frame now."""
+        network, witness = self._network, self._witness
+        wiring, (sender, addressee) = network.wiring, witness.hosts[:2]
+        network.expire(now_s)
+        self._on_the_way = {wiring.hosts[sender].switch}
+        result = walk(
+            wiring,
+            wiring.hosts[sender],
+            wiring.frame_between(sender, addressee, self._traffic),
+            self._probe,
+            is_routed=self._traffic != BROADCAST and wiring.is_routed(sender, addressee),
+            past_loops=True,
+        )
+        network.outbox.clear()
+        self.next_expiry_us = 1e6 * network.next_expiry_s
+        return self._judge(result)
+
+    def _judge(self, result: Walk) -> tuple[str, str]:
+        witness, wiring = self._witness, self._network.wiring
+        sender, addressee = witness.hosts[:2]
+        if witness.kind == "forbidden":
+            return (witness.kind, "") if addressee in result.reached else _SOUND
+        if witness.kind == "leak":
+            ending = next((each for each in result.leaks if each.host == witness.hosts[-1]), None)
+        elif witness.kind == "loop" and result.loop:
+            ending = result.loop
+        elif addressee in result.reached or result.loss is None:
+            ending = None
+        elif wiring.joined_hosts(wiring.hosts[sender], wiring.hosts[addressee]):
+            ending = result.refused.get(addressee, result.loss)
+        else:
+            ending = None
+        return (ending.kind, ending.place) if ending else _SOUND
+
+    def _probe(self, arrival: Arrival) -> Forwarding:
+        network, (switch, in_port, frame) = self._network, arrival
+        self._on_the_way.add(switch)
+        for record, at_s in self._unread.pop(switch, ()):
+            if isinstance(record, Message):
+                network.receive(switch, ~record.source, record.data, at_s)
+            elif record.is_open:
+                network.connect(switch, record.replica)
+            else:
+                network.disconnect(switch, record.replica)
+        return network.switches[switch].probe(in_port, frame)

@@ -1,0 +1,140 @@
+"""The few things in a trace that a diagnosis reads, gathered in one pass. Each has its position."""
+
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from itertools import pairwise
+from typing import NamedTuple
+
+from winnow.testbed.settling.quiet import PATIENT_S
+from winnow.trace.events import (
+    Caught,
+    Connection,
+    Fate,
+    Input,
+    Message,
+    Outcome,
+    Settle,
+    StateChange,
+    Trace,
+)
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, subtype_of
+
+# The inputs that change what the tables should say. All others are faults of the control plane.
+_CHANGES = frozenset(
+    ("link-down", "link-up", "switch-down", "switch-up", "port-down", "port-up", "host-move")
+) | {"run", "apply", "undo", "invoke"}
+_WRITES = (bytes([TYPE_NUMBERS["FLOW_MOD"]]), bytes([TYPE_NUMBERS["GROUP_MOD"]]))
+_ROLE_REQUEST = bytes([TYPE_NUMBERS["ROLE_REQUEST"]])
+_ROLE_REPLY = bytes([TYPE_NUMBERS["ROLE_REPLY"]])
+_GENERATION = slice(16, 24)
+
+
+class Step(NamedTuple):
+    """An input that had an effect. A drop stands where it caught its message."""
+
+    position: int
+    number: int
+    line: Line
+    caught: Message | None = None
+
+    @property
+    def is_change(self) -> bool:
+        return self.line.do in _CHANGES
+
+
+class Timeline:
+    def __init__(self, trace: Trace) -> None:
+        self.records = trace.records
+        self.steps: list[Step] = []
+        self.settles: list[int] = []
+        self.takeovers: list[int] = []  # a switch took another master, or another generation of it
+        self.states: list[tuple[int, StateChange]] = []
+        # For each switch: its role requests, the answers to them, and its connections.
+        self.roles: dict[int, list[tuple[int, Message | Connection]]] = defaultdict(list)
+        self.outcomes: dict[int, Fate] = {}  # of the messages that were held
+        self._prompts: list[int] = []  # all that the controller may answer with a write
+        self._work: list[int] = []  # those, and its writes
+        self._traps: dict[int, Input] = {}
+        self._holds: list[tuple[int, int]] = []  # from the catch to the release
+        self._masters: dict[int, int] = {}
+        self._generations: dict[int, bytes] = {}
+        # The testbed takes a controller to have finished after this long. Twice that is no accident
+        # of scheduling, and it grows with the pauses that this controller has been seen to make.
+        self._rest_us = 2e6 * max(trace.summary.quiet_s, PATIENT_S)
+        for position, record in enumerate(trace.records):
+            if isinstance(record, Message):
+                self._take_message(position, record)
+            else:
+                self._take_other(position, record)
+        self.changes = [step for step in self.steps if step.is_change]
+
+    def has_rested(self, since: int, until: int) -> bool:
+        """Whether the controller had finished with all that it had been told, at some moment
+        between two positions: a settle ended, or it was long silent with nothing held back."""
+        if bisect_right(self.settles, since) < bisect_left(self.settles, until):
+            return True
+        work = self._work[bisect_right(self._work, since) : bisect_left(self._work, until)]
+        return any(
+            self.records[later].time_us - self.records[earlier].time_us > self._rest_us
+            and not any(held < later <= released for held, released in self._holds)
+            for earlier, later in pairwise((since, *work, until))
+        )
+
+    def is_unprompted(self, position: int) -> bool:
+        """Whether nothing had happened since the controller last rested, so that a timer did it."""
+        prompts = bisect_right(self._prompts, position)
+        return prompts > 0 and self.has_rested(self._prompts[prompts - 1], position)
+
+    def burst_around(self, position: int) -> range:
+        """The positions between the settle before this one and the settle after it."""
+        before = bisect_left(self.settles, position)
+        start = self.settles[before - 1] if before else 0
+        return range(start, self.settles[before] if self.settles[before:] else len(self.records))
+
+    def _take_message(self, position: int, message: Message) -> None:
+        if message.source < 0 and message.dest < 0:
+            return
+        message_type = message.data[1:2]
+        if message_type in _WRITES:
+            self._work.append(position)
+        elif message_type in (_ROLE_REQUEST, _ROLE_REPLY):
+            self.roles[max(message.source, message.dest)].append((position, message))
+            if message_type == _ROLE_REPLY and subtype_of(message.data) == "master":
+                self._take_grant(position, message.source, message.dest, message.data[_GENERATION])
+
+    def _take_grant(self, position: int, switch: int, master: int, generation: bytes) -> None:
+        is_new = self._masters.get(switch, master) != master
+        is_new |= self._generations.get(switch, generation) != generation
+        if is_new and self.settles:
+            self.takeovers.append(position)
+            self._prompt(position)
+        self._masters[switch], self._generations[switch] = master, generation
+
+    def _take_other(self, position: int, record: object) -> None:
+        if isinstance(record, Input) and record.line.selector is not None:
+            self._traps[record.number] = record
+        elif isinstance(record, Input) and record.changed:
+            self.steps.append(Step(position, record.number, record.line))
+            self._prompt(position)
+        elif isinstance(record, Caught) and (trap := self._traps.pop(record.input_number, None)):
+            caught = self.records[record.message]
+            if isinstance(caught, Message):
+                self.steps.append(Step(position, trap.number, trap.line, caught))
+        elif isinstance(record, Outcome):
+            self.outcomes[record.message] = record.fate
+            self._holds.append((record.message, position))
+            self._prompt(position)
+        elif isinstance(record, Settle):
+            self.settles.append(position)
+        elif isinstance(record, StateChange):
+            self.states.append((position, record))
+        elif isinstance(record, Connection):
+            self.roles[record.switch].append((position, record))
+            # A master may use a new generation just to claim a switch that has come back.
+            if self._masters.get(record.switch) == ~record.replica:
+                self._generations.pop(record.switch, None)
+
+    def _prompt(self, position: int) -> None:
+        self._prompts.append(position)
+        self._work.append(position)

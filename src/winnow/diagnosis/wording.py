@@ -1,0 +1,95 @@
+"""A diagnosis as one plain sentence, which can be the title of a bug."""
+
+from winnow.diagnosis.record import Circumstance, Course, Diagnosis
+
+_NEWS = {
+    "link-down": "A link that fails",
+    "link-up": "A link that comes back",
+    "switch-down": "A switch that fails",
+    "switch-up": "A switch that reboots",
+    "port-down": "An edge port that fails",
+    "port-up": "An edge port that comes back",
+    "host-move": "A host that moves",
+}
+_CIRCUMSTANCES: dict[Circumstance, str] = {
+    "role-lost": "while a role request or its reply is lost",
+    "report-lost": "while a switch's report is lost",
+    "write-lost": "while a write to a switch is lost",
+    "message-lost": "while an OpenFlow message is lost",
+    "same-thing-changing": "before its last change is handled",
+    "replica-restart": "while a replica restarts",
+    "takeover": "during a takeover",
+    "replicas-apart": "while replicas are out of touch",
+    "reconnection": "while a switch reconnects",
+    "other-thing-changing": "together with another change",
+}
+_HARMS = {
+    "dead": "a route into a failed link or switch",
+    "misrouted": "a route to the wrong port",
+    "loop": "a loop",
+    "leak": "a leak to another tenant",
+    "forbidden": "a route that a rule forbids",
+    "no-entry": "a missing flow entry",
+    "drop-entry": "a flow entry that drops frames",
+}
+_COURSES: dict[Course, str] = {
+    "never-mended": "leaves {harm} that is never mended",
+    "answered-wrongly": "is answered with {harm}",
+    "undone": "is handled, but a timer later brings {harm}",
+    "unclear": "is followed by {harm}",
+}
+_OF_A_FAILED_THING: dict[Course, str] = {
+    "never-mended": "is never routed round",
+    "answered-wrongly": "is still written into the routes",
+    "undone": "is put back into the routes by a timer",
+    "unclear": "is still used for routes",
+}
+_OF_MASTERSHIP: dict[Course, str] = {
+    "request-lost": "A switch is left with no master, because a lost role request is not repeated",
+    "request-refused": "A switch is left with no master after it has refused a role request",
+    "answered-wrongly": "A master gives up a switch {when}, and no replica takes it over",
+    "never-mended": "A switch that loses its master {when} is never claimed again",
+}
+MAX_SENTENCE_LENGTH = 200
+
+
+def sentence_of(diagnosis: Diagnosis) -> str:
+    """As in "A link that fails during a takeover is never routed round". It has no full stop.
+
+    It names the most telling circumstance. In a minimal trace the bug needs that one, but in a long
+    trace it may have been there by chance.
+    """
+    when = _CIRCUMSTANCES[diagnosis.circumstances[0]] if diagnosis.circumstances else ""
+    if diagnosis.invariant == "crash":
+        sentence = _of_a_crash(diagnosis)
+    elif diagnosis.harm == "no-master":
+        sentence = _OF_MASTERSHIP.get(diagnosis.course, "A switch is never claimed {when}")
+        sentence = sentence.format(when=when)
+    else:
+        when = "" if diagnosis.course == "undone" else when  # the timer fires whatever else goes on
+        sentence = f"{_news_in_words(diagnosis.news)} {when} {_outcome_of(diagnosis)}"
+    return " ".join(sentence.split()).replace(" ,", ",")[:MAX_SENTENCE_LENGTH]
+
+
+def _of_a_crash(diagnosis: Diagnosis) -> str:
+    if not diagnosis.stack:
+        return f"A replica crashes: {diagnosis.harm}"
+    # A Python frame is a file, a function and a line's text. Other stacks begin with the innermost.
+    words = diagnosis.stack[-1].split()
+    where = words[1] if len(words) > 1 else diagnosis.stack[0]
+    return f"{diagnosis.harm.partition(': ')[0]} in {where}"
+
+
+def _news_in_words(news: str) -> str:
+    action, _, name = news.partition(" ")
+    if not name:
+        return _NEWS.get(action, "The controller's work")
+    return f'Undoing "{name}"' if action == "undo" else f'The change "{name}"'
+
+
+def _outcome_of(diagnosis: Diagnosis) -> str:
+    if diagnosis.harm == "dead" and diagnosis.news in ("link-down", "switch-down"):
+        return _OF_A_FAILED_THING[diagnosis.course]
+    kind = diagnosis.harm.partition(" ")[0] if diagnosis.subject else ""
+    harm = _HARMS.get(kind, f'a violation of "{diagnosis.invariant}"')
+    return _COURSES[diagnosis.course].format(harm=harm)

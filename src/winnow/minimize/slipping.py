@@ -1,0 +1,179 @@
+"""Keeps a search, and a probe, from slipping to another bug that has the same witness. No I/O.
+
+Say that a controller damps a link that flaps, and later puts it back in use without a look:
+
+    recorded    down, up, down, up, down      a second later, a timer sends frames onto the link
+    a cut                 down, up, down      at once, the answer to "up" does
+
+The cut is not damped, and has run into a race of its own. Its hit has the recorded violation, but
+another diagnosis. That alone does not throw the hit out, since a diagnosis can be wrong, and that
+of a long recording is often unclear. An experiment decides. The *scene* is replayed: all that had
+lately been done to what is hurt, with the faults around it, at the recorded pace.
+
+1. Where the recording is unclear, the scene's hits say what it would have shown.
+2. Once replays have shown the recorded mistake, a hit with another one counts as a miss.
+3. If none has, the hit stands, since it is a true failure. Its result then states the doubt.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from winnow.diagnosis.record import TIMINGS, Diagnosis, compare, difference, usual_diagnosis
+from winnow.minimize.clues.pacing import Pacing, with_time_at_the_end
+from winnow.minimize.outline import Outline, OutlinedInput
+from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.scenarios.kinds import KINDS
+
+_HITS_TO_BE_SURE = 2
+_MOST_TRIES = 4
+_SCENE_IN_GRACES = 3
+_MOST_SCENE_INPUTS = 16
+
+
+class SlipGuard:
+    """Its answers depend only on the attempts that it has been given, in their order."""
+
+    def __init__(self, outline: Outline, stage: Callable[[Subsequence], Subsequence]) -> None:
+        """`stage` puts the scene on a network, with its hosts where the harm can show."""
+        scene = _scene_of(outline)
+        self.version = 0  # rises when `is_another_bug` may answer otherwise for earlier hits
+        self._scene = scene and stage(scene)
+        self._recorded = outline.diagnosis
+        self._tries: Counter[Subsequence] = Counter()
+        self._hits: dict[Subsequence, list[Diagnosis]] = defaultdict(list)
+        self._subsequences: dict[str, Subsequence] = {}  # those that have hit, by identity
+
+    def record(self, subsequence: Subsequence, attempt: Attempt) -> None:
+        self._tries[subsequence] += 1
+        if attempt.outcome != "reproduced" or attempt.diagnosis is None:
+            return
+        self._hits[subsequence].append(attempt.diagnosis)
+        self._subsequences[attempt.subsequence] = subsequence
+        if subsequence == self._scene:
+            self._learn_from_the_scene(self._hits[subsequence])
+        self.version += self._is_recorded_mistake(attempt.diagnosis)
+
+    def is_another_bug(self, attempt: Attempt) -> bool:
+        """A subsequence is judged by its usual diagnosis, so an odd one costs it no hit."""
+        subsequence = self._subsequences.get(attempt.subsequence)
+        if attempt.outcome != "reproduced" or subsequence is None:
+            return False
+        return self._is_refuted(self._diagnosis_of(subsequence))
+
+    def experiment(self, lead: Subsequence) -> Subsequence | None:
+        """What to replay once more before this lead is trusted. None if that would not help."""
+        recorded, seen = self._recorded, self._diagnosis_of(lead)
+        if recorded is None or seen is None or self._is_refuted(seen):
+            return None
+        likeness = compare(recorded, seen)
+        if likeness == "same" or (likeness == "unsure" and recorded.is_course_certain):
+            return None
+        candidates = [self._scene] if self._scene else []
+        if likeness == "different":  # one more hit of the recorded mistake would settle it
+            candidates += [each for each in self._hits if self._has_recorded_mistake(each)][:1]
+        is_open = (
+            each
+            for each in candidates
+            if self._tries[each] < _MOST_TRIES and len(self._hits.get(each, ())) < _HITS_TO_BE_SURE
+        )
+        return next(is_open, None)
+
+    def doubt(self, subsequence: Subsequence) -> str:
+        """Why its hits may be of another bug than the recording, as sentences. Mostly empty."""
+        recorded, seen = self._recorded, self._diagnosis_of(subsequence)
+        if recorded is None or seen is None or compare(recorded, seen) == "same":
+            return ""
+        if self.allows(seen) and seen.course == "unclear" and not recorded.is_course_certain:
+            return ""  # neither says anything that the other could be held against
+        reason = difference(recorded, seen) or (
+            f"in the recording {TIMINGS[recorded.timing]}, and here {TIMINGS[seen.timing]}"
+        )
+        return (
+            f"This may be another bug than the recorded one: {reason}. "
+            "Once it is fixed, replay the original trace too."
+        )
+
+    def differs(self, subsequence: Subsequence) -> bool:
+        """Whether its hits show another mistake than the recording, with no experiment."""
+        return not self.allows(self._diagnosis_of(subsequence))
+
+    def allows(self, known: Diagnosis | None) -> bool:
+        """Whether the recording may be of a bug that has this diagnosis."""
+        return not (self._recorded and known and difference(self._recorded, known))
+
+    def confirms(self, subsequence: Subsequence, known: Diagnosis | None) -> bool:
+        """Whether the recording, this subsequence's hits and a known result show one mistake.
+
+        That asks for more than the lack of a difference, since nobody looks at a duplicate again.
+        The recording must have all the known result's circumstances, and no other race.
+        """
+        recorded, seen = self._recorded, self._diagnosis_of(subsequence)
+        if recorded is None or seen is None or known is None:
+            return seen is None and known is None
+        pairs = (recorded, seen), (recorded, known), (seen, known)
+        has_its_circumstances = known.course == "undone" or (
+            recorded.races == known.races and {*known.circumstances} <= {*recorded.circumstances}
+        )
+        return has_its_circumstances and all(compare(*pair) == "same" for pair in pairs)
+
+    def _diagnosis_of(self, subsequence: Subsequence) -> Diagnosis | None:
+        return usual_diagnosis(self._hits.get(subsequence, ()))
+
+    def _is_recorded_mistake(self, seen: Diagnosis) -> bool:
+        return self._recorded is not None and compare(self._recorded, seen) == "same"
+
+    def _has_recorded_mistake(self, subsequence: Subsequence) -> bool:
+        return any(map(self._is_recorded_mistake, self._hits[subsequence]))
+
+    def _is_refuted(self, seen: Diagnosis | None) -> bool:
+        if seen is None or self.allows(seen):
+            return False
+        diagnoses = (each for hits in self._hits.values() for each in hits)
+        shown = (each for each in diagnoses if self._is_recorded_mistake(each))
+        return sum(bool(difference(each, seen)) for each in shown) >= _HITS_TO_BE_SURE
+
+    def _learn_from_the_scene(self, hits: list[Diagnosis]) -> None:
+        recorded, first = self._recorded, hits[0]
+        if recorded is None or recorded.is_course_certain or len(hits) != _HITS_TO_BE_SURE:
+            return
+        is_clear = all(each.timing == first.timing and self.allows(each) for each in hits)
+        if is_clear and first.course != "unclear":
+            self._recorded = replace(
+                recorded, course=first.course, is_course_certain=first.is_course_certain
+            )
+
+
+def _scene_of(outline: Outline) -> Subsequence | None:
+    diagnosis, reach_s = outline.diagnosis, _SCENE_IN_GRACES * outline.grace_s
+    if diagnosis is None:
+        return None
+    effective = [each for each in outline.inputs if each.had_effect]
+    changes = [each for each in effective if diagnosis.subject in each.touched]
+    if not changes:
+        return None
+    last = changes[-1]
+    changes = [each for each in changes if last.at_s - each.at_s <= reach_s][-_MOST_SCENE_INPUTS:]
+    kept = {each.number for each in changes}
+    kept |= {
+        each.number
+        for each in effective
+        if changes[0].burst <= each.burst <= last.burst and _is_around(each, last.burst)
+    }
+    # Each fault comes with its recovery, and each recovery with its fault.
+    since = (each for each in effective if each.burst <= last.burst)
+    pairs = [{each.number, each.failure} for each in since if each.failure is not None]
+    inputs = tuple(sorted(kept.union(*(pair for pair in pairs if pair & kept))))
+    pacing = Pacing(outline)
+    between = Subsequence(tuple(n for n in pacing.inputs if inputs[0] <= n <= inputs[-1]))
+    gaps = pacing.gaps_at_same_pace(between, inputs, reach_s)
+    return with_time_at_the_end(Subsequence(inputs, gaps=gaps), outline.grace_s)
+
+
+def _is_around(fault: OutlinedInput, last_burst: int) -> bool:
+    """A new master knows nothing of earlier flaps, and a hold may be what made a race."""
+    line = fault.line
+    if line.selector is not None:
+        return fault.burst == last_burst
+    return KINDS[line.do].cuts_off and line.replica == fault.master

@@ -1,0 +1,136 @@
+import pytest
+
+from tests.diagnosis.runs import (
+    DOWN,
+    ELSEWHERE,
+    OVER_THE_LINK,
+    ROUND_IT,
+    SLAVE,
+    UP,
+    Run,
+    after_a_failure,
+)
+from winnow.diagnosis.record import Diagnosis, compare
+from winnow.diagnosis.wording import sentence_of
+from winnow.trace.scenarios.lines import Action, Line
+from winnow.trace.violation import Witness
+
+NO_MASTER = Witness("no-master", "switch 3", "")
+
+
+def race() -> Diagnosis:
+    return after_a_failure().do(UP, DOWN).write(OVER_THE_LINK).on_the_dead_link()
+
+
+def timer() -> Diagnosis:
+    return after_a_failure().do(UP, DOWN).wait(1).write(OVER_THE_LINK).on_the_dead_link()
+
+
+def takeover(fault: Action = "controller-crash") -> Diagnosis:
+    run = Run().do(Line(fault, replica=0)).wait(0.4).do(DOWN)
+    return run.role(3, replica=1, generation=2).on_the_dead_link()
+
+
+def hidden(*words: str) -> Diagnosis:
+    """No route used the link until another change came."""
+    run = after_a_failure().do(UP, DOWN)
+    for word in words:
+        run.say(word).say("down", link="1-4")
+    return run.settle().do(ELSEWHERE).write(OVER_THE_LINK).on_the_dead_link()
+
+
+def test_three_mistakes_with_one_witness_get_three_sentences() -> None:
+    assert [sentence_of(each) for each in (race(), timer(), takeover())] == [
+        "A link that fails before its last change is handled is still written into the routes",
+        "A link that fails is put back into the routes by a timer",
+        "A link that fails during a takeover is never routed round",
+    ]
+
+
+def test_they_differ_whichever_of_them_was_recorded() -> None:
+    mistakes = race(), timer(), takeover()
+    for recorded in mistakes:
+        for seen in mistakes:
+            assert compare(recorded, seen) == ("same" if seen == recorded else "different")
+
+
+@pytest.mark.parametrize("fault", ["controller-pause", "partition"])
+def test_a_fault_is_known_by_its_effect(fault: Action) -> None:
+    assert takeover(fault) == takeover("controller-crash")
+
+
+def test_time_for_which_a_message_was_held_is_no_timer() -> None:
+    held = after_a_failure().do(UP, DOWN).held_for(1).write(OVER_THE_LINK).on_the_dead_link()
+    assert held == race()
+
+
+def test_a_timer_that_fires_just_after_the_news_is_not_taken_for_a_race() -> None:
+    run = after_a_failure().do(UP).wait(0.95).do(DOWN).wait(0.05).write(OVER_THE_LINK)
+    recorded = run.on_the_dead_link()
+    assert [compare(recorded, seen) for seen in (timer(), race())] == ["unsure", "different"]
+
+
+def test_harm_that_lay_hidden_says_nothing_of_when_it_was_done() -> None:
+    assert [compare(hidden(), seen) for seen in (timer(), race())] == ["unsure", "unsure"]
+
+
+def test_but_the_controllers_own_state_changes_do() -> None:
+    run = after_a_failure().do(UP).say("damped").do(DOWN).wait(1).say("up")
+    seen = run.write(OVER_THE_LINK).on_the_dead_link()
+    assert seen.said == ("link damped", "link up")
+    assert compare(hidden("damped", "up"), seen) == "same"
+    assert compare(hidden("down", "up"), seen) == "different"
+
+
+def test_a_slaves_write_is_refused_and_so_mends_nothing() -> None:
+    run = Run().role(3, replica=1, role=SLAVE).do(DOWN).write(ROUND_IT, replica=1)
+    assert run.on_the_dead_link().course == "never-mended"
+
+
+def test_a_flow_that_times_out_is_a_timers_work() -> None:
+    run = Run().do(DOWN).write(ROUND_IT, hard_s=1).settle()
+    found = run.ending_in(Witness("no-entry", "switch 3", "", ("h1", "h3")))
+    assert (found.news, found.course) == ("link-down", "undone")
+
+
+def test_harm_that_is_older_than_many_bursts_is_followed_back_to_its_onset() -> None:
+    run = Run().do(DOWN).settle()
+    for _ in range(8):
+        run.do(Line("host-send", host="h2", to="h4")).settle()
+    found = run.on_the_dead_link()
+    assert (found.course, found.is_course_certain) == ("never-mended", True)
+
+
+def test_a_route_to_a_hosts_old_port_is_blamed_on_its_move_and_not_on_later_news() -> None:
+    run = Run().do(Line("host-move", host="h3", switch=4, port=5), ELSEWHERE)
+    found = run.ending_in(Witness("empty-port", "port 4:3", "", ("h1", "h3")))
+    assert (found.subject, found.news_input, found.course) == ("host h3", 0, "never-mended")
+
+
+def test_a_switch_with_no_master_goes_by_what_became_of_the_last_request() -> None:
+    lost = Run().hang_up(3).lose_role_request(3).ending_in(NO_MASTER, "one-master")
+    restart = Line("controller-crash", replica=0), Line("controller-start", replica=0)
+    unasked = Run().do(*restart).hang_up(3).ending_in(NO_MASTER, "one-master")
+    assert [sentence_of(each) for each in (lost, unasked)] == [
+        "A switch is left with no master, because a lost role request is not repeated",
+        "A switch that loses its master while a replica restarts is never claimed again",
+    ]
+    assert compare(lost, unasked) == "different"
+
+
+def test_a_users_own_invariant_has_its_news_and_circumstance_without_any_tables() -> None:
+    def change(name: str, port: str) -> Line:
+        return Line("invoke", name=name, arguments=(("port", port),))
+
+    run = Run().do(Line("partition", replica=1), change("bind", "lp7")).settle()
+    run.do(change("rename", "lp2"))
+    found = run.ending_in(Witness("custom", "lp# is not bound", "lp7 is not bound"), "bound")
+    assert sentence_of(found) == (
+        'The change "bind" while replicas are out of touch is followed by a violation of "bound"'
+    )
+
+
+def test_a_crash_is_named_by_its_error_and_its_innermost_function() -> None:
+    stack = ("leader.py port_changed self.tell(link)", "switches.py announce_failure ports[end]")
+    found = Diagnosis("crash", "KeyError: #", stack=stack)
+    assert sentence_of(found) == "KeyError in announce_failure"
