@@ -82,6 +82,13 @@ def test_but_the_controllers_own_state_changes_do() -> None:
     assert compare(hidden("down", "up"), seen) == "different"
 
 
+def test_a_reboot_at_either_end_is_a_change_to_the_link() -> None:
+    reboot = Line("switch-down", switch=1), Line("switch-up", switch=1)
+    found = Run().do(ELSEWHERE, reboot[0]).settle().do(reboot[1], DOWN).on_the_dead_link()
+    assert found.history == (1, 2, 3)
+    assert found.races == {"same-thing-changing"}
+
+
 def test_a_slaves_write_is_refused_and_so_mends_nothing() -> None:
     run = Run().role(3, replica=1, role=SLAVE).do(DOWN).write(ROUND_IT, replica=1)
     assert run.on_the_dead_link().course == "never-mended"
@@ -104,7 +111,7 @@ def test_harm_that_is_older_than_many_bursts_is_followed_back_to_its_onset() -> 
 def test_a_route_to_a_hosts_old_port_is_blamed_on_its_move_and_not_on_later_news() -> None:
     run = Run().do(Line("host-move", host="h3", switch=4, port=5), ELSEWHERE)
     found = run.ending_in(Witness("empty-port", "port 4:3", "", ("h1", "h3")))
-    assert (found.subject, found.news_input, found.course) == ("host h3", 0, "never-mended")
+    assert (found.subject, found.news, found.course) == ("host h3", "host-move", "never-mended")
 
 
 def test_a_switch_with_no_master_goes_by_what_became_of_the_last_request() -> None:

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from tests.minimize.logs import log_of
 from tests.minimize.planted import ANOTHER, RECORDED, Bug
+from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.certificate import (
     CERTIFICATE,
     CertificateError,
@@ -16,7 +17,7 @@ from winnow.minimize.certificate import (
     verify,
 )
 from winnow.minimize.entries import Certificate, NumberedAttempt
-from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
 from winnow.trace.events import Trace
 from winnow.trace.file import Cover, encode_trace, parse_trace
 
@@ -66,6 +67,16 @@ def test_an_audit_ties_a_log_and_a_result_to_the_trace_that_was_submitted() -> N
         audit_log(original, KEPT, hit.attempt, LOGS[0])
     with pytest.raises(CertificateError, match="another certificate"):
         audit_result(original, CLAIM, build_result(*batch("hhhhh")))
+
+
+def test_an_audit_makes_the_diagnosis_again() -> None:
+    honest = CLAIM.attempts[1]
+    forged = replace(honest.attempt, diagnosis=Diagnosis("loop", "loop", course="undone"))
+    log = parse_trace(LOGS[honest.number])
+    original = Cover(replace(log.header, run_id=CLAIM.original.run_id), log.summary, {})
+    data = encode_trace(replace(log, attachments={ATTEMPT: msgpack.encode(forged)}))
+    with pytest.raises(CertificateError, match="another diagnosis"):
+        audit_log(original, KEPT, forged, data)
 
 
 def test_no_result_is_built_from_two_hits() -> None:

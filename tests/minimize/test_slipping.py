@@ -23,7 +23,8 @@ TIMER, RACE = frozenset(FLAPS), frozenset(FLAPS[2:])
 DEAD_LINK = Violation("blackhole", (Witness("dead-link", LINK, "", made_by=34),), 34, 34)
 
 # The recorded harm showed only after other changes, so it may have been either.
-HIDDEN = Diagnosis("blackhole", "dead", LINK, "link-down", circumstances=("same-thing-changing",))
+HIDDEN = Diagnosis("blackhole", "dead", LINK, "link-down", FLAPS, "unclear")
+HIDDEN = replace(HIDDEN, circumstances=("same-thing-changing",))
 BY_A_RACE = replace(HIDDEN, course="answered-wrongly", is_course_certain=True)
 BY_A_TIMER = replace(HIDDEN, course="undone", is_course_certain=True, circumstances=())
 
@@ -97,7 +98,7 @@ TIMERS_CAUSE = replace(cause_made_of(*STEPS), diagnosis=BY_A_TIMER)
 def _probed(recorded: Diagnosis, of_five: Diagnosis | None, *causes: Cause) -> Conclusion:
     """The last three flaps fail by the race, and all five as `of_five` says."""
     violation = Violation("blackhole", (replace(DEAD_LINK.witnesses[0], made_by=4),), 4, 4)
-    outline = outline_with(*STEPS)
+    outline, recorded = outline_with(*STEPS), replace(recorded, history=(0, 1, 2, 3, 4))
     original = replace(outline.original, violation=violation)
     probe = Probe(replace(outline, original=original, grace_s=GRACE_S, diagnosis=recorded))
     while isinstance(step := probe.next_step(causes), Subsequence):

@@ -7,8 +7,8 @@ only arranges the timing, which another run of the same bug gets by luck or by a
 
 from collections.abc import Hashable, Iterator, Sequence
 
+from winnow.diagnosis.chronicle import Chronicle, Step
 from winnow.diagnosis.record import Circumstance
-from winnow.diagnosis.timeline import Step, Timeline
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of
 from winnow.trace.scenarios.openflow_types import type_of
 
@@ -23,24 +23,24 @@ _LOSSES: dict[str, Circumstance] = {
 
 
 def circumstances_of(
-    timeline: Timeline, moments: Sequence[int], news: Step | None, history: Sequence[Step]
+    chronicle: Chronicle, moments: Sequence[int], news: Step | None, history: Sequence[Step]
 ) -> frozenset[Circumstance]:
     """In the bursts around these positions. `history` has the changes to what is hurt."""
-    bursts = [timeline.burst_around(moment) for moment in moments]
-    found = {effect for burst in bursts for effect in _effects_in(timeline, burst)}
-    if any(takeover in burst for burst in bursts for takeover in timeline.takeovers):
+    bursts = [chronicle.burst_around(moment) for moment in moments]
+    found = {effect for burst in bursts for effect in _effects_in(chronicle, burst)}
+    if any(takeover in burst for burst in bursts for takeover in chronicle.takeovers):
         found.add("takeover")
-    for step in timeline.changes:
+    for step in chronicle.changes:
         is_near = step is not news and any(step.position in burst for burst in bursts)
-        if news and is_near and not timeline.has_rested(*sorted((step.position, news.position))):
+        if news and is_near and not chronicle.has_rested(*sorted((step.position, news.position))):
             found.add("same-thing-changing" if step in history else "other-thing-changing")
     return frozenset(found)
 
 
-def _effects_in(timeline: Timeline, burst: range) -> Iterator[Circumstance]:
+def _effects_in(chronicle: Chronicle, burst: range) -> Iterator[Circumstance]:
     """Of the faults that came in it, and of those that were still in force from before."""
     in_force: dict[Hashable, Step] = {}
-    for step in timeline.steps:
+    for step in chronicle.steps:
         if step.position in burst:
             yield from _effects_of(step)
         elif step.position < burst.start and step.line.do in FAILURE_OF:

@@ -19,11 +19,11 @@ from collections.abc import Sequence
 from itertools import groupby
 from typing import NamedTuple, get_args
 
+from winnow.diagnosis.chronicle import Chronicle, Step
 from winnow.diagnosis.circumstances import circumstances_of
 from winnow.diagnosis.record import Circumstance, Course, Diagnosis
 from winnow.diagnosis.route import onset_of
 from winnow.diagnosis.stack import stack_of
-from winnow.diagnosis.timeline import Step, Timeline
 from winnow.trace.events import Connection, Fate, Input, StateChange, Trace
 from winnow.trace.sameness import manner_of
 from winnow.trace.scenarios.kinds import exact_kind_of, touched_by
@@ -31,6 +31,7 @@ from winnow.trace.scenarios.openflow_types import full_type_of
 from winnow.trace.violation import Witness
 
 _DEAD = ("dead-link", "dead-switch")
+_MOST_HISTORY = 16
 
 
 class _Harm(NamedTuple):
@@ -45,21 +46,21 @@ def diagnose(trace: Trace) -> Diagnosis | None:
     violation = trace.summary.violation
     if violation is None:
         return None
-    witness, timeline = violation.witnesses[0], Timeline(trace)
+    witness, chronicle = violation.witnesses[0], Chronicle(trace)
     subject = _subject_of(witness)
-    history = [step for step in timeline.changes if _concerns(step, witness, subject)]
+    history = [step for step in chronicle.changes if _concerns(step, witness, subject)]
     if witness.kind == "no-master":
-        history, harm = [], _of_mastership(timeline, subject)
-    elif (onset := onset_of(trace, witness, timeline.settles)) is not None:
-        harm = _of_a_frame(timeline, witness, history, onset)
+        history, harm = [], _of_mastership(chronicle, subject)
+    elif (onset := onset_of(trace, witness, chronicle.settles)) is not None:
+        harm = _of_a_frame(chronicle, witness, history, onset)
     else:
         is_late = trace.summary.late_violation_s is not None
-        news = next(reversed(history or timeline.changes), None)
+        news = next(reversed(history or chronicle.changes), None)
         harm = _Harm(news, len(trace.records) - 1, "undone" if is_late else "unclear", False)
     news = harm.news
     moments = [step.position for step in (news, *history[-1:]) if step]
     moments.append(len(trace.records) - 1 if harm.onset is None else harm.onset)
-    found = circumstances_of(timeline, moments, news, history)
+    found = circumstances_of(chronicle, moments, news, history)
     # A write may be a timer's that fell into the answer by chance, unless a race explains it.
     is_race = harm.course == "answered-wrongly" and "same-thing-changing" in found
     last_own = news if news in history else next(reversed(history), None)
@@ -68,11 +69,11 @@ def diagnose(trace: Trace) -> Diagnosis | None:
         harm=manner_of(witness) if subject else witness.place,
         subject=subject,
         news=exact_kind_of(news.line, is_at_master=False) if news else "",
-        news_input=news.number if news else None,
+        history=tuple(step.number for step in history[-_MOST_HISTORY:]),
         course=harm.course,
         is_course_certain=harm.is_certain or is_race,
         circumstances=tuple(each for each in get_args(Circumstance) if each in found),
-        said=_said_of(timeline, subject, last_own.position) if last_own and subject else None,
+        said=_said_of(chronicle, subject, last_own.position) if last_own and subject else None,
         stack=tuple(stack_of(trace)),
     )
 
@@ -96,44 +97,46 @@ def _concerns(step: Step, witness: Witness, subject: str) -> bool:
     return subject in touched_by(line)
 
 
-def _of_a_frame(timeline: Timeline, witness: Witness, history: Sequence[Step], onset: int) -> _Harm:
-    news = _news_behind(timeline, witness, history, onset)
-    is_by_input = isinstance(timeline.records[onset], Input)
+def _of_a_frame(
+    chronicle: Chronicle, witness: Witness, history: Sequence[Step], onset: int
+) -> _Harm:
+    news = _news_behind(chronicle, witness, history, onset)
+    is_by_input = isinstance(chronicle.records[onset], Input)
     if news and news.position >= onset:
         # Another thing's change may only have led the frame into harm that was done before.
         return _Harm(news, onset, "never-mended", any(step.position == onset for step in history))
-    if timeline.is_unprompted(onset):
+    if chronicle.is_unprompted(onset):
         return _Harm(news, onset, "undone", True)
-    if news is None or timeline.has_rested(news.position, onset):
+    if news is None or chronicle.has_rested(news.position, onset):
         return _Harm(news, onset, "unclear", False)
     return _Harm(news, onset, "never-mended" if is_by_input else "answered-wrongly", False)
 
 
 def _news_behind(
-    timeline: Timeline, witness: Witness, history: Sequence[Step], onset: int
+    chronicle: Chronicle, witness: Witness, history: Sequence[Step], onset: int
 ) -> Step | None:
     """The subject's own last change, unless the harm came in the answer to another change."""
     if witness.kind in _DEAD:
         return next((step for step in history if step.number == witness.made_by), None)
-    latest = next((step for step in reversed(timeline.changes) if step.position <= onset), None)
+    latest = next((step for step in reversed(chronicle.changes) if step.position <= onset), None)
     if not history or latest is None or manner_of(witness) == "misrouted":
         return history[-1] if history else latest
     own = history[-1]
-    is_answer_to_own = own.position >= onset or not timeline.has_rested(own.position, onset)
-    return own if is_answer_to_own or timeline.has_rested(latest.position, onset) else latest
+    is_answer_to_own = own.position >= onset or not chronicle.has_rested(own.position, onset)
+    return own if is_answer_to_own or chronicle.has_rested(latest.position, onset) else latest
 
 
-def _of_mastership(timeline: Timeline, subject: str) -> _Harm:
+def _of_mastership(chronicle: Chronicle, subject: str) -> _Harm:
     """What happened last: the switch lost its master, or someone asked in vain to be that."""
     master: int | None = None
     harm = _Harm(None, None, "unclear", False)
     switch = next((int(part) for part in _parts_of(subject) if part.isdecimal()), 0)
-    for position, record in timeline.roles[switch]:
+    for position, record in chronicle.roles[switch]:
         if isinstance(record, Connection):
             if record.replica == master:
                 master, harm = None, _Harm(None, position, "never-mended", True)
         elif full_type_of(record.data) == "ROLE_REQUEST master":
-            is_lost = timeline.outcomes.get(position, record.fate) is not Fate.DELIVERED
+            is_lost = chronicle.outcomes.get(position, record.fate) is not Fate.DELIVERED
             harm = _Harm(None, position, "request-lost" if is_lost else "request-refused", True)
         elif full_type_of(record.data) == "ROLE_REPLY master":
             master = ~record.dest
@@ -142,8 +145,8 @@ def _of_mastership(timeline: Timeline, subject: str) -> _Harm:
     return harm
 
 
-def _said_of(timeline: Timeline, subject: str, since: int) -> tuple[str, ...] | None:
-    said = [(position, state) for position, state in timeline.states if _names(state, subject)]
+def _said_of(chronicle: Chronicle, subject: str, since: int) -> tuple[str, ...] | None:
+    said = [(position, state) for position, state in chronicle.states if _names(state, subject)]
     if not said:
         return None
     if said[-1][0] < since:

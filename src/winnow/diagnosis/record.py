@@ -44,7 +44,7 @@ class Diagnosis(Struct, frozen=True, omit_defaults=True):
     harm: str  # its manner, whichever path the frame took. For a crash, the error
     subject: str = ""  # what is hurt: "link 7-9", "host h3", "switch 7"
     news: str = ""  # the kind of the change that the controller got wrong: "link-down"
-    news_input: int | None = None  # its number
+    history: tuple[int, ...] = ()  # the numbers of the last inputs that changed the subject
     course: Course = "unclear"
     # False if it may only look that way: a timer can fire in the middle of an answer.
     is_course_certain: bool = False

@@ -29,17 +29,15 @@ from winnow.trace.scenarios.kinds import KINDS
 _HITS_TO_BE_SURE = 2
 _MOST_TRIES = 4
 _SCENE_IN_GRACES = 3
-_MOST_SCENE_INPUTS = 16
 
 
 class SlipGuard:
     """Its answers depend only on the attempts that it has been given, in their order."""
 
     def __init__(self, outline: Outline, stage: Callable[[Subsequence], Subsequence]) -> None:
-        """`stage` puts the scene on a network, with its hosts where the harm can show."""
-        scene = _scene_of(outline)
+        """`stage` puts a scene on a network, with its hosts where the harm can show."""
         self.version = 0  # rises when `is_another_bug` may answer otherwise for earlier hits
-        self._scene = scene and stage(scene)
+        self._scenes = [stage(scene) for scene in _scenes_of(outline)]
         self._recorded = outline.diagnosis
         self._tries: Counter[Subsequence] = Counter()
         self._hits: dict[Subsequence, list[Diagnosis]] = defaultdict(list)
@@ -51,7 +49,7 @@ class SlipGuard:
             return
         self._hits[subsequence].append(attempt.diagnosis)
         self._subsequences[attempt.subsequence] = subsequence
-        if subsequence == self._scene:
+        if subsequence in self._scenes[:1]:
             self._learn_from_the_scene(self._hits[subsequence])
         self.version += self._is_recorded_mistake(attempt.diagnosis)
 
@@ -70,9 +68,10 @@ class SlipGuard:
         likeness = compare(recorded, seen)
         if likeness == "same" or (likeness == "unsure" and recorded.is_course_certain):
             return None
-        candidates = [self._scene] if self._scene else []
-        if likeness == "different":  # one more hit of the recorded mistake would settle it
-            candidates += [each for each in self._hits if self._has_recorded_mistake(each)][:1]
+        candidates = self._scenes[:1]
+        if likeness == "different":  # any two hits of the recorded mistake would settle it
+            shown = [each for each in self._hits if self._has_recorded_mistake(each)]
+            candidates = [*shown[:1], *self._scenes]
         is_open = (
             each
             for each in candidates
@@ -145,16 +144,17 @@ class SlipGuard:
             )
 
 
-def _scene_of(outline: Outline) -> Subsequence | None:
-    diagnosis, reach_s = outline.diagnosis, _SCENE_IN_GRACES * outline.grace_s
-    if diagnosis is None:
-        return None
-    effective = [each for each in outline.inputs if each.had_effect]
-    changes = [each for each in effective if diagnosis.subject in each.touched]
-    if not changes:
-        return None
-    last = changes[-1]
-    changes = [each for each in changes if last.at_s - each.at_s <= reach_s][-_MOST_SCENE_INPUTS:]
+def _scenes_of(outline: Outline) -> list[Subsequence]:
+    """That of all the recent changes; and that of the last two, which is all that a race needs."""
+    history = outline.diagnosis.history if outline.diagnosis else ()
+    changes = [each for each in outline.inputs if each.number in history]
+    reach_s = _SCENE_IN_GRACES * outline.grace_s
+    recent = [each for each in changes if changes[-1].at_s - each.at_s <= reach_s]
+    return [_scene_of(outline, some, reach_s) for some in (recent, recent[-2:]) if some]
+
+
+def _scene_of(outline: Outline, changes: list[OutlinedInput], reach_s: float) -> Subsequence:
+    effective, last = [each for each in outline.inputs if each.had_effect], changes[-1]
     kept = {each.number for each in changes}
     kept |= {
         each.number
@@ -162,8 +162,8 @@ def _scene_of(outline: Outline) -> Subsequence | None:
         if changes[0].burst <= each.burst <= last.burst and _is_around(each, last.burst)
     }
     # Each fault comes with its recovery, and each recovery with its fault.
-    since = (each for each in effective if each.burst <= last.burst)
-    pairs = [{each.number, each.failure} for each in since if each.failure is not None]
+    until_then = (each for each in effective if each.burst <= last.burst)
+    pairs = [{each.number, each.failure} for each in until_then if each.failure is not None]
     inputs = tuple(sorted(kept.union(*(pair for pair in pairs if pair & kept))))
     pacing = Pacing(outline)
     between = Subsequence(tuple(n for n in pacing.inputs if inputs[0] <= n <= inputs[-1]))

@@ -43,7 +43,7 @@ class Step(NamedTuple):
         return self.line.do in _CHANGES
 
 
-class Timeline:
+class Chronicle:
     def __init__(self, trace: Trace) -> None:
         self.records = trace.records
         self.steps: list[Step] = []
