@@ -3,10 +3,15 @@ BIN := .venv/bin
 # A test may run three controller replicas beside Winnow, so each gets four cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: chaos demo dev dist install lint lock quick site test
+.PHONY: chaos demo dev dist install lint lock quick site test timekeeper
 
 # The command, and only what it needs to run.
-install: .venv/installed
+install: timekeeper .venv/installed
+
+# The one native part, which skips idle time.
+timekeeper:
+	@$(MAKE) --silent -C src/winnow/testbed/clock/native || echo "Winnow will run in real time, \
+	which is slower: its timekeeper needs Linux on x86-64 and a C compiler." >&2
 
 .venv/installed: requirements.txt pyproject.toml Makefile
 	$(PYTHON) -m venv .venv
@@ -19,7 +24,7 @@ install: .venv/installed
 	touch $@
 
 # The tools for changing Winnow as well.
-dev: .venv/dev-installed
+dev: timekeeper .venv/dev-installed
 
 .venv/dev-installed: requirements-dev.txt | .venv/installed
 	$(BIN)/pip install --quiet --quiet --require-hashes --no-deps -r requirements-dev.txt

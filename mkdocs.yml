@@ -20,6 +20,7 @@ nav:
   - Tutorial: docs/tutorial.md
   - Guides:
       - docs/your-controller.md
+      - docs/time.md
       - docs/several-processes.md
       - docs/policy.md
       - docs/farm.md

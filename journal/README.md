@@ -8,7 +8,8 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [One causal graph](one-causal-graph.md)
 - [Late messages](late-messages.md)
 - [Steering timers](steering-timers.md)
-- [A clock that races only when the controller is idle](racing-only-when-idle.md)
+- [Skipping idle time](skipping-idle-time.md)
+- [A clock that races only when the controller is idle](racing-only-when-idle.md), which that replaced
 - [Knowing when a black box has finished](knowing-when-it-is-done.md)
 - [When "no violation" means nothing](runs-with-no-verdict.md)
 - [Following one cause](following-one-cause.md)

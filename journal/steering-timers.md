@@ -36,7 +36,7 @@ So **23 of 25 misses had gone wrong in the roots**, and mostly by a change that 
 
 ## The trial
 
-`python -m bench.alternatives.steered_clocks TRACE` knows only the `[[state]]` changes in the recording, and has four rules.
+The trial was built on libfaketime, and went with it when [idle time came to be skipped](skipping-idle-time.md). At `efcab87`, `python -m bench.alternatives.steered_clocks TRACE` knows only the `[[state]]` changes in the recording, and has four rules.
 
 | Rule | |
 |---|---|

@@ -6,9 +6,11 @@ from chaos import material
 from chaos.history import GREEDY
 from chaos.stage import Stage
 
+# A sleep would be skipped, and be over before the worker had measured anything.
+STAY_AWAKE = "while :; do :; done"
 # For each of the lab's limits, a shell command that goes past it.
 APPETITES = {
-    "memory_bytes": "{python} -c 'import time; hoard = b\"x\" * 5 * 2**28; time.sleep(100)'",
+    "memory_bytes": "{python} -c 'hoard = b\"x\" * 5 * 2**28\nwhile True: pass'",
     "disk_bytes": "head -c 300M /dev/zero > /dev/shm/hoard",
     "files": "seq -f /tmp/hoard-%g 6000 | xargs touch",
     "threads": "for _ in $(seq 250); do (setsid sleep 100 &); done",
@@ -20,7 +22,7 @@ def run_greedy_controllers(stage: Stage) -> None:
     """The jobs that go past a limit must fail and name it. The one that only nests must succeed."""
     specimen = material.tripwire_specimen(stage.rng, wires=1, flaps=10)
     header, serial = specimen.trace.header, stage.rng.randrange(2**32)
-    scripts = {f"{GREEDY}-{name}": f"{each}; sleep 100" for name, each in APPETITES.items()}
+    scripts = {f"{GREEDY}-{name}": f"{each}; {STAY_AWAKE}" for name, each in APPETITES.items()}
     scripts["nesting"] = f'(cd /tmp; {NESTING}) 2>/dev/null; exec "$@"'
     for name, script in scripts.items():
         target = replace(header.target, command=("sh", "-c", script, "sh", *header.target.command))

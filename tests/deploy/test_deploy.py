@@ -1,6 +1,7 @@
 """What is shipped for operators, each checked by its own tool."""
 
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -51,8 +52,10 @@ def test_the_demo_finds_its_controller_in_a_checkout_too() -> None:
 def test_the_demo_runs_from_the_wheel_in_any_folder(tmp_path: Path) -> None:
     source = tmp_path / "source"
     for part in ("src", "targets/kestrel"):
-        shutil.copytree(TOP / part, source / part, ignore=shutil.ignore_patterns("*.egg-info"))
-    for name in ("pyproject.toml", "README.md", "LICENSE"):
+        shutil.copytree(
+            TOP / part, source / part, ignore=shutil.ignore_patterns("*.egg-info", "timekeeper")
+        )
+    for name in ("pyproject.toml", "setup.py", "README.md", "LICENSE"):
         shutil.copy(TOP / name, source)
     pip = (sys.executable, "-m", "pip", "--quiet")
     _run(*pip, "wheel", "--no-deps", "--no-build-isolation", "-w", tmp_path, source)
@@ -64,6 +67,8 @@ def test_the_demo_runs_from_the_wheel_in_any_folder(tmp_path: Path) -> None:
     venv = tmp_path / "venv"
     _run(sys.executable, "-m", "venv", "--without-pip", venv)
     _run(*pip, "--python", venv / "bin/python", "install", "--no-deps", "--no-index", wheel)
+    assert wheel.name.endswith("-py3-none-linux_x86_64.whl")
+    assert os.access(next(venv.rglob("timekeeper")), os.X_OK)
     libraries = [path for path in sys.path if "site" in Path(path).name]
     (next(venv.glob("lib/*/site-packages")) / "libraries.pth").write_text("\n".join(libraries))
     shutil.copy(Path(sys.executable).with_name("nats-server"), venv / "bin")

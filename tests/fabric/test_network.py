@@ -116,13 +116,13 @@ def test_a_late_port_is_added_when_a_host_first_moves_to_it() -> None:
     assert rig.heard()[0].startswith(f"2: PORT_STATUS port {SPARE} add")
 
 
-def test_flow_timeouts_follow_a_faster_clock() -> None:
-    network = Network(TOPOLOGY, 1, LIMITS, speed=10)
+def test_flow_timeouts_follow_the_callers_clock() -> None:
+    network = Network(TOPOLOGY, 1, LIMITS)
     network.connect(1, 0)
     network.receive(1, 0, of.HELLO, 5.0)
     network.receive(1, 0, flow_mod(hard_s=20), 5.0)
-    assert network.next_expiry_s == 7.0
-    network.expire(7.0)
+    assert network.next_expiry_s == 25.0
+    network.expire(25.0)
     assert not network.switches[1].rules()
 
 

@@ -25,9 +25,9 @@ def test_a_longer_grace_and_larger_tables_fix_nothing() -> None:
     assert build.switches == KESTREL.switches
 
 
-def test_nor_do_a_faster_clock_a_shorter_warm_up_or_a_blinded_replay() -> None:
+def test_nor_do_a_shorter_warm_up_or_a_blinded_replay() -> None:
     recorded = replace(KESTREL, check=replace(KESTREL.check, warmup_s=2))
-    lax = replace(KESTREL, speed=50, states=(), fingerprints=Fingerprints(periodic=("FLOW_MOD",)))
+    lax = replace(KESTREL, states=(), fingerprints=Fingerprints(periodic=("FLOW_MOD",)))
     assert comparable_build(recorded, lax) == recorded
 
 

@@ -17,7 +17,7 @@ from winnow.minimize.certificate import (
     verify,
 )
 from winnow.minimize.entries import Certificate, NumberedAttempt
-from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
+from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence, for_a_batch
 from winnow.trace.events import Trace
 from winnow.trace.file import Cover, encode_trace, parse_trace
 
@@ -135,3 +135,14 @@ def test_a_forged_result_is_found_out(forge: Callable[[Trace], Trace], complaint
     forged = encode_trace(forge(parse_trace(build_result(CLAIM, LOGS))))
     with pytest.raises(CertificateError, match=complaint):
         verify(forged)
+
+
+def test_a_replay_that_skipped_time_has_no_place_in_a_certificate() -> None:
+    honest = replace(CLAIM.attempts[4].attempt, skipped_s=1.5)
+    assert for_a_batch(honest).outcome == "inconclusive"
+    for attempt, complaint in ((honest, "real time"), (CLAIM.attempts[4].attempt, "another run")):
+        log = log_of(BUG, KEPT, attempt)
+        log = replace(log, summary=replace(log.summary, skipped_s=1.5))
+        claim = replace(CLAIM, attempts=(*CLAIM.attempts[:4], NumberedAttempt(4, attempt)))
+        with pytest.raises(CertificateError, match=complaint):
+            build_result(claim, LOGS | {4: encode_trace(log)})

@@ -131,3 +131,16 @@ def test_neither_inputs_nor_orderings_rise_between_reports() -> None:
     for larger in (certify(ledger, LARGE), certify(ledger, Subsequence((1,)), 3)):
         with pytest.raises(LedgerError, match="never grows"):
             ledger.record(larger)
+
+
+def test_a_batch_is_in_real_time_and_so_is_all_after_one_that_skipping_misled() -> None:
+    ledger = SearchLedger()
+    for subsequence, skipped_s in ((LARGE, 0.0), (SMALL, 2.0)):
+        assert ledger.needs_real_time(in_batch=True) and not ledger.needs_real_time(in_batch=False)
+        number, identity = ledger.next_number, subsequence.identity()
+        ledger.record(Started(number, subsequence))
+        ledger.record(Ended(number, Attempt("reproduced", identity, skipped_s=skipped_s)))
+        run(ledger, subsequence, "hmmmm", in_batch=True)
+        ledger.record(Sealed(identity, "flaky", 4))
+    assert ledger.needs_real_time(in_batch=False)
+    assert not ledger.may_start(SMALL, in_batch=False)

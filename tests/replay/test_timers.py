@@ -1,14 +1,13 @@
 import struct
 
-import pytest
 from msgspec.structs import replace
 
 from tests.replay.stage import Send, plan_of, recording
 from winnow.replay.graph import END
 from winnow.replay.plan import ReplayPlan
-from winnow.replay.slowing import at_speed, slowed
 from winnow.trace.events import Trace
-from winnow.trace.scenarios.lines import Line, Selector
+from winnow.trace.scenarios.lines import Line
+from winnow.trace.targets.target import Check
 from winnow.trace.violation import Violation, Witness
 
 IDLE_TIMEOUT, DELETE = 0, 2
@@ -23,17 +22,17 @@ def waits_s(plan: ReplayPlan, line: int) -> float:
 
 
 def crash_after_a_removal(reason: int) -> Trace:
-    """At ten times the speed, a flow goes at the age of 20 s."""
+    """A flow goes at the age of 20 s."""
     removal = Send(0.01, 1, ~0, struct.pack("!BBHIQHBBI24x", 4, 11, 48, 0, 0, 0, reason, 0, 20))
     lines = [Line("link-down", a=1, b=2), Line("link-up", a=1, b=2, wait_s=0.5)]
     trace = recording(lines, lambda line, rng: [removal] if line.do == "link-up" else [])
     violation = Violation("crash", (Witness("status 1", "", ""),))
-    header = replace(trace.header, target=replace(trace.header.target, speed=10))
+    header = replace(trace.header, target=replace(trace.header.target, check=Check(grace_s=20)))
     return replace(trace, header=header, summary=replace(trace.summary, violation=violation))
 
 
 def test_a_replay_waits_for_flows_to_expire_only_if_one_did_before_the_violation() -> None:
-    assert waits_s(plan_of(crash_after_a_removal(IDLE_TIMEOUT), [0]), END) >= 2
+    assert waits_s(plan_of(crash_after_a_removal(IDLE_TIMEOUT), [0]), END) >= 20
     assert waits_s(plan_of(crash_after_a_removal(DELETE), [0]), END) < 0.1
 
 
@@ -49,19 +48,3 @@ def test_a_timer_that_fired_during_the_last_settle_is_waited_for() -> None:
 def test_a_candidate_may_cut_its_ending_short() -> None:
     trace = crash_after_a_removal(IDLE_TIMEOUT)
     assert waits_s(plan_of(trace, longest_ending_s=0.3), END) == 0.3
-
-
-def test_at_real_speed_the_controller_gets_as_many_of_its_own_seconds() -> None:
-    trace = crash_after_a_removal(IDLE_TIMEOUT)
-    plan = plan_of(trace)
-    slow = slowed(plan, trace, ratio=10)
-    assert waits_s(slow, 1) == pytest.approx(5, abs=0.1)
-    assert waits_s(slow, END) == 10 * waits_s(plan, END)
-    assert at_speed(trace.header.target, 1).check.grace_s == 20
-
-
-def test_at_real_speed_an_input_still_goes_in_on_the_event_that_it_was_aimed_at() -> None:
-    hello = Send(0.08, ~0, 1, struct.pack("!BBHI", 4, 0, 8, 0))
-    lines = [Line("link-down", a=1, b=2), Line("link-up", a=1, b=2, after=Selector(type="HELLO"))]
-    trace = recording(lines, lambda line, rng: [hello])
-    assert waits_s(slowed(plan_of(trace), trace, ratio=10), 1) == 0

@@ -3,11 +3,9 @@
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
 from msgspec.structs import replace
 
 from winnow.fabric.view import NetworkView
-from winnow.testbed.processes.clock import find_libfaketime
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.scenarios.lines import SETTLE, Line
@@ -20,8 +18,6 @@ POLICY = replace(load_target(FAUCET / "policy.toml"), replicas=1)
 CAMPUS = load_topology("tree:3,tagged,routed")
 DENY = Line("apply", name="deny", host="h1", to="h3", arguments=(("service", "23"),))
 EARLY_ENTRY = "FLOW_MOD got METER_INVALID: an instruction names a missing meter"
-
-pytestmark = pytest.mark.skipif(not find_libfaketime(), reason="faketime is not installed")
 
 
 def conversation(one: str, other: str) -> list[Line]:
@@ -51,7 +47,7 @@ def test_tagged_routed_and_denied_frames_fare_as_configured(tmp_path: Path) -> N
 def test_a_deny_that_is_never_loaded_is_a_violation(tmp_path: Path) -> None:
     (deny,) = POLICY.inputs
     no_reload = tuple(word.replace("{pid}", "none") for word in deny.command)
-    check = replace(POLICY.check, grace_s=2.0)
+    check = replace(POLICY.check, grace_s=20.0)
     target = replace(POLICY, inputs=(replace(deny, command=no_reload),), check=check)
     violation = record(target, CAMPUS, [DENY], tmp_path / "run.trace").violation
     assert violation and violation.witnesses[0].text.startswith(

@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from tests.cli.test_commands import as_json
-from winnow.testbed.processes.clock import find_libfaketime
 
 OVN = Path(__file__).parents[2] / "targets" / "ovn"
 EVERY_INPUT = (OVN / "scenarios" / "every-input.jsonl").read_text().splitlines()
@@ -18,16 +17,15 @@ NOT_THE_END = ['{"do": "settle"}', EVERY_INPUT[0]]
 DROP_NORTHBOUND = "ovs-appctl -t {state_dir}/nb.ctl ovsdb-server/remove-db OVN_Northbound"
 
 pytestmark = pytest.mark.skipif(
-    not (find_libfaketime() and shutil.which("ovn-northd") and shutil.which("ovn-controller")),
-    reason="faketime, ovn-central and ovn-host are not all installed",
+    not (shutil.which("ovn-northd") and shutil.which("ovn-controller")),
+    reason="ovn-central and ovn-host are not both installed",
 )
 
 
 def violation_of(folder: Path, lines: list[str], *options: str, target: Path = OVN) -> str:
-    """In real time. On a busy machine a fast clock ends connections, which mends stale state."""
     (folder / "inputs").write_text("\n".join([*lines, *NOT_THE_END]))
     words = ("record", target, "-t", "none", "-s", folder / "inputs", "-o", folder / "run.trace")
-    violation = as_json(*words, "--speed", "1", *options, status=1)["violation"]
+    violation = as_json(*words, *options, status=1)["violation"]
     return f"{violation['invariant']}: {violation['witnesses'][0]['text']}"
 
 
@@ -51,7 +49,7 @@ def test_each_invariant_notices_damage_that_is_done_behind_its_back(
     tmp_path: Path, invariant: str, machines: tuple[int, ...], command: str
 ) -> None:
     target = shutil.copytree(OVN, tmp_path / "ovn") / "target.toml"
-    target.write_text(target.read_text().replace("grace = 15.0", "grace = 1.5"))  # 6 s, really
+    target.write_text(target.read_text().replace("grace = 60.0", "grace = 6.0"))
     damage = [{"do": "run", "replica": each, "command": command.split()} for each in machines]
     others = {"leaders", "northd", "members", "sync", "reach", "recompute"} - {invariant}
     lines = [*THREE_VMS, *map(json.dumps, damage)]

@@ -11,7 +11,6 @@ from bench.farm.rig import local_farm, wait_until
 from tests.cli.test_commands import as_json, winnow
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.minimize.certificate import verify
-from winnow.testbed.processes.clock import find_libfaketime
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.scenarios.lines import Line
@@ -26,7 +25,6 @@ A_DOZEN = 12
 PATIENCE_S = 1500
 
 pytestmark = [
-    pytest.mark.skipif(not find_libfaketime(), reason="faketime is not installed"),
     pytest.mark.skipif(
         not shutil.which("ovs-testcontroller"), reason="openvswitch-testcontroller is not installed"
     ),
@@ -51,7 +49,7 @@ def record_the_idle_timeout_crash(out: Path) -> None:
             burst = fuzzer.next_burst()
             inputs += len(burst) - 1
             yield from burst
-        yield from [Line("host-send", host=talker.name, to=others[0].name, wait_s=0.4)] * 20
+        yield from [Line("host-send", host=talker.name, to=others[0].name, wait_s=4.0)] * 20
 
     summary = record(target, topology, lines, out)
     assert summary.violation and "TypeError" in summary.violation.witnesses[0].text
@@ -69,7 +67,7 @@ def test_faucets_crash_on_an_idle_timeout_is_minimized_on_one_machine(tmp_path: 
             break
     result = as_json("verify", out)
     assert result["inputs"] <= A_DOZEN
-    assert result["certificate"]["speed"] == 10
+    assert result["certificate"]["clock"] == "real"
 
 
 def test_it_is_minimized_on_workers_that_have_never_seen_faucet(

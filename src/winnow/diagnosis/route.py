@@ -93,7 +93,7 @@ def _traffic_of(witness: Witness) -> str:
 class _Follower:
     def __init__(self, trace: Trace, witness: Witness) -> None:
         target, topology = trace.header.target, trace.header.topology
-        self._network = Network(topology, target.replicas, target.switches, speed=target.speed)
+        self._network = Network(topology, target.replicas, target.switches)
         self._witness = witness
         self._traffic = _traffic_of(witness)
         # What each switch has been sent, and when, since the frame last came to it.

@@ -30,9 +30,7 @@ class Network:
         replicas: int,
         limits: Switches,
         make_switch: MakeSwitch = Switch,
-        speed: float = 1.0,
     ) -> None:
-        self._speed = speed  # of the switches' clocks. Every time at this interface is the caller's
         self.topology = topology
         self.wiring = Wiring(topology)
         self.switches = {
@@ -94,7 +92,7 @@ class Network:
 
     def receive(self, switch: int, replica: int, message: bytes, now_s: float) -> None:
         """Hand a switch one whole message. It is ignored if that replica is not connected."""
-        effects = self.switches[switch].receive(replica, message, now_s * self._speed)
+        effects = self.switches[switch].receive(replica, message, now_s)
         self._absorb(switch, effects)
         if effects.frames:
             arrivals = self._cross_links(switch, effects.frames)
@@ -116,7 +114,7 @@ class Network:
             return False
         self.revision += 1
         port_states = self.wiring.port_states(switch)
-        self._absorb(switch, self.switches[switch].reboot(port_states, now_s * self._speed))
+        self._absorb(switch, self.switches[switch].reboot(port_states, now_s))
         if up:
             self.masterless.add(switch)
         else:
@@ -182,7 +180,7 @@ class Network:
         if now_s >= self.next_expiry_s:
             due = [switch for switch, due_s in self._expiries_s.items() if due_s <= now_s]
             for switch in due:
-                self._absorb(switch, self.switches[switch].expire(now_s * self._speed))
+                self._absorb(switch, self.switches[switch].expire(now_s))
 
     def _update_port(self, switch: int, towards: int) -> None:
         if self.is_up(switch):
@@ -205,7 +203,7 @@ class Network:
             self.paths.note_switch(switch)
         if effects.master != self._masters[switch]:
             self._set_master(switch, effects.master)
-        if (due_s := effects.next_expiry_s / self._speed) != self._expiries_s[switch]:
+        if (due_s := effects.next_expiry_s) != self._expiries_s[switch]:
             self._set_expiry(switch, due_s)
         if effects.warning:
             self._warn(effects.warning)
@@ -259,7 +257,7 @@ class Network:
             if arrival not in seen:
                 seen.add(arrival)
                 switch, in_port, frame = arrival
-                effects = self.switches[switch].take_frame(in_port, frame, now_s * self._speed)
+                effects = self.switches[switch].take_frame(in_port, frame, now_s)
                 self._absorb(switch, effects)
                 copies += len(effects.frames) + len(effects.messages)
                 pending += self._cross_links(switch, effects.frames)

@@ -85,6 +85,7 @@ class Replay(_Tagged, frozen=True):
     study: str | None = None  # the survey's; without it, a worker studies the trace itself
     is_whole: bool = False  # all of the trace, and not `subsequence`; a result as it was certified
     build: str | None = None  # the blob of a Target, in place of the one that the trace carries
+    real_time: bool = False
 
 
 class Assemble(_Tagged, frozen=True):

@@ -28,17 +28,13 @@ def comparable_build(recorded: Target, build: Target) -> Target:
     if obstacle := _obstacle(recorded, build):
         raise BadInputError(f"this target cannot be compared with the trace's: {obstacle}")
     old, new = recorded.check, build.check
-    # On a faster clock, a slow repair by a timer would come within `grace`.
-    speed = min(recorded.speed, build.speed)
-    slower = recorded.speed / speed
     check = replace(
         old,
         invariants=tuple(dict.fromkeys(old.invariants + new.invariants)),
         declared=_declared_invariants(recorded, build),
-        grace_s=old.grace_s * slower,
         # A build may take longer over its work. With less, inputs could come before it is ready.
-        startup_s=max(old.startup_s * slower, new.startup_s),
-        warmup_s=max(old.warmup_s * slower, new.warmup_s),
+        startup_s=max(old.startup_s, new.startup_s),
+        warmup_s=max(old.warmup_s, new.warmup_s),
         quiet_s=old.quiet_s and max(old.quiet_s, new.quiet_s or 0.0),
     )
     # A race may be set up by waiting for one of these.
@@ -53,8 +49,6 @@ def comparable_build(recorded: Target, build: Target) -> Target:
     return replace(
         build,
         check=check,
-        speed=speed,
-        speed_when=recorded.speed_when,
         states=states,
         files=files,
         inputs=recorded.inputs,
@@ -64,14 +58,14 @@ def comparable_build(recorded: Target, build: Target) -> Target:
 
 
 def control_for(recorded: Target, build: Target) -> Target | None:
-    """The old build, with the start and the clock that `build` gets. None if those are its own.
+    """The old build, with the start that `build` gets. None if that is its own.
 
-    A longer `warmup` or a slower clock can hide a bug by itself. Then the control misses too.
+    A longer `warmup` or `quiet` can hide a bug by itself. Then the control misses too.
     """
     judged = comparable_build(recorded, build)
     new = judged.check
     check = replace(recorded.check, startup_s=new.startup_s, warmup_s=new.warmup_s)
-    control = replace(recorded, check=replace(check, quiet_s=new.quiet_s), speed=judged.speed)
+    control = replace(recorded, check=replace(check, quiet_s=new.quiet_s))
     return None if control == recorded else control
 
 

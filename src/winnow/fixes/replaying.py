@@ -104,7 +104,8 @@ class LocalReplays:
 
 
 def _replay(replayer: Replayer, subsequence: Subsequence, log: Path, *_: object) -> Attempt:
-    return replayer.attempt()
+    """A verdict on a fix is about the real thing, as a certificate is."""
+    return replayer.attempt(real_time=True)
 
 
 def original_of(result: FailingTrace, data: bytes) -> FailingTrace:

@@ -170,7 +170,8 @@ def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt
         (log.header.target, log.header.topology) == (result.header.target, result.header.topology),
         f"{name} is of another controller or topology",
     )
-    _require(log.header.target.speed == certificate.original.speed, f"{name} ran at another speed")
+    _require(log.summary.clock == "real", f"{name} did not run in real time")
+    _require(log.summary.speed == certificate.original.speed, f"{name} ran at another speed")
     if attempt.outcome == "reproduced":
         _require(attempt.orderings <= certificate.orderings, f"{name} needed more orderings")
     return log
@@ -186,7 +187,8 @@ def _log_of(
     except (BadInputError, DecodeError, KeyError) as error:
         raise CertificateError(f"{name} is not a replay's log: {error}") from error
     _require(
-        logged == attempt and log.header.run_id == attempt.run_id,
+        logged == attempt
+        and (log.header.run_id, log.summary.skipped_s) == (attempt.run_id, attempt.skipped_s),
         f"{name} tells of another run or outcome than the certificate does",
     )
     _require(set(subsequence.seeds or ()) <= set(log.header.seeds), f"{name} had other seeds")

@@ -29,7 +29,7 @@ class Original(Struct, frozen=True):
     events: int
     switches: int
     violation: Violation
-    speed: float = 1.0  # of the controller's clock, in the trace and in every replay
+    speed: float = 1.0  # an old certificate may have been earned on a faster clock
 
 
 class Rate(Struct, frozen=True):

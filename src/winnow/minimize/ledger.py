@@ -4,6 +4,8 @@
 - A verdict is written once, when no attempt of its subsequence is running. None starts after it.
 - Only a lead gets a batch, and only one, of exactly five conclusive attempts.
 - Only a certified subsequence is reported, and neither inputs nor orderings rise between reports.
+
+A batch runs in real time. The kind of clock is no part of a subsequence's identity.
 """
 
 from dataclasses import dataclass, field
@@ -38,6 +40,7 @@ class Standing:
     identity: str
     hits: int = 0
     misses: int = 0
+    has_skipping_hit: bool = False
     running: dict[int, Started] = field(default_factory=dict)
     batch: list[NumberedAttempt] = field(default_factory=list)
     replaced: list[NumberedAttempt] = field(default_factory=list)
@@ -83,6 +86,7 @@ class SearchLedger:
         self.replays = 0  # attempts that were started, whatever became of them
         self.next_number = 0
         self.smallest_hit: Subsequence | None = None  # with the fewest inputs
+        self._has_skipping_misled = False
         self._by_identity: dict[str, Standing] = {}
         self._used_numbers: set[int] = set()
 
@@ -95,6 +99,10 @@ class SearchLedger:
         if standing.verdict is not None:
             return False
         return not in_batch or (standing.hits > 0 and standing.batch_places > 0)
+
+    def needs_real_time(self, in_batch: bool) -> bool:
+        """Once a lead that hit while skipping has failed its batch, nothing is skipped any more."""
+        return in_batch or self._has_skipping_misled
 
     def may_report(self, inputs: int, orderings: int) -> bool:
         best = self.best
@@ -153,6 +161,7 @@ class SearchLedger:
         )
         standing, started = self._take_running(number)
         standing.hits += attempt.outcome == "reproduced"
+        standing.has_skipping_hit |= attempt.outcome == "reproduced" and attempt.skipped_s > 0
         standing.misses += attempt.outcome == "missed"
         smallest = self.smallest_hit
         if standing.hits and (
@@ -170,6 +179,7 @@ class SearchLedger:
         if standing is None or standing.seal() != sealed:
             raise LedgerError(f"the attempts of {sealed.subsequence} do not allow that verdict")
         standing.verdict = sealed.verdict
+        self._has_skipping_misled |= sealed.verdict == "flaky" and standing.has_skipping_hit
 
     def _report(self, reported: Reported) -> None:
         certificate = reported.certificate

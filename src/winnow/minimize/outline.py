@@ -68,9 +68,7 @@ def outline_of(trace: Trace) -> Outline:
     )
     switches = len(header.topology.switches)
     return Outline(
-        original=Original(
-            header.run_id, len(inputs), summary.events, switches, violation, header.target.speed
-        ),
+        original=Original(header.run_id, len(inputs), summary.events, switches, violation),
         inputs=inputs,
         startup_s=summary.startup_s,
         end_s=max(summary.seconds - summary.startup_s, steps[-1].at_s if steps else 0.0),

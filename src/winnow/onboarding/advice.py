@@ -12,9 +12,8 @@ from winnow.onboarding.checkup import Checkup
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
-from winnow.trace.words import describe_evidence, describe_speed, describe_violation
+from winnow.trace.words import describe_evidence, describe_violation
 
-_SLOW_START_S = 3.0
 _WARMUP_MARGIN = 1.5
 _NAMES_SHOWN = 12
 _WARNINGS_SHOWN = 10
@@ -63,11 +62,7 @@ def _start_up(checkup: Checkup, target: Target) -> Iterator[Remark]:
     is_broken = checkup.violation and checkup.violation.after_input is None
     if checkup.startup_seconds and not (is_broken or checkup.unjudged):
         text += f", settled after {checkup.startup_seconds:.2f} s"
-        if checkup.startup_seconds - listening_s > _SLOW_START_S and target.speed == 1:
-            advice = "Every replay pays for that. If it waits on timers, try `speed = 10`."
-            yield Remark("note", "start-up", f"{text}\n{advice}")
-            return
-    yield Remark("ok", "start-up", text + describe_speed(target.speed))
+    yield Remark("ok", "start-up", text)
 
 
 def _warm_up(checkup: Checkup, target: Target) -> Iterator[Remark]:

@@ -39,9 +39,6 @@ command = %(command)s
 # Log files, which are read like stdout and stderr.
 # logs = ["{state_dir}/controller.log"]
 
-# With timers of many seconds, let its clock run faster. This needs libfaketime.
-# speed = 10
-
 # A replica learns its number from {replica}, listens for the others on {peer_port}, and reaches
 # them at {peers}, which is "host:port,host:port,...".
 replicas = %(replicas)d

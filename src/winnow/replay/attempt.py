@@ -99,7 +99,7 @@ class Attempt(Struct, frozen=True):
     run_id: str = ""  # as in the header of its log
     reason: str = ""  # why it is inconclusive, or where a miss first left the recording
     violation: Violation | None = None  # unless reproduced, this is a finding of its own
-    seconds: float = 0.0
+    seconds: float = 0.0  # real ones, as those of its phases are
     cpu_s: float = 0.0  # Winnow's and the controller's
     orderings: int = 0  # how many edges were in force, gaps included
     # Of a hit, those edges less the gaps; None if there are more than MAX_LISTED_EDGES.
@@ -113,10 +113,13 @@ class Attempt(Struct, frozen=True):
     late_s: float | None = None  # of a hit: from the last input until the violation first showed
     history: History | None = None  # of a small candidate; proposals.py learns from it
     diagnosis: Diagnosis | None = None  # of a small candidate that hit
+    skipped_s: float = 0.0  # the idle time that was skipped, on top of `seconds`; 0 in real time
 
 
 def for_a_batch(attempt: Attempt) -> Attempt:
     """Discards a hit that was short of CPU, as a miss is. Keeping it would inflate the rate."""
+    if attempt.skipped_s:
+        return replace(attempt, outcome="inconclusive", reason="it did not run in real time")
     if attempt.was_starved and attempt.outcome == "reproduced":
         reason = "it reproduced, but on a machine so overloaded that a miss would not have counted"
         return replace(attempt, outcome="inconclusive", reason=reason)

@@ -13,7 +13,6 @@ from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_inputs
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.proposals import history_of
 from winnow.replay.roles import Roles
-from winnow.replay.slowing import slowed
 from winnow.replay.study import Study, study_of
 from winnow.testbed.errors import ControllerError
 from winnow.testbed.gate.gate import Gate
@@ -51,12 +50,20 @@ class Replayer:
         self.study = study or study_of(trace, self._target.fingerprints)
         self.planner = Planner(trace, self.study)
 
-    def attempt(self, subsequence: Subsequence | None = None, log: Path | None = None) -> Attempt:
+    def attempt(
+        self,
+        subsequence: Subsequence | None = None,
+        log: Path | None = None,
+        real_time: bool = False,
+    ) -> Attempt:
         """With no subsequence, replays all of the trace; a result, just as it was certified."""
         began_s, usage_before = time.monotonic(), Usage.so_far()
         plan = self._plan_for(subsequence)
         # A build that only puts the violation off for a moment has not fixed it.
         options = replace(self._options, watches_out_grace=subsequence is None)
+        # A result's neighbours wait for minutes, and only widen the check of a fix.
+        if real_time and not plan.is_neighbour:
+            options = replace(options, real_time=True)
         subsequence = subsequence or Subsequence(whole_inputs(self._trace))
         topology = self.planner.topology_of(subsequence)
         header = new_header("replay", self._target, topology, seeds=plan.seeds)
@@ -75,7 +82,7 @@ class Replayer:
                 player = self._player_for(run, gate, roles, plan)
                 player.keeps_records = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
                 player.play_plan()
-                stopped_s, played_s = time.monotonic(), run.testbed.poller.tick()
+                stopped_s, played_s = time.monotonic(), run.testbed.poller.real_s
                 strain = run.stop()
                 attempt = replace(player.judge(attempt, strain), was_starved=strain.is_by_others)
                 if player.keeps_records and attempt.outcome != "inconclusive":
@@ -89,8 +96,8 @@ class Replayer:
                         diagnosis = diagnose(Trace(header, records, run.summary()))
                         attempt = replace(attempt, diagnosis=diagnosis)
                 ended_s = time.monotonic()
-                inputs_s = player.last_input_s - run.startup_s
-                ending_s = played_s - player.last_input_s
+                inputs_s = player.last_input_real_s - player.started_real_s
+                ending_s = played_s - player.last_input_real_s
                 phases = Phases(
                     plan_s=planned_s - began_s,
                     startup_s=stopped_s - planned_s - inputs_s - ending_s,
@@ -100,6 +107,7 @@ class Replayer:
                 )
                 cpu_s = Usage.so_far().since(usage_before).cpu_s
                 attempt = replace(attempt, seconds=ended_s - began_s, cpu_s=cpu_s, phases=phases)
+                attempt = replace(attempt, skipped_s=run.testbed.poller.skipped_s)
                 encode = msgspec.msgpack.encode
                 run.finish(
                     {ATTEMPT: encode(attempt), PLAN: encode(replace(plan, casts=player.casts))}
@@ -119,9 +127,7 @@ class Replayer:
         if plan:
             # A log that ended in another violation than was sought is a finding, and that is next.
             plan = replace(plan, violation=trace.summary.violation or plan.violation)
-        plan = plan or self.planner.plan(subsequence or Subsequence(self.planner.numbers))
-        ratio = trace.header.target.speed / self._target.speed
-        return slowed(plan, trace, ratio) if ratio > 1 else plan
+        return plan or self.planner.plan(subsequence or Subsequence(self.planner.numbers))
 
     def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> ReplayPlayer:
         return ReplayPlayer(run, gate, roles, plan)

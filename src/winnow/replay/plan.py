@@ -15,6 +15,7 @@ from winnow.replay.learn.fingerprints import ControllerProfile
 from winnow.testbed.gate.player import Cue
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
+from winnow.trace.old_speed import stretched
 from winnow.trace.scenarios.lines import ReplicaName
 from winnow.trace.scenarios.selecting import Renaming, renamed_line, renamed_selector
 from winnow.trace.seeds import Seed
@@ -53,9 +54,12 @@ def stored_plan(trace: Trace) -> ReplayPlan | None:
     if PLAN not in trace.attachments:
         return None
     try:
-        return msgpack.decode(trace.attachments[PLAN], type=ReplayPlan)
+        plan = msgpack.decode(trace.attachments[PLAN], type=ReplayPlan)
     except DecodeError as error:
         raise BadInputError(f"the plan in this trace is damaged: {error}") from error
+    # The target of an old log is converted as it is read, and the plan has yet to follow.
+    is_old = trace.summary.speed != 1 and plan.habits.grace_s != trace.header.target.check.grace_s
+    return stretched(plan, trace.summary.speed) if is_old else plan
 
 
 def whole_inputs(trace: Trace) -> tuple[int, ...]:

@@ -29,6 +29,7 @@ class ReplayPlayer(Player):
         self.keeps_records = False  # in memory, for a history
         self.casts: dict[int, tuple[int, ...]] = {}  # as each input went in
         self.last_input_s = 0.0
+        self.started_real_s = self.last_input_real_s = 0.0
         self._began_to_wait_s = 0.0
         self._disturbed_s: float | None = None
         self._last_master: int | None = None
@@ -40,6 +41,7 @@ class ReplayPlayer(Player):
         run.sought = self._plan.violation
         run.start()
         self.last_input_s = run.startup_s
+        self.started_real_s = self.last_input_real_s = self._testbed.poller.real_s
         self._last_master = self._testbed.network.leading_replica()
         if not run.is_over:
             self.play(self._plan.cues)
@@ -67,6 +69,7 @@ class ReplayPlayer(Player):
         super()._put_in(cue)
         if cue.number is not None:
             self.last_input_s = self._testbed.now_s
+            self.last_input_real_s = self._testbed.poller.real_s
             self.casts[cue.number] = self._roles.cast
         self._carries_on()
 

@@ -41,7 +41,7 @@ Guide = Callable[[Stop], Stride | None]
 
 class SteppingReplayer(Replayer):
     def __init__(self, trace: Trace, target: Target | None, guide: Guide) -> None:
-        super().__init__(trace, target, Options())
+        super().__init__(trace, target, Options(real_time=True))
         self._guide = guide
 
     def _player_for(self, run: Run, gate: Gate, roles: Roles, plan: ReplayPlan) -> ReplayPlayer:

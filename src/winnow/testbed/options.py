@@ -20,3 +20,5 @@ class Options(Struct, frozen=True):
     # Whether a run that looks sound is watched until `grace` after its last input, since a timer
     # may yet break something. Whoever says "no violation" needs it. A search's misses do without.
     watches_out_grace: bool = False
+    # Whether to wait idle time out, and not skip it.
+    real_time: bool = False

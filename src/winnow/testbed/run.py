@@ -202,6 +202,8 @@ class Run:
         stalls = self.testbed.upsetting_stalls
         self.testbed.stop()
         usage = Usage.so_far().since(self._usage_before)
+        if self.testbed.clock.waited_s:
+            usage = usage.with_timekeeper(self.testbed.clock.waited_s)
         return Strain(usage, stalls, self._was_starved, self._unjudged)
 
     def summary(self) -> Summary:
@@ -217,6 +219,8 @@ class Run:
             late_violation_s=self.violation_seen_s if self._is_late else None,
             failed_inputs=tuple(self._failed_inputs),
             warnings=testbed.warnings,
+            skipped_s=testbed.poller.skipped_s,
+            why_real_time=testbed.clock.obstacle,
             log_tails=tuple(machine.log_tail for machine in testbed.machines),
         )
 

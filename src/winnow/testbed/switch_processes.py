@@ -21,14 +21,14 @@ def make_network(
     target: Target, topology: Topology, options: Options, resources: ExitStack
 ) -> Network:
     if options.switch_processes == "shared":
-        return Network(topology, target.replicas, target.switches, speed=target.speed)
+        return Network(topology, target.replicas, target.switches)
 
     def make_switch(number: int, ports: dict[int, bool], limits: Switches) -> SwitchLike:
         remote = _RemoteSwitch(Switch(number, ports, limits))
         resources.callback(remote.end)
         return cast(SwitchLike, remote)
 
-    return Network(topology, target.replicas, target.switches, make_switch, target.speed)
+    return Network(topology, target.replicas, target.switches, make_switch)
 
 
 class _RemoteSwitch:

@@ -8,6 +8,7 @@ There is one thread, and nothing happens unless a driver calls `run_once`. Say t
    too, and change the switches' tables.
 4. One finds nothing to read, and every thread of the controller asleep. The testbed `is_still`,
    and the idle clock runs. The gate's time limits, and the end of a settle, go by that clock.
+5. For as long as it stays still, each `run_once` skips some time instead of waiting (clock/).
 """
 
 import resource
@@ -25,13 +26,13 @@ from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.channels.poller import OpenWire, Poller, Stalls, Wire
 from winnow.testbed.channels.ports import Ports
 from winnow.testbed.channels.proxy import Proxy
+from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.declared.states import Groups, StateInvariant
 from winnow.testbed.errors import StartError
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Moment, Policy
 from winnow.testbed.processes import diverting
-from winnow.testbed.processes.clock import DrivenTime
 from winnow.testbed.processes.crash import crash_violation
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member, Surroundings
@@ -53,6 +54,9 @@ from winnow.trace.violation import Violation
 # How long to wait before looking whether the controller is idle: at first, and at most.
 _FIRST_LOOK_S = 0.0002
 _LOOK_EVERY_S = 0.002
+# Winnow's own timers, and log files, are looked at only between skips. So the skips after a piece
+# of work begin short, and grow to this share of the pause so far, up to a limit.
+_SKIP_SHARE, _LONGEST_SKIP_S = 1 / 8, 0.02
 
 
 class Testbed:
@@ -79,11 +83,8 @@ class Testbed:
         self.recording = recording
         self.network: Network = make_network(target, topology, options, resources)
         self.network.expect(target.check.reach, target.check.traffic)
-        self._driven_time: DrivenTime | None = None
-        if target.speed_when == "idle" and target.speed != 1:
-            self._driven_time = resources.enter_context(closing(DrivenTime(target.speed)))
-        busy_pace = 1 / target.speed if self._driven_time else 1.0
-        self.poller = resources.enter_context(closing(Poller(busy_pace)))
+        self.poller = resources.enter_context(closing(Poller()))
+        self.clock = resources.enter_context(closing(SkippingClock(self.poller)))
         self.quiet = Quiet(target.check.grace_s / 2, target.check.quiet_s)
         self.exchange = Exchange(
             self.poller, recording, self.network, self.quiet, policy, self.layout.controller
@@ -103,6 +104,7 @@ class Testbed:
         self._harmless_stalls = Stalls()
         self.has_started = False
         self._wait_s = _FIRST_LOOK_S
+        self._asleep_at_s = 0.0  # when the timekeeper last found every thread asleep
         self._changes = 0
         self.changed_s = 0.0  # when the network last did
         self.inputs = 0
@@ -118,8 +120,10 @@ class Testbed:
             StateInvariant(each) for each in target.check.declared if each.state
         ]
         addresses = Addresses(layout, target.lists, resources.enter_context(closing(Ports())))
+        if not options.real_time:
+            self.clock.start(each.front_port for each in addresses.endpoints)
         around = Surroundings(
-            target, options, self.poller, self._note_state, self._note_output, self._driven_time
+            target, options, self.poller, self._note_state, self._note_output, self.clock
         )
         self.machines = [
             resources.enter_context(closing(Machine(number, layout, workspace, addresses, around)))
@@ -183,33 +187,50 @@ class Testbed:
     def upsetting_stalls(self) -> Stalls:
         return self.poller.stalls.since(self._harmless_stalls)
 
-    def run_once(self, longest_s: float = _LOOK_EVERY_S) -> None:
+    def run_once(self, longest_s: float = inf) -> None:
         """Moves the messages that are ready, waiting a moment for some if there are none."""
         poller = self.poller
         if self.tend():
             self.stir()
-        began_s = poller.now_s
-        wait_s = min(_LOOK_EVERY_S if self.is_still else self._wait_s, longest_s)
-        ready = poller.wait(wait_s)
-        waited_s = (poller.now_s - began_s) / poller.busy_pace
+        began_s, skipped_s, was_still = poller.now_s, poller.skipped_s, self.is_still
+        ready = self._wait(longest_s)
         if not (self.has_started or self.network.changes):
             self._harmless_stalls = poller.stalls
-        if self.is_still:
-            idle_s = min(waited_s, _LOOK_EVERY_S)
-            self.quiet.idle_clock_s += idle_s
-            poller.count_as_idle(idle_s)
-        if self._driven_time:
-            self._driven_time.publish(poller.now_s)
+        if was_still:
+            most_s = poller.skipped_s - skipped_s + _LOOK_EVERY_S
+            self.quiet.idle_clock_s += min(poller.now_s - began_s, most_s)
         if ready:
             poller.serve(ready)
             self.tend()
             self.recording.check_for_flood()
             self.stir()
-        elif longest_s > 0:
-            poller.acknowledge()
-            self.is_still = self._is_idle() and not poller.wait(0)
-            self._wait_s = min(2 * self._wait_s, _LOOK_EVERY_S)
         self._policy.tick(self.moment)
+
+    def _wait(self, longest_s: float) -> list[tuple[int, int]]:
+        """Returns what is ready. If nothing is, it has also found out whether all is still."""
+        poller = self.poller
+        if self.clock.is_skipping:
+            ready = poller.wait(0)
+        else:
+            ready = poller.wait(min(_LOOK_EVERY_S if self.is_still else self._wait_s, longest_s))
+            self._wait_s = min(2 * self._wait_s, _LOOK_EVERY_S)
+        if ready or longest_s <= 0:
+            return ready
+        poller.acknowledge()
+        self.is_still = self._skip(longest_s) if self.clock.is_skipping else self._is_idle()
+        return poller.wait(0)
+
+    def _skip(self, longest_s: float) -> bool:
+        """Lets some time pass, at once if the controller is asleep. Returns whether it is idle."""
+        is_timing_a_message = self.exchange.holds_any or self.exchange.conditions.is_slow
+        skip_s = 0.0 if is_timing_a_message else _SKIP_SHARE * self.quiet.pause_s
+        skip_s = min(max(skip_s, _LOOK_EVERY_S), _LONGEST_SKIP_S, longest_s)
+        if self.clock.pass_time(skip_s, _LOOK_EVERY_S, may_skip=self.is_still):
+            self._asleep_at_s = self.now_s
+            self.spin_watch.note_asleep()
+            return True
+        # A replica that spins is never asleep. No time is skipped then, but settles must end.
+        return self.now_s - self._asleep_at_s > self.target.check.grace_s / 4 and self._is_idle()
 
     def stir(self) -> None:
         """The controller has been given something to do, so look soon whether it is done."""
@@ -424,6 +445,7 @@ class Testbed:
         for member in self.supervisor.members:
             self._cut_connections(member)
             member.await_end()
+        self.clock.close()
 
     def is_healthy(self, number: int) -> bool:
         """Whether the replica is running and ready, and can reach its peers and the switches."""

@@ -23,6 +23,8 @@ Node = int
 
 NO_CAUSE = -1
 
+Clock = Literal["real", "skipping"]
+
 
 class Fate(IntEnum):
     DELIVERED = 0
@@ -41,7 +43,7 @@ class MessageRoute(Struct, array_like=True, gc=False, frozen=True):
 
 
 class _Record(Struct, array_like=True, gc=False, frozen=True):
-    time_us: int  # since the run began
+    time_us: int  # since the run began, on the controller's clock as all times in a trace are
 
 
 class Message(_Record, tag=0, frozen=True, omit_defaults=True):
@@ -131,6 +133,13 @@ class Summary(Struct, frozen=True):
     unjudged: str = ""  # why a settle came to no verdict, so that "no violation" proves nothing
     failed_inputs: tuple[int, ...] = ()  # those whose commands failed, by number
     late_violation_s: float | None = None  # when it came, if the network had seemed sound by then
+    skipped_s: float = 0.0  # the part of `seconds` that was idle, and took no real time
+    why_real_time: str = ""  # why no more was skipped, though that was asked for
+    speed: float = 1.0  # that an old trace's target had. Its times have been multiplied by it
+
+    @property
+    def clock(self) -> Clock:
+        return "skipping" if self.skipped_s else "real"
 
 
 class Trace(Struct, frozen=True):

@@ -12,9 +12,9 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import accumulate
 from pathlib import Path
-from typing import BinaryIO, TypeVar, overload
+from typing import Annotated, BinaryIO, TypeVar, overload
 
-from msgspec import DecodeError, Struct, msgpack, structs
+from msgspec import DecodeError, Meta, Struct, msgpack, structs
 
 from winnow.trace import standalone
 from winnow.trace.blocks import (
@@ -31,6 +31,7 @@ from winnow.trace.blocks import (
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Record, Summary, Trace
 from winnow.trace.flaws import FlawError
+from winnow.trace.old_speed import stretched
 from winnow.trace.soundness import MAX_RECORDS, RecordChecker, check_cover
 from winnow.trace.targets.target import TargetFile
 
@@ -50,6 +51,16 @@ class Cover(Struct, frozen=True):
     header: Header
     summary: Summary
     attachments: dict[str, bytes]
+
+
+class _OldTarget(Struct):
+    speed: Annotated[float, Meta(ge=1, le=100)] = 1.0
+
+
+class _OldHeader(Struct):
+    """A Target forgets its speed as it is decoded, and the trace's times need it too."""
+
+    target: _OldTarget
 
 
 class TraceWriter:
@@ -139,7 +150,9 @@ def parse_trace(data: bytes, name: str = "") -> Trace:
             content = block.unpack()
             checker.expect(_declared_length(content))
             checker.take(_decode(content, list[Record]))
-        return Trace(cover.header, checker.finish(), cover.summary, cover.attachments)
+        records, speed = checker.finish(), _old_speed(blocks)
+        records = records if speed == 1 else stretched(records, speed)
+        return Trace(cover.header, records, cover.summary, cover.attachments)
 
 
 def skim_trace(data: bytes) -> Trace:
@@ -147,6 +160,8 @@ def skim_trace(data: bytes) -> Trace:
     with _reported_as(""):
         blocks = split_blocks(data)
         cover = _cover_of(blocks)
+    if _old_speed(blocks) != 1:
+        return parse_trace(data)
     return Trace(cover.header, _PackedRecords(blocks[2:-2]), cover.summary, cover.attachments)
 
 
@@ -198,11 +213,17 @@ def _cover_of(blocks: list[Block]) -> Cover:
     files = _decode(blocks[1].unpack(), tuple[TargetFile, ...])
     header = structs.replace(header, target=structs.replace(header.target, files=files))
     summary = _decode(blocks[-1].unpack(), Summary)
+    if (speed := _old_speed(blocks)) != 1:
+        summary = structs.replace(stretched(summary, speed), speed=speed)
     check_cover(header, summary)
     attached = blocks[-2].unpack()
     if _declared_length(attached) > MAX_ATTACHMENTS:
         raise corrupt(f"it has more than {MAX_ATTACHMENTS} attachments")
     return Cover(header, summary, _decode(attached, dict[str, bytes]))
+
+
+def _old_speed(blocks: list[Block]) -> float:
+    return _decode(blocks[0].unpack(), _OldHeader).target.speed
 
 
 def _declared_length(content: bytes) -> int:

@@ -2,7 +2,7 @@
 
 import shlex
 
-from winnow.trace.events import Node
+from winnow.trace.events import Node, Summary
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line, ReplicaName, Selector
 from winnow.trace.violation import Violation, Witness
@@ -59,6 +59,13 @@ def _other_side(line: Line) -> str:
     if line.channel:
         limits.append(f'on channel "{line.channel}"')
     return f"{side} (only {' '.join(limits)})" if limits else side
+
+
+def describe_length(summary: Summary) -> str:
+    if summary.clock == "real":
+        return f"{summary.seconds:.1f} s"
+    real_s = summary.seconds - summary.skipped_s
+    return f"{real_s:.1f} s ({summary.seconds:.1f} s for the controller, with idle time skipped)"
 
 
 def describe_speed(speed: float) -> str:

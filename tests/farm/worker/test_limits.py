@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from chaos.aimed.greedy import APPETITES, NESTING
+from chaos.aimed.greedy import APPETITES, NESTING, STAY_AWAKE
 from chaos.lab import LIMITS
 from tests.farm.store.memory import MemoryStorage
 from winnow.farm.config import JobLimits
@@ -68,7 +68,7 @@ def test_a_controller_that_takes_too_much_is_blamed_and_the_next_job_runs(
     kind: str, resource: str, tmp_path: Path
 ) -> None:
     sandbox = Sandbox(kind, (), tmp_path, limits=JobLimits(**LIMITS))
-    greedy, following = _fuzz_each([f"{APPETITES[resource]}; sleep 100", _GIVE_UP], sandbox)
+    greedy, following = _fuzz_each([f"{APPETITES[resource]}; {STAY_AWAKE}", _GIVE_UP], sandbox)
     assert _blames_the_job(greedy, f"`{resource}`")
     assert _blames_the_job(following, "it ran")
     assert not list((tmp_path / "scratch").iterdir())
@@ -89,7 +89,7 @@ def test_a_disk_that_a_controller_filled_has_room_again_for_the_next_job(
         return SimpleNamespace(free=0 if list(tmp_path.glob("scratch/*/junk")) else 2**40)
 
     monkeypatch.setattr(shutil, "disk_usage", disk_usage)
-    commands = ["touch /tmp/junk; sleep 2", _GIVE_UP]
+    commands = [f"touch /tmp/junk; timeout 2 sh -c '{STAY_AWAKE}'", _GIVE_UP]
     filling, following = _fuzz_each(commands, Sandbox("bubblewrap", (), tmp_path))
     assert isinstance(filling, OSError)
     assert _blames_the_job(following, "it ran")

@@ -119,7 +119,7 @@ def test_a_controller_that_does_not_start_is_blamed_with_its_last_words(tmp_path
 
 
 def test_a_task_that_hangs_is_stopped_and_its_scratch_is_cleared(tmp_path: Path) -> None:
-    outcome = asyncio.run(_fuzz("sleep 1000", tmp_path, limit_s=2))
+    outcome = asyncio.run(_fuzz("while :; do :; done", tmp_path, limit_s=2))
     assert isinstance(outcome, Failed) and "was stopped" in outcome.reason
     assert not list((tmp_path / "scratch").iterdir())
 
@@ -136,7 +136,7 @@ def test_a_disk_that_was_full_for_a_while_is_not_blamed_on_the_job(
         return SimpleNamespace(free=0)
 
     monkeypatch.setattr(shutil, "disk_usage", disk_usage)
-    command = f"touch {full}; until [ -e {seen} ]; do sleep 0.1; done; rm {full}; exit 1"
+    command = f"touch {full}; until [ -e {seen} ]; do :; done; rm {full}; exit 1"
     with pytest.raises(OSError, match="nearly full"):
         asyncio.run(_fuzz(command, tmp_path))
 

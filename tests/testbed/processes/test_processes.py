@@ -19,7 +19,7 @@ import sys
 from pathlib import Path
 from tests.testbed.toys import run, toy
 pause = {"do": "controller-pause", "replica": 1}
-run(Path(sys.argv[1]), toy(2, PIDS=sys.argv[2]), pause, {"do": "settle", "wait": 3600})
+run(Path(sys.argv[1]), toy(2, PIDS=sys.argv[2]), pause, {"do": "settle", "wait": 86400})
 """
 
 
@@ -48,13 +48,16 @@ def test_no_process_outlives_its_run(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("kill", [os.kill, os.killpg])
+@pytest.mark.parametrize(("real_time", "paused"), [("1", "T"), ("0", "t")])
 def test_no_process_outlives_a_killed_winnow_not_even_a_paused_or_detached_one(
-    tmp_path: Path, kill: Callable[[int, int], None]
+    tmp_path: Path, kill: Callable[[int, int], None], real_time: str, paused: str
 ) -> None:
     pids = tmp_path / "pids"
     command = [sys.executable, "-c", _ENDLESS_RUN, str(tmp_path), str(pids)]
-    with subprocess.Popen(command, cwd=_ROOT, start_new_session=True) as winnow:
-        has_paused = _soon(lambda: "T" in map(_state, _pids(pids)))
+    env = os.environ | {"WINNOW_REAL_TIME": real_time}
+    with subprocess.Popen(command, cwd=_ROOT, env=env, start_new_session=True) as winnow:
+        # A replica has two processes. One that is traced also stops for a moment at other times.
+        has_paused = _soon(lambda: sorted(map(_state, _pids(pids))) == ["S", "S", paused, paused])
         kill(winnow.pid, signal.SIGKILL)
     assert has_paused
     assert _soon(lambda: [_state(pid) for pid in _pids(pids)] == ["Z"] * 4)

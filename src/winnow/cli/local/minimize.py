@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 import typer
 from msgspec.structs import replace
 
-from winnow.cli.local.runs import install_aloud
+from winnow.cli.local.runs import RealTimeFlag, install_aloud
 from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
@@ -64,6 +64,7 @@ def minimize(
             help="Keep the log of the search here. By default it is in RESULT.work until the end.",
         ),
     ] = None,
+    real_time: RealTimeFlag = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Shrink a failing trace to the few inputs and orderings that matter, and certify the result.
@@ -225,6 +226,7 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
             "replays": len(certificate.attempts),
             "reproduced": certificate.reproduced,
             "inconclusive": len(certificate.replaced),
+            "clock": "real",
             "speed": certificate.original.speed,
             "subsequence": certificate.subsequence,
         },

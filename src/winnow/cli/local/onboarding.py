@@ -10,11 +10,10 @@ from msgspec.structs import asdict
 
 from winnow.cli.local.runs import (
     EnvOption,
-    SpeedOption,
+    RealTimeFlag,
     TargetArgument,
     install_aloud,
     load_target_with,
-    with_speed,
 )
 from winnow.cli.local.topology import TOPOLOGY_HELP
 from winnow.cli.output import JsonFlag, Status, example, finish, note, printable
@@ -89,7 +88,7 @@ def check(
     target_path: TargetArgument,
     topology_spec: Annotated[str, typer.Option("--topology", "-t", help=TOPOLOGY_HELP)] = "",
     env: EnvOption = None,
-    speed: SpeedOption = None,
+    real_time: RealTimeFlag = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Start a controller, and say what works and what is missing.
@@ -102,7 +101,7 @@ def check(
     from winnow.trace.topologies.topology_file import NO_TOPOLOGY, load_topology
 
     try:
-        target = with_speed(load_target_with(target_path, env), speed)
+        target = load_target_with(target_path, env)
         default = NO_TOPOLOGY if target.openflow.own_switches else "leaf-spine:3"
         topology_spec = topology_spec or default
         topology = load_topology(topology_spec)

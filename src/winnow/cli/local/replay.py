@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from winnow.cli.local.runs import install_aloud
+from winnow.cli.local.runs import RealTimeFlag, install_aloud
 from winnow.cli.output import JsonFlag, Status, example, finish, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import comparable_build
@@ -53,12 +53,7 @@ def replay(
         Path | None,
         typer.Option("--target", metavar="TARGET", help="Another build to replay it against."),
     ] = None,
-    speed: Annotated[
-        float | None,
-        typer.Option(
-            min=1, max=100, metavar="X", help="Of the controller's clock; 1 is real time."
-        ),
-    ] = None,
+    real_time: RealTimeFlag = False,
     logs: Annotated[
         Path | None,
         typer.Option(
@@ -81,7 +76,6 @@ def replay(
     """
     from winnow.cli.local.step_prompt import StepPrompt
     from winnow.replay.driver import Replayer
-    from winnow.replay.slowing import at_speed
     from winnow.replay.stepping import SteppingReplayer
     from winnow.trace.file import read_trace
     from winnow.trace.targets.target_file import load_target
@@ -92,7 +86,6 @@ def replay(
     if target_path:
         target = comparable_build(target, load_target(target_path))
     install_aloud(target)
-    target = at_speed(target, speed) if speed else target
     replayer = SteppingReplayer(trace, target, StepPrompt()) if step else Replayer(trace, target)
     if trace.summary.violation:
         note(f"Recorded: {describe_violation(trace.summary.violation)}")
@@ -106,7 +99,7 @@ def replay(
     with _Logs(logs, trace_path) as log_folder:
         paths = {number: log_folder.path_for(number) for number in range(1, times + 1)}
         at_once = 1 if step else min(times, jobs or _default_jobs())
-        limit_s = _LEAST_LIMIT_S + 10 * trace.summary.seconds * trace.header.target.speed
+        limit_s = _LEAST_LIMIT_S + 10 * trace.summary.seconds
         for number, attempt in _replays(replayer, paths, at_once, limit_s):
             log = paths[number]
             attempts.append(attempt)
@@ -154,7 +147,7 @@ def _replays(
         yield from ((number, replayer.attempt(None, log)) for number, log in logs.items())
         return
     waiting, running = deque(logs), 0
-    with closing(Pool(lambda _, log: replayer.attempt(None, log))) as pool:
+    with closing(Pool(lambda _, log, _real_time: replayer.attempt(None, log))) as pool:
         while waiting or running:
             while waiting and running < at_once:
                 number, running = waiting.popleft(), running + 1
@@ -174,7 +167,7 @@ def _describe(attempt: Attempt) -> str:
 
 
 def _fields(attempt: Attempt) -> dict[str, object]:
-    names = ("outcome", "reason", "violation", "seconds", "tally")
+    names = ("outcome", "reason", "violation", "seconds", "skipped_s", "tally")
     return {name: getattr(attempt, name) for name in names}
 
 

@@ -1,6 +1,7 @@
 """`winnow record` and `winnow fuzz`."""
 
 import math
+import os
 import secrets
 import signal
 import sys
@@ -19,7 +20,7 @@ from winnow.cli.output import JsonFlag, Status, example, finish, note
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Summary
 from winnow.trace.targets.target import Target
-from winnow.trace.words import counted
+from winnow.trace.words import counted, describe_length
 
 app = typer.Typer()
 
@@ -51,9 +52,19 @@ BuildOption = Annotated[
         "--build", metavar="LABEL", help="A name for this build. Default: the target's git commit."
     ),
 ]
-SpeedOption = Annotated[
-    float | None,
-    typer.Option(min=1, max=100, metavar="X", help="Of the controller's clock; 1 is real time."),
+
+
+def _keep_real_time(is_wanted: bool) -> bool:
+    if is_wanted:
+        from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
+
+        os.environ[REAL_TIME_VARIABLE] = "1"
+    return is_wanted
+
+
+RealTimeFlag = Annotated[
+    bool,
+    typer.Option("--real-time", callback=_keep_real_time, help="Wait idle time out. Skip none."),
 ]
 WeightOption = Annotated[
     list[str] | None,
@@ -76,7 +87,7 @@ def record(
     out: OutOption = None,
     env: EnvOption = None,
     build: BuildOption = None,
-    speed: SpeedOption = None,
+    real_time: RealTimeFlag = False,
     switch_processes: SwitchProcessesOption = "shared",
     as_json: JsonFlag = False,
 ) -> None:
@@ -89,7 +100,7 @@ def record(
     from winnow.trace.scenarios.scenario import load_scenario
     from winnow.trace.topologies.topology_file import load_topology
 
-    target = with_speed(load_target_with(target_path, env, build), speed)
+    target = load_target_with(target_path, env, build)
     topology = load_topology(topology_spec)
     states = [state.name for state in target.states]
     lines = load_scenario(scenario, topology, target.replicas, states, target)
@@ -143,7 +154,7 @@ def fuzz(
     weight: WeightOption = None,
     env: EnvOption = None,
     build: BuildOption = None,
-    speed: SpeedOption = None,
+    real_time: RealTimeFlag = False,
     switch_processes: SwitchProcessesOption = "shared",
     as_json: JsonFlag = False,
 ) -> None:
@@ -162,7 +173,7 @@ def fuzz(
     from winnow.testbed.options import Options
     from winnow.trace.topologies.topology_file import load_topology
 
-    target = with_weights(with_speed(load_target_with(target_path, env, build), speed), weight)
+    target = with_weights(load_target_with(target_path, env, build), weight)
     topology = load_topology(topology_spec)
     if seed is None:
         seed = secrets.randbelow(10**9)
@@ -177,8 +188,9 @@ def fuzz(
             )
     if events is None:
         events = _USUAL_EVENTS if seconds is None else sys.maxsize
-    # The last settle watches for the whole of `grace`, and that has to fit in too.
-    burst_s = math.inf if seconds is None else max(seconds - target.check.grace_s, seconds / 2)
+    # The last settle watches for the whole of `grace`. In real time, that has to fit in too.
+    ending_s = target.check.grace_s if real_time else 0.0
+    burst_s = math.inf if seconds is None else max(seconds - ending_s, seconds / 2)
     end_s = began_s + burst_s
     note(f"Fuzzing {target.name} on {topology_spec} with seed {seed}.")
     with _noting_interrupts() as is_interrupted, _progress() as show:
@@ -191,12 +203,6 @@ def fuzz(
         options = Options(switch_processes, watches_out_grace=True)
         summary = campaign.fuzz(target, topology, seed, events, out, options, on_burst)
     _finish_run(summary, out, as_json, is_interrupted(), seed=seed)
-
-
-def with_speed(target: Target, speed: float | None) -> Target:
-    from winnow.replay.slowing import at_speed
-
-    return at_speed(target, speed) if speed else target
 
 
 def with_weights(target: Target, settings: list[str] | None) -> Target:
@@ -289,7 +295,7 @@ def _finish_run(
         *verdict_lines(summary),
         *doubt_lines(summary),
         f"{counted(summary.events, 'event')} and {counted(summary.inputs, 'input')} "
-        f"in {summary.seconds:.1f} s. {saved}",
+        f"in {describe_length(summary)}. {saved}",
     ]
     result = {**summary_fields(summary), "trace": out and str(out), **more}
     status = Status.NOT_CERTIFIED if summary.unjudged else Status.DONE

@@ -20,7 +20,7 @@ from winnow.trace.scenarios.lines import ACTIONS
 from winnow.trace.scenarios.openflow_types import TYPE_NAMES
 from winnow.trace.targets.build import build_of
 from winnow.trace.targets.layout import machine_count
-from winnow.trace.words import counted, describe_speed
+from winnow.trace.words import counted, describe_length, describe_speed
 
 if TYPE_CHECKING:
     from winnow.report.listing import Filter, ListedRecord
@@ -157,13 +157,13 @@ def _summary_lines(trace: Trace, path: Path) -> list[str]:
     seed = "" if header.seed is None else f", seed {header.seed}"
     lines = [
         f"Target    {header.target.name}, {counted(header.target.replicas, 'replica')}"
-        f"{describe_speed(header.target.speed)}",
+        f"{describe_speed(summary.speed)}",
         f"Build     {build_of(header.target)}",
         f"Network   {counted(len(topology.switches), 'switch', 'switches')}, "
         f"{counted(len(topology.links), 'link')}, {counted(len(topology.hosts), 'host')}",
         f"Made by   {header.made_by}{seed}, at {started:%Y-%m-%d %H:%M:%S} UTC",
-        f"Run       {counted(summary.events, 'event')} in {summary.seconds:.1f} s "
-        f"({summary.startup_s:.1f} s of start-up)",
+        f"Run       {counted(summary.events, 'event')} in {describe_length(summary)}, "
+        f"with {summary.startup_s:.1f} s of start-up",
         *_count_lines(trace),
     ]
     if trace.attachments:

@@ -13,7 +13,10 @@ def summary_fields(summary: Summary) -> dict[str, object]:
     return {
         "events": summary.events,
         "inputs": summary.inputs,
-        "seconds": round(summary.seconds, 3),
+        "seconds": round(summary.seconds - summary.skipped_s, 3),
+        "controller_seconds": round(summary.seconds, 3),
+        "clock": summary.clock,
+        "why_real_time": summary.why_real_time or None,
         "startup_seconds": round(summary.startup_s, 3),
         "violation": violation
         and {

@@ -153,7 +153,7 @@ class Child:
             if time.monotonic() > request.start_by_s:
                 return ChildAnswer(was_cut_short=True)
             attempt = self._replayer.attempt(
-                request.subsequence, self._file if request.keep_log else None
+                request.subsequence, self._file if request.keep_log else None, request.real_time
             )
         finally:
             self._is_abortable = False

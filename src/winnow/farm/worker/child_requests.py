@@ -46,6 +46,7 @@ class RunAttempt(_TaggedRequest, frozen=True):
     subsequence: Subsequence | None  # None for the whole trace
     keep_log: bool
     start_by_s: float  # on the monotonic clock
+    real_time: bool = False
 
 
 class BuildResult(_TaggedRequest, frozen=True):

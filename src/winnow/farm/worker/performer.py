@@ -149,7 +149,9 @@ class SandboxedPerformer:
         ending = "lost"
         try:
             subsequence = None if replay.is_whole else replay.subsequence
-            request = child_requests.RunAttempt(subsequence, replay.keep_log, start_by_s)
+            request = child_requests.RunAttempt(
+                subsequence, replay.keep_log, start_by_s, replay.real_time
+            )
             answer = await self._ask(task, request)
             attempt = answer.attempt
             if attempt is None:

@@ -107,7 +107,11 @@ class Driver:
         numbered = list(enumerate(asks, self._ledger.next_number))
         self._record([ask.started(number) for number, ask in numbered])
         for number, ask in numbered:
-            self._pool.start(number, ask.subsequence, self._folder.log_path(number), ask.limit_s)
+            log, real_time = (
+                self._folder.log_path(number),
+                self._ledger.needs_real_time(ask.in_batch),
+            )
+            self._pool.start(number, ask.subsequence, log, ask.limit_s, real_time)
 
     def _stop(self, numbers: list[int]) -> None:
         self._record([Lost(number, "no longer wanted") for number in numbers])

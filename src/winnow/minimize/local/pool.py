@@ -18,7 +18,8 @@ from pathlib import Path
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
 
-Replay = Callable[[Subsequence, Path], Attempt]
+# It is given what to replay, where to write the log, and whether it must run in real time.
+Replay = Callable[[Subsequence, Path, bool], Attempt]
 
 _PR_SET_PDEATHSIG = 1
 _TIME_TO_TIDY_S = 3.0
@@ -53,11 +54,12 @@ class Pool:
         subsequence: Subsequence,
         log: Path,
         patience_s: float,
+        real_time: bool = False,
     ) -> None:
         worker = self._idle.pop() if self._idle else _Worker(self._replay)
         self._tasks[number] = _PooledReplay(worker, subsequence, time.monotonic() + patience_s)
         try:
-            worker.connection.send((subsequence, log))
+            worker.connection.send((subsequence, log, real_time))
         except OSError:
             return  # it has died, and `collect` will find that out
 
@@ -121,11 +123,11 @@ def _serve(replay: Replay, connection: Connection, parent: int) -> None:
     gc.freeze()
     while True:
         try:
-            subsequence, log = connection.recv()
+            subsequence, log, real_time = connection.recv()
         except EOFError:
             return
         try:
-            attempt = replay(subsequence, log)
+            attempt = replay(subsequence, log, real_time)
         except (BadInputError, OSError) as error:
             attempt = Attempt(
                 "inconclusive", subsequence.identity(), reason=str(error), has_run=False

@@ -170,14 +170,14 @@ def _onset_s(trace: Trace, since: Mark, last: Mark) -> float:
 
 
 def _expired_lifetime_s(trace: Trace, since_s: float, until_s: float) -> float:
-    """Of the oldest flow that timed out in this while, in real seconds."""
+    """Of the oldest flow that timed out in this while."""
     longest_s = 0
     for record in reversed(trace.records):
         if record.time_us < 1e6 * since_s:
             break
         if isinstance(record, Message) and record.source >= 0 and record.time_us <= 1e6 * until_s:
             longest_s = max(longest_s, _age_at_timeout_s(record))
-    return longest_s / trace.header.target.speed
+    return longest_s
 
 
 def _age_at_timeout_s(message: Message) -> int:

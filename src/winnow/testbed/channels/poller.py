@@ -32,14 +32,12 @@ class Stalls(NamedTuple):
 
 
 class Poller:
-    def __init__(self, busy_pace: float = 1.0) -> None:
-        """The run's clock goes at `busy_pace`, but for time that is counted as idle (clock.py)."""
-        self.busy_pace = busy_pace
-        self._idle_gain_s = 0.0
+    def __init__(self) -> None:
         self._epoll = select.epoll()
         self._handlers: dict[int, Callable[[], None]] = {}
         self._started_s = time.monotonic()
-        self.now_s = 0.0  # since the run began, as of the latest look at the clock
+        self.now_s = 0.0  # the controller's time since the run began, as of the latest tick
+        self.skipped_s = 0.0  # the part of it that took no real time
         self.unflushed: dict[Wire, None] = {}
         self.unacknowledged: set[Wire] = set()
         self.urgent: dict[Wire, None] = {}
@@ -47,16 +45,16 @@ class Poller:
         self._waited_at_s = self._kept_up_at_s = 0.0
 
     def tick(self) -> float:
-        self.now_s = self._read_clock_s()
+        self.now_s = self.real_s + self.skipped_s
         return self.now_s
 
-    def _read_clock_s(self) -> float:
-        return self.busy_pace * (time.monotonic() - self._started_s) + self._idle_gain_s
+    @property
+    def real_s(self) -> float:
+        """Since the run began. Stalls are counted on this clock."""
+        return time.monotonic() - self._started_s
 
-    def count_as_idle(self, real_s: float) -> None:
-        gain_s = (1 - self.busy_pace) * real_s
-        self._idle_gain_s += gain_s
-        self.now_s += gain_s
+    def fileno(self) -> int:
+        return self._epoll.fileno()
 
     def watch(self, descriptor: int, handler: Callable[[], None]) -> None:
         self._handlers[descriptor] = handler
@@ -78,14 +76,14 @@ class Poller:
         else:
             ready = self._epoll.poll(max(timeout_s, 0))
         self._note_keeping_up()
-        iteration_s, self._waited_at_s = self.now_s - self._waited_at_s, self.now_s
+        iteration_s, self._waited_at_s = self._kept_up_at_s - self._waited_at_s, self._kept_up_at_s
         if iteration_s > _STALL_S:
             self.stalls = self.stalls._replace(lagged_s=self.stalls.lagged_s + iteration_s)
         return ready
 
     def keep_up(self) -> None:
         """Call it between the pieces of a long job, where a message may safely come in."""
-        if self._read_clock_s() < self._kept_up_at_s + _URGENT_EVERY_S:
+        if self.real_s < self._kept_up_at_s + _URGENT_EVERY_S:
             return
         self._note_keeping_up()
         wires = list(self.urgent)
@@ -96,8 +94,8 @@ class Poller:
                 wire.flush()
 
     def _note_keeping_up(self) -> None:
-        gap_s = self.tick() - self._kept_up_at_s
-        self._kept_up_at_s = self.now_s
+        real_s = self.tick() - self.skipped_s
+        gap_s, self._kept_up_at_s = real_s - self._kept_up_at_s, real_s
         if gap_s > _STALL_S:
             self.stalls = self.stalls._replace(frozen_s=self.stalls.frozen_s + gap_s)
 

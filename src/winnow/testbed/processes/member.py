@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from winnow.testbed.channels.addresses import ProcessId
 from winnow.testbed.channels.poller import Poller
+from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.options import Options
-from winnow.testbed.processes.clock import DrivenTime, FastClock
 from winnow.testbed.processes.log_files import LogFile
 from winnow.testbed.processes.process import Process
 from winnow.testbed.processes.readiness import ReadinessProbe
@@ -27,7 +27,7 @@ class Surroundings(NamedTuple):
     poller: Poller
     on_state: Callable[[int, str, tuple[tuple[str, str], ...], str], None]
     on_output: Callable[[ProcessId, str], None]
-    driven_time: DrivenTime | None = None
+    clock: SkippingClock
 
 
 class Member:
@@ -57,9 +57,6 @@ class Member:
             LogFile(self._here / expand(path, placeholders), self._read_logged_line)
             for path in spec.logs
         ]
-        preloaded = self._env.get("LD_PRELOAD")
-        is_fast = target.speed != 1
-        self._clock = FastClock(target.speed, preloaded, around.driven_time) if is_fast else None
         self.readiness = ReadinessProbe(spec.ready, placeholders, self.run)
         self.process: Process | None = None  # the latest, which may have ended
         self.is_alive = False
@@ -115,14 +112,13 @@ class Member:
         # A word and no number, so that a signal for a dead replica can reach nobody else.
         values = {**self.placeholders, "pid": str(pid or "none")}
         words = [expand(word, values) for word in (*self._around.options.wrapper, *command)]
-        return Process(words, env, self._here, self._around.poller, on_line)
+        return Process(words, env, self._here, self._around.poller, self._around.clock, on_line)
 
     def start(self) -> None:
         self.await_end()  # until then, the old process may hold the ports
         now_s = self._around.poller.tick()
-        command = (*(self._clock.prefix(now_s) if self._clock else ()), *self.spec.command)
         self.readiness.restart()
-        self.process = self._spawn(command, None, self._reapers_env, self._read_line)
+        self.process = self._spawn(self.spec.command, None, self._reapers_env, self._read_line)
         self.is_alive, self.is_due, self.is_overdue = True, False, False
         self.started_s = now_s
 

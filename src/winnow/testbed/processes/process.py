@@ -11,6 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from winnow.testbed.channels.poller import Poller
+from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes import reaper
 from winnow.testbed.processes.idleness import IdleProbe
 
@@ -29,15 +30,18 @@ class Process:
         env: Mapping[str, str],
         folder: Path,
         poller: Poller,
+        clock: SkippingClock,
         on_line: Callable[[str], None] = lambda line: None,
     ) -> None:
         self._poller = poller
         self._on_line = on_line
         self._lifeline, reapers_end = socket.socketpair()
         self._output, writing_end = os.pipe()
+        # The reaper is traced too, since no time may be skipped while it starts or diverts.
+        launcher = clock.launcher
         with reapers_end, open(writing_end, "wb") as output:  # noqa: PTH123
             self._reaper = subprocess.Popen(
-                [sys.executable, "-I", "-S", reaper.__file__, *command],
+                [*launcher, sys.executable, "-I", "-S", reaper.__file__, *command],
                 stdin=reapers_end.fileno(),
                 stdout=output,
                 stderr=output,
@@ -47,6 +51,8 @@ class Process:
             )
         os.set_blocking(self._output, False)
         self._lifeline.settimeout(_KEEPER_PATIENCE_S)
+        if launcher:
+            clock.adopt(self._reaper.pid, self._lifeline)
         self._probe = IdleProbe(self._reaper.pid)
         self._news = b""
         self._unfinished_line = b""

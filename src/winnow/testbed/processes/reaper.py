@@ -101,15 +101,6 @@ def _kill_everything() -> None:
         return
 
 
-def _clear_up_after_libfaketime(pid: int) -> None:
-    """It names its shared memory after the first process, and leaves it behind when killed."""
-    for name in (f"faketime_shm_{pid}", f"sem.faketime_sem_{pid}"):
-        try:
-            os.unlink(f"/dev/shm/{name}")  # noqa: PTH108
-        except OSError:
-            continue
-
-
 def _tell(news: bytes) -> None:
     try:
         os.write(_LIFELINE, news)
@@ -134,7 +125,6 @@ def main(command: list[str]) -> None:
         # Where the kernel does not list children, this is all that reaches them.
         send_signal([-child, child], signal.SIGKILL)
     _kill_everything()
-    _clear_up_after_libfaketime(child)
     _tell(b"" if status is None else str(status).encode())
 
 

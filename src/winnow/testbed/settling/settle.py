@@ -273,7 +273,7 @@ class _WorkWatch:
                 testbed.recording.warn("the controller never stops changing the switches' tables")
             if testbed.quiet.is_restless:
                 return ""
-        remedy = "raise `startup` or `grace`" if target.speed == 1 else "try a lower --speed"
+        remedy = "raise `startup` or `grace`"
         return f"the controller was still at work after {elapsed_s:.0f} s ({remedy})"
 
 
@@ -305,12 +305,11 @@ class _GraceClock:
         return self._testbed.now_s - self._began_s - stalled_s
 
     def _add_starvation(self) -> None:
-        pids = [os.getpid()]
+        pids = [os.getpid(), *self._testbed.clock.pids]
         for machine in self._testbed.machines:
             pids += machine.pids()
         before, self._waits = self._waits, cpu_waits_s(pids)
         waits_s = [
             wait - before[thread] for thread, wait in self._waits.items() if thread in before
         ]
-        longest_s = self._testbed.poller.busy_pace * max(waits_s, default=0.0)
-        self._starved_s += min(longest_s, self._look_every_s)
+        self._starved_s += min(max(waits_s, default=0.0), self._look_every_s)

@@ -27,6 +27,9 @@ class SpinWatch:
     def note_started(self) -> None:
         self._has_started, self._is_habit = True, bool(self._spinning)
 
+    def note_asleep(self) -> None:
+        self._spinning, self._busy_since = set(), None
+
     def are_idle(
         self, replicas: Iterable[int], is_idle: Callable[[int], bool], news: Hashable, now_s: float
     ) -> bool:

@@ -35,6 +35,11 @@ class Usage:
             self.waited_s - earlier.waited_s,
         )
 
+    def with_timekeeper(self, waited_s: float) -> "Usage":
+        """Winnow waits through it, so a shortage shows in both. The mean is about what Winnow
+        alone would have waited in real time."""
+        return Usage(self.own_cpu_s, self.controller_cpu_s, (self.waited_s + waited_s) / 2)
+
     @property
     def cpu_s(self) -> float:
         return self.own_cpu_s + self.controller_cpu_s

@@ -1,9 +1,9 @@
 """How to run a controller: what a target file says, with a copy of the files that it names."""
 
-from typing import Literal
-
 from msgspec import Struct, field
+from msgspec.structs import force_setattr
 
+from winnow.trace.old_speed import note_speed, stretched
 from winnow.trace.seeds import RUNTIMES_SEEDS
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
 from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, ProcessSpec
@@ -22,9 +22,6 @@ DROPS_PER_BURST = 2
 
 # The [peers] table describes one port, the one behind {peer_port}.
 Peers = ChannelSpec
-
-
-SpeedWhen = Literal["always", "idle"]
 
 
 class StatePattern(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -94,8 +91,7 @@ class Target(Struct, frozen=True):
     inputs: tuple[DeclaredInput, ...] = ()
     install: tuple[str, ...] = ()  # fills {installed}, once for each machine
     logs: tuple[str, ...] = ()  # files whose lines count as the controller's output
-    speed: float = 1.0  # of the controller's and the switches' clocks. Winnow's own stays real
-    speed_when: SpeedWhen = "always"  # "idle": the run's own clock slows while there is work
+    speed: float = 1.0  # only an old file has another, and that is converted at once
     bundle: Bundle | None = None  # unpacked as {bundle}, once for each machine
     processes: tuple[ProcessSpec, ...] = ()
     machines: dict[str, int] = {}  # how many there are of each kind that is no replica
@@ -108,3 +104,9 @@ class Target(Struct, frozen=True):
     def drawn_seeds(self) -> list[str]:
         """The variables that get a new value in each run. The target may fix one in its `env`."""
         return [name for name in (*RUNTIMES_SEEDS, *self.seeds) if name not in self.env]
+
+    def __post_init__(self) -> None:
+        if self.speed > 1:
+            note_speed(f'"{self.name}"', self.speed)
+            force_setattr(self, "check", stretched(self.check, self.speed))
+        force_setattr(self, "speed", 1.0)

@@ -6,8 +6,9 @@ import re
 import tomllib
 from collections.abc import Iterator, Mapping
 from pathlib import Path, PurePosixPath
+from typing import Annotated, Literal
 
-from msgspec import Struct, field, structs
+from msgspec import Meta, Struct, field, structs
 
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
@@ -37,7 +38,6 @@ from winnow.trace.targets.target import (
     Check,
     Fingerprints,
     Peers,
-    SpeedWhen,
     StatePattern,
     Switches,
     Target,
@@ -45,7 +45,6 @@ from winnow.trace.targets.target import (
 )
 
 MAX_REPLICAS = 64
-MAX_SPEED = 100
 MAX_FILES = 20_000
 MAX_FILES_BYTES = 60 * 2**20
 
@@ -71,8 +70,8 @@ class _Document(Struct, forbid_unknown_fields=True):
     install: tuple[str, ...] = ()
     prepare: tuple[str, ...] = ()
     logs: tuple[str, ...] = ()
-    speed: float = 1.0
-    speed_when: SpeedWhen = "always"
+    speed: Annotated[float, Meta(ge=1, le=100)] = 1.0  # these two are of old files: old_speed.py
+    speed_when: Literal["always", "idle"] = "always"
     env: dict[str, str] = {}
     seeds: tuple[VariableName, ...] = ()
     process: tuple[ProcessTable, ...] = ()
@@ -206,7 +205,6 @@ def _target_of(document: _Document, path: Path) -> Target:
         logs=document.logs,
         seeds=document.seeds,
         speed=document.speed,
-        speed_when=document.speed_when,
         bundle=_packed(path.parent / document.bundle) if document.bundle else None,
     )
     check_target(target)
@@ -276,8 +274,6 @@ def _check_limits(target: Target) -> None:
     for key, seconds in (("quiet", target.check.quiet_s or 0), ("warmup", target.check.warmup_s)):
         if not 0 <= seconds < math.inf:
             raise FlawError(("check", key), f'"{key}" is out of range (give seconds, 0 or more)')
-    if not 1 <= target.speed <= MAX_SPEED:
-        raise FlawError(("speed",), f"choose a speed from 1 to {MAX_SPEED}")
     if target.fuzz_drops_per_burst < 0:
         raise FlawError(("fuzz", "drops_per_burst"), "choose 0 or more drops")
     if not 1 <= target.switches.tables <= 254:

@@ -202,7 +202,7 @@ class MinimizeRun(LoggedRun):
                     self._spot_checks.add(number)
                 keep_log = ask.keep_log or number in self._spot_checks
                 replay = Replay(self._trace, number, ask.subsequence, keep_log, self._study)
-                return replay, ask.limit_s
+                return replace(replay, real_time=ledger.needs_real_time(ask.in_batch)), ask.limit_s
         return None
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:

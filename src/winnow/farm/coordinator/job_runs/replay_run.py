@@ -71,7 +71,11 @@ class ReplayRun(LoggedRun):
             return None
         number = self._next_number
         self._record(Started(number, _WHOLE))
-        replay = Replay(self._trace, number, _WHOLE, True, is_whole=True, build=self._wanted.build)
+        build = self._wanted.build
+        # A verdict on a fix is about the real thing, as a certificate is.
+        replay = Replay(
+            self._trace, number, _WHOLE, True, is_whole=True, build=build, real_time=True
+        )
         return replay, REPLAY_LIMIT_S
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:

@@ -1,0 +1,69 @@
+# Skipping idle time
+
+**The problem.** Every figure of the main job is a count of replays times their length, and most of a replay was nobody doing anything: start-up pauses, timers and `grace`.
+During a night, the median machine of a full farm used 46% of its cores. The answer had been `speed`, through libfaketime. It was off by default, made the processor seem
+slow, broke Python's `time.sleep`, and could not reach Go. [Racing only when idle](racing-only-when-idle.md) mended the second of those, for one target.
+
+**The choice.** When every thread of the run is asleep and Winnow has nothing to read, the clock of all of them jumps to the next deadline. A small C program,
+the *timekeeper*, does that. `src/winnow/testbed/clock/native/timekeeper.h` opens with a worked example, and [Time](../docs/time.md) is the user's page.
+fluxcapacitor is the nearest prior work. Shadow also orders threads, which makes it a simulation.
+
+## How to get between a program and its clock
+
+| Option | Why, or why not |
+|---|---|
+| A preloaded library | Go and static programs do not use it. That is what we had |
+| A time namespace | Its offset is fixed once a process is in it |
+| Hide the vDSO, and answer each reading of the clock from outside | A reading would cost a stop of some microseconds, where it costs some tens of nanoseconds. Not built |
+| **Swap the vDSO at each exec** | Chosen. Every runtime finds it through one entry of the auxiliary vector. The stand-in calls the kernel's own and adds a number from shared memory |
+
+## How to see and end a wait
+
+| Option | Why, or why not |
+|---|---|
+| Seccomp notifications, which [divert connections](sitting-between-processes.md) already | They need no ptrace. But a process can have only one listener, and the reaper is it. A notification cannot change a call's arguments, and is not told when a call that it let through has returned, so a deadline would outlive its wait. To answer the calls itself, the listener would have to redo `epoll_wait` on borrowed descriptors, and it cannot wait on another process's futex at all. Nor can it reach the stack after an exec, to swap the vDSO. Not built |
+| ptrace on every system call | Two stops for each `read` and `write`. Not built |
+| **ptrace, with a seccomp filter that stops only timed waits** | Chosen. All else runs at full speed. It shuts out debuggers, so a run in real time is not traced at all |
+
+A throw-away trial showed that this works. The real one differs from it in these ways:
+
+- **The timekeeper counts every timeout itself,** and the kernel is told to wait for ever. In the trial the kernel kept its timeout too. Then a thread can wake in the middle of the look
+  that is to show that all are asleep, and a wait until a given time has to be rewritten on the program's stack, which in Go is small. It would also rule out a clock that is slower than the machine's.
+- **One timekeeper serves the whole run, and Winnow waits through it.** The trial had one for each process, and Python decided each jump. Now time can be skipped only during
+  a call in which Winnow says how long it would wait, so the clock cannot run away while Winnow is busy or frozen. A timer that fires and sends nothing costs no Python at all.
+- **Reapers and commands are traced too.** In the trial a command had to be counted as busy by hand, and lived on another clock than the replicas.
+- **What cannot be seen stops the skipping.** In the trial, a timerfd of 1 s never fired while 30 s went by.
+
+## Who is asleep
+
+We had hoped that the timekeeper would know this from its stops, and that `/proc` need no longer be read. It does not know. A wait with no timeout makes no stop, and a thread
+that has been woken makes its next stop only once it has had a core, which is just the case that matters. So the scheduler is still asked about each thread. But that is done in C,
+begins with the thread that was last found at work, and is done once for each skip and not every 2 ms. The Python version stays, for real time and for a replica that spins.
+
+## How far to skip
+
+Winnow has timers of its own: an ordering's patience, a settle's quiet, a switch's redial, a log file to read. To make each of them declare its deadline would have touched every
+loop that waits. Instead a skip is an eighth of the time since the controller's last work, at least 2 ms and at most 20 ms, and 2 ms while a message is held or slowed. A line's own `wait` is
+exact. The controller's timers are exact too, since the timekeeper stops at each of them.
+
+## Things that live in real time
+
+A replica that asks a name server or a database outside the run looks asleep while it waits, and its timeout of 5 s would be over in a millisecond. To go over to real time at the first such call
+would punish every program that looks up its own host name. So the timekeeper notes each socket that the run makes, and before a skip looks where the new ones lead. Nothing is skipped while
+one leads outside, and after a second of that Winnow says so. It watches `socket` and not `connect`, because the reaper's filter takes `connect` first.
+
+The same look hurries TCP between the run's own processes: Nagle's algorithm and a delayed acknowledgement hold data for 40 real milliseconds, which would be many skipped seconds.
+
+*A wrong guess:* that a process and a descriptor's number name a socket. OVSDB closed one and accepted a caller under the same number, which then seemed to lead outside. Now the inode is compared too.
+
+## Which replays may skip
+
+A certificate is a claim about the real thing, so its five replays skip nothing. Each attempt and each log say how much was skipped, and `verify` requires none. The kind of clock is no part of a
+subsequence's identity. One method of the search's ledger chooses it, from the recorded entries alone, so that a resumed search and another coordinator choose alike.
+
+A verdict on a fix is the same kind of claim. `regress` has no control that would show a bug to be invisible under skipping, so those replays are in real time too. That costs Faucet, whose `grace` is 80 s, ten times what it did.
+
+## A clock for each replica
+
+That is not built, but little stands in its way. Each process reaches the lead through a pointer in a page of its own (`vdso.h`), and the timekeeper owns every deadline but those of timerfds and sockets.
+It would need a lead and a rate for each machine in the shared memory, the machine's number in `adopt` and in each thread, and that number in `now_ns` and `deadline_at`.

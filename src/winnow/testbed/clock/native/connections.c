@@ -1,0 +1,137 @@
+/* Connections that do not pass through Winnow, which are the only ones that it cannot see idle.
+ *
+ * A program outside the run, such as a name server or a database, lives in real time. A replica
+ * that waits for its answer looks asleep, and would time out at once. So no time is skipped while
+ * a connection to the outside is open.
+ *
+ * Between two of the run's own processes, TCP may hold data back for 40 ms of real time, until an
+ * acknowledgement is due. So those connections are hurried along before each skip.
+ */
+#include "timekeeper.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+/* A connection to the outside that stays open this long is no passing query, and is reported. */
+#define LASTING_NS SECOND_NS
+
+/* The sockets that the run has made, but for those that are known to be of no concern. */
+static struct made_socket {
+    pid_t process;
+    int descriptor;
+    ino_t inode; /* the descriptor may be closed, and its number used again */
+    int64_t outside_since_ns;
+} *sockets;
+static int socket_count;
+
+static bool is_own_port[1 << 16]; /* the run's own processes are bound to it */
+bool is_winnows_port[1 << 16];    /* Winnow answers there for one of them */
+
+static ino_t inode_of(int copy)
+{
+    struct stat details;
+    return fstat(copy, &details) ? 0 : details.st_ino;
+}
+
+void note_socket(pid_t process, int descriptor)
+{
+    int at = 0;
+    while (at < socket_count &&
+           (sockets[at].process != process || sockets[at].descriptor != descriptor))
+        at++;
+    if (at == socket_count)
+        sockets = realloc(sockets, ++socket_count * sizeof *sockets);
+    int copy = borrow_descriptor(process, descriptor);
+    sockets[at] = (struct made_socket){process, descriptor, inode_of(copy), NEVER};
+    close(copy);
+}
+
+static int option(int copy, int name)
+{
+    int value = -1;
+    getsockopt(copy, SOL_SOCKET, name, &value, &(socklen_t){sizeof value});
+    return value;
+}
+
+enum verdict { OF_NO_CONCERN, TO_BE_WATCHED, OUTSIDE };
+
+/* Datagrams on a local socket are mostly for the system's log, and nobody waits for an answer. */
+static enum verdict judge_local(int copy)
+{
+    struct ucred peer = {0};
+    if (option(copy, SO_TYPE) == SOCK_DGRAM)
+        return OF_NO_CONCERN;
+    getsockopt(copy, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer});
+    if (peer.uid == (uid_t)-1)
+        return TO_BE_WATCHED; /* it is not connected yet */
+    /* A daemon's socket may be in the name of its parent, which has exited. */
+    bool has_exited = peer.pid && kill(peer.pid, 0) && errno == ESRCH;
+    return find_thread(peer.pid) || has_exited ? OF_NO_CONCERN : OUTSIDE;
+}
+
+/* The port has the same place in both. */
+union address {
+    struct sockaddr_in v4;
+    struct sockaddr_in6 v6;
+};
+
+/* A call to this machine goes to loopback, or else to the very address that it comes from. */
+static bool is_on_this_machine(const union address *own, const union address *peer)
+{
+    if (peer->v4.sin_family == AF_INET)
+        return ntohl(peer->v4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET ||
+               peer->v4.sin_addr.s_addr == own->v4.sin_addr.s_addr;
+    const struct in6_addr *host = &peer->v6.sin6_addr;
+    return (IN6_IS_ADDR_V4MAPPED(host) && host->s6_addr[12] == IN_LOOPBACKNET) ||
+           !memcmp(host, &own->v6.sin6_addr, sizeof *host);
+}
+
+static enum verdict judge(int copy)
+{
+    int family = option(copy, SO_DOMAIN);
+    if (family != AF_INET && family != AF_INET6)
+        return family == AF_UNIX ? judge_local(copy) : OF_NO_CONCERN;
+    union address own = {0}, peer;
+    socklen_t size = family == AF_INET ? sizeof peer.v4 : sizeof peer.v6;
+    getsockname(copy, (struct sockaddr *)&own, &size);
+    /* Unlike getpeername, this also answers while the connection is still being made. */
+    if (getsockopt(copy, SOL_SOCKET, SO_PEERNAME, &peer, &size)) {
+        is_own_port[ntohs(own.v4.sin_port)] = true;
+        return option(copy, SO_ACCEPTCONN) ? OF_NO_CONCERN : TO_BE_WATCHED;
+    }
+    int port = ntohs(peer.v4.sin_port);
+    if (!is_on_this_machine(&own, &peer) || !(is_winnows_port[port] || is_own_port[port]))
+        return OUTSIDE;
+    if (is_winnows_port[port])
+        return OF_NO_CONCERN;
+    setsockopt(copy, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
+    setsockopt(copy, IPPROTO_TCP, TCP_QUICKACK, &(int){1}, sizeof(int));
+    return TO_BE_WATCHED;
+}
+
+/* All threads are asleep. A caller that is judged before its listener is found to be outside, and
+ * rightly judged at the next look. */
+bool is_connected_outside(void)
+{
+    bool is_connected = false;
+    for (int at = socket_count - 1; at >= 0; at--) {
+        int copy = borrow_descriptor(sockets[at].process, sockets[at].descriptor);
+        enum verdict verdict = inode_of(copy) == sockets[at].inode ? judge(copy) : OF_NO_CONCERN;
+        close(copy);
+        is_connected |= verdict == OUTSIDE;
+        if (verdict != OUTSIDE)
+            sockets[at].outside_since_ns = NEVER;
+        else if (now_ns() - LASTING_NS > sockets[at].outside_since_ns)
+            stop_skipping(sockets[at].process, "is connected to a program outside the run");
+        else
+            sockets[at].outside_since_ns = earlier(sockets[at].outside_since_ns, now_ns());
+        if (verdict == OF_NO_CONCERN)
+            sockets[at] = sockets[--socket_count];
+    }
+    return is_connected;
+}

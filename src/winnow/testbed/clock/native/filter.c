@@ -1,0 +1,112 @@
+/* Starts a command under the timekeeper, with a seccomp filter that stops only the calls of interest.
+ *
+ * All other calls, and waits with no timeout, run at full speed.
+ */
+#include "timekeeper.h"
+
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/futex.h>
+#include <linux/seccomp.h>
+#include <stddef.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+
+#define ALL_BITS 0xffffffff
+#define SIGN_BIT 0x80000000
+
+/* A test of 32 bits of a call's details: whether those under the mask are equal to the value. */
+struct test {
+    uint32_t offset, mask;
+    enum { IS, IS_NOT } relation;
+    uint32_t value;
+};
+#define LOW_HALF(argument) (offsetof(struct seccomp_data, args) + 8 * (argument))
+#define HIGH_HALF(argument) (LOW_HALF(argument) + 4)
+
+static struct sock_filter program[1024];
+static unsigned short length;
+
+static void add(struct sock_filter instruction)
+{
+    program[length++] = instruction;
+}
+
+/* Adds a rule: stop this call if both tests hold. A test of all zeros always does. */
+static void stop_if(long number, struct test first, struct test second)
+{
+    struct test tests[] = {{offsetof(struct seccomp_data, nr), ALL_BITS, IS, number}, first, second};
+    for (size_t at = 0; at < COUNT_OF(tests); at++) {
+        struct test test = tests[at];
+        int rest = 3 * (COUNT_OF(tests) - at - 1) + 1; /* instructions, to the end of the rule */
+        add((struct sock_filter)BPF_STMT(BPF_LD | BPF_W | BPF_ABS, test.offset));
+        add((struct sock_filter)BPF_STMT(BPF_ALU | BPF_AND | BPF_K, test.mask));
+        add((struct sock_filter)BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, test.value,
+                                         test.relation == IS ? 0 : rest,
+                                         test.relation == IS ? rest : 0));
+    }
+    add((struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE));
+}
+
+static void write_program(void)
+{
+    static const long always[] = {
+        SYS_restart_syscall, SYS_gettimeofday, SYS_time,           SYS_alarm,
+        SYS_setitimer,       SYS_getitimer,    SYS_timer_settime,  SYS_timer_gettime,
+        SYS_timer_delete,    SYS_io_setup,     SYS_io_uring_setup, SYS_timerfd_settime,
+        SYS_socket,
+    };
+    const struct test any = {0};
+    /* The calls of a 32-bit program have other numbers. */
+    add((struct sock_filter)BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, arch)));
+    add((struct sock_filter)BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AUDIT_ARCH_X86_64, 1, 0));
+    add((struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
+
+    for (size_t at = 0; at < waiting_call_count; at++) {
+        struct waiting_call call = waiting_calls[at];
+        struct test is_given = {LOW_HALF(call.timeout_argument), ALL_BITS, IS_NOT, 0};
+        struct test operation = {LOW_HALF(1), FUTEX_CMD_MASK, IS, call.futex_operation};
+        if (call.unit == MILLISECONDS) {
+            stop_if(call.number, is_given, (struct test){is_given.offset, SIGN_BIT, IS, 0});
+            continue;
+        }
+        /* The timeout is a pointer, which is not null if either half of it is not. */
+        stop_if(call.number, is_given, call.number == SYS_futex ? operation : any);
+        is_given.offset = HIGH_HALF(call.timeout_argument);
+        stop_if(call.number, is_given, call.number == SYS_futex ? operation : any);
+    }
+    for (size_t at = 0; at < COUNT_OF(always); at++)
+        stop_if(always[at], any, any);
+    /* Not for the clocks that count CPU time, which are 2, 3 and the negative ones. */
+    stop_if(SYS_clock_gettime, (struct test){LOW_HALF(0), ~1U, IS_NOT, CLOCK_PROCESS_CPUTIME_ID},
+            (struct test){LOW_HALF(0), SIGN_BIT, IS, 0});
+    /* SO_SNDTIMEO differs from SO_RCVTIMEO only in its last bit. */
+    stop_if(SYS_setsockopt, (struct test){LOW_HALF(1), ALL_BITS, IS, SOL_SOCKET},
+            (struct test){LOW_HALF(2), ~1U, IS, SO_RCVTIMEO});
+    add((struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
+}
+
+/* False if this machine does not allow it. */
+bool install_filter(void)
+{
+    write_program();
+    struct sock_fprog filter = {length, program};
+    /* Without the flag, some kernels slow a filtered process down, to guard against Spectre. */
+    int flags = SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    return !prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) &&
+           !syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &filter);
+}
+
+/* Standard input is a socket to Winnow. Each side sends one byte: we that the timekeeper may now
+ * attach, and Winnow whether it has. With no tracer, a call that the filter stops would fail. */
+int launch(pid_t timekeeper, char **command)
+{
+    char is_traced = false;
+    prctl(PR_SET_PTRACER, timekeeper); /* some systems let only an ancestor attach otherwise */
+    if (write(STDIN_FILENO, "", 1) != 1 || read(STDIN_FILENO, &is_traced, 1) != 1)
+        return 1;
+    if (!is_traced || install_filter())
+        execv(command[0], command);
+    perror(command[0]);
+    return 1;
+}

@@ -1,0 +1,140 @@
+/* Gives a new program the stand-in vDSO, between its exec and its first instruction.
+ *
+ * The program is made to call mmap, for a page that the stand-in is copied to, and shmat, for the
+ * lead. Then the address of the vDSO is changed in the auxiliary vector on its stack. Each step
+ * is taken when the thread next stops, so that other threads never have to wait for this one.
+ */
+#include "timekeeper.h"
+
+#include <elf.h>
+#include <stddef.h>
+#include <string.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
+#include <sys/ptrace.h>
+#include <sys/shm.h>
+
+#include "vdso.h"
+
+#define SYSCALL_INSTRUCTION 0x050f
+#define CODE_SEGMENT_OF_64_BITS 0x33
+
+/* The stand-in is a part of this program's own file. */
+extern const char stand_in[], stand_in_end[];
+__asm__(".pushsection .rodata\n"
+        "stand_in: .incbin \"vdso.so\"\n"
+        "stand_in_end: .zero 8\n"
+        ".popsection");
+
+static long clock_gettime_offset; /* in the kernel's vDSO, which is the same in every process */
+
+bool find_kernels_clock(void)
+{
+    const char *vdso = (const char *)getauxval(AT_SYSINFO_EHDR);
+    if (!vdso)
+        return false;
+    const Elf64_Ehdr *header = (const void *)vdso;
+    const Elf64_Shdr *sections = (const void *)(vdso + header->e_shoff);
+    for (const Elf64_Shdr *table = sections; table < sections + header->e_shnum; table++) {
+        if (table->sh_type != SHT_DYNSYM)
+            continue;
+        const Elf64_Sym *symbols = (const void *)(vdso + table->sh_offset);
+        const char *names = vdso + sections[table->sh_link].sh_offset;
+        for (size_t at = 0; at < table->sh_size / sizeof *symbols; at++)
+            if (!strcmp(names + symbols[at].st_name, "__vdso_clock_gettime"))
+                clock_gettime_offset = symbols[at].st_value;
+    }
+    return clock_gettime_offset;
+}
+
+static long peek(struct thread *thread, long address)
+{
+    long word = 0;
+    read_memory(thread, address, &word, sizeof word);
+    return word;
+}
+
+/* Unlike write_memory, this can write to pages that the program itself may only read. */
+static void poke(struct thread *thread, long address, const void *from, size_t size)
+{
+    for (size_t at = 0; at < size; at += sizeof(long)) {
+        long word;
+        memcpy(&word, (const char *)from + at, sizeof word);
+        ptrace(PTRACE_POKEDATA, thread->id, address + at, word);
+    }
+}
+
+/* Where the stack has the vDSO's address, or 0. The stack holds the count of arguments, then the
+ * arguments and the environment, each ended by a 0, and then pairs of a key and a value. */
+static long find_vdso_entry(struct thread *thread)
+{
+    long address = thread->at_call.rsp + 8 * (peek(thread, thread->at_call.rsp) + 2);
+    while (peek(thread, address))
+        address += 8;
+    for (address += 8; peek(thread, address) != AT_NULL; address += 16)
+        if (peek(thread, address) == AT_SYSINFO_EHDR)
+            return address + 8;
+    return 0;
+}
+
+static void make_it_call(struct thread *thread, long number, const long arguments[6])
+{
+    registers call = thread->at_call;
+    call.rax = number;
+    for (int index = 0; index < 6; index++)
+        *argument(&call, index) = arguments[index];
+    ptrace(PTRACE_SETREGS, thread->id, 0, &call);
+}
+
+static void swap_vdso(struct thread *thread, long lead_address)
+{
+    long page = thread->vdso_address, entry = find_vdso_entry(thread);
+    if (!entry && ptrace(PTRACE_GETREGS, thread->id, 0, &(registers){0}))
+        return; /* it has just been killed */
+    if (page < 0 || !entry || lead_address < 0) {
+        stop_skipping(thread->process, "could not be given the shared clock");
+        /* The lead is now final, so a copy of it will do. */
+        lead_address = page + SETTINGS_OFFSET + offsetof(struct settings, last_lead_ns);
+    }
+    if (page < 0 || !entry)
+        return;
+    struct settings settings = {(void *)(peek(thread, entry) + clock_gettime_offset),
+                                (void *)lead_address, *lead_ns};
+    poke(thread, page, stand_in, stand_in_end - stand_in);
+    poke(thread, page + SETTINGS_OFFSET, &settings, sizeof settings);
+    poke(thread, entry, &page, sizeof page);
+}
+
+/* The thread has stopped at the start or the end of a system call. */
+void continue_hand_over(struct thread *thread)
+{
+    enum { AFTER_EXEC = 1, BEFORE_MMAP, AFTER_MMAP, BEFORE_SHMAT, AFTER_SHMAT };
+    registers now;
+    if (ptrace(PTRACE_GETREGS, thread->id, 0, &now))
+        return;
+    switch (thread->hand_over_step++) {
+    case AFTER_EXEC:
+        thread->at_call = now;
+        errno = 0;
+        thread->first_instruction = ptrace(PTRACE_PEEKTEXT, thread->id, now.rip, 0);
+        if (errno || now.cs != CODE_SEGMENT_OF_64_BITS) {
+            if (errno != ESRCH) /* which says only that it has been killed */
+                stop_skipping(thread->process, "is no 64-bit program, or may not be read");
+            thread->hand_over_step = 0;
+            break;
+        }
+        ptrace(PTRACE_POKETEXT, thread->id, now.rip, SYSCALL_INSTRUCTION);
+        make_it_call(thread, SYS_mmap,
+                     (long[6]){0, PAGE_SIZE, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1});
+        break;
+    case AFTER_MMAP:
+        thread->vdso_address = now.rax;
+        make_it_call(thread, SYS_shmat, (long[6]){lead_memory, 0, SHM_RDONLY});
+        break;
+    case AFTER_SHMAT:
+        swap_vdso(thread, now.rax);
+        ptrace(PTRACE_POKETEXT, thread->id, thread->at_call.rip, thread->first_instruction);
+        ptrace(PTRACE_SETREGS, thread->id, 0, &thread->at_call);
+        thread->hand_over_step = 0;
+    }
+}

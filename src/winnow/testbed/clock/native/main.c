@@ -1,0 +1,175 @@
+/* The timekeeper's loop, and what it and Winnow say to each other. Start at timekeeper.h.
+ *
+ *     timekeeper serve EPOLL PORT...      standard input is a socket to Winnow, whose these are
+ *     timekeeper launch PID COMMAND...     becomes the command, traced by the timekeeper PID
+ *
+ * Time is skipped only while Winnow waits for an answer, and never further than it has asked for.
+ * So the clock cannot run away while Winnow is busy, frozen or gone.
+ */
+#include "timekeeper.h"
+
+#include <poll.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+/* How long to wait before looking again whether all are asleep. It doubles each time. */
+#define FIRST_LOOK_NS 20000
+
+/* skipping.py has the same two layouts. */
+struct request {
+    int64_t process_to_adopt; /* if it is 0, this is a request to let time pass */
+    int64_t longest_ns;       /* on the controller's clock */
+    int64_t longest_real_ns;
+    int64_t may_skip; /* if not, the answer comes as soon as all are asleep */
+};
+struct answer {
+    int64_t lead_ns;
+    int64_t is_yes; /* the process was adopted; or, all are asleep and Winnow has nothing to read */
+    char why_not_skipping[sizeof why_not_skipping];
+};
+
+static int stops; /* readable when some thread has stopped */
+static bool has_more_stops; /* than the last round served */
+static int winnows; /* Winnow's epoll, which is readable when Winnow has something to read */
+
+/* Wakes whoever is due. Returns the earliest deadline that is still to come. */
+static int64_t wake_the_due(bool has_skipped)
+{
+    int64_t next_ns = earlier(end_due_waits(), ring_due_timers(has_skipped));
+    return has_socket_timeouts ? earlier(next_ns, end_due_socket_waits()) : next_ns;
+}
+
+/* Waits until a thread stops, a deadline comes, or it is `until_ns`. It also ends, and returns
+ * true, once the descriptor is readable. */
+static bool serve_threads(int descriptor, int64_t until_ns)
+{
+    int64_t left_ns = earlier(until_ns, wake_the_due(false)) - now_ns();
+    struct timespec timeout = as_timespec(left_ns > 0 && !has_more_stops ? left_ns : 0);
+    struct pollfd watched[] = {{stops, POLLIN}, {descriptor, POLLIN}};
+    ppoll(watched, COUNT_OF(watched), &timeout, NULL);
+    if (watched[0].revents || has_more_stops) {
+        (void)!read(stops, &(struct signalfd_siginfo){0}, sizeof(struct signalfd_siginfo));
+        has_more_stops = serve_stops();
+    }
+    return watched[1].revents;
+}
+
+/* A thread that has stopped for us looks asleep, and so does one that has just written to Winnow. */
+static bool is_still(void)
+{
+    struct pollfd watched[] = {{stops, POLLIN}, {winnows, POLLIN}};
+    return !has_more_stops && are_all_asleep() && !poll(watched, COUNT_OF(watched), 0);
+}
+
+/* All is still. Moves the clock to the next deadline, or to `until_ns`. True if somebody woke. */
+static bool skip(int64_t next_ns, int64_t until_ns)
+{
+    int64_t skipped_ns = earlier(next_ns, until_ns) - now_ns();
+    if (skipped_ns > 0)
+        *lead_ns += skipped_ns;
+    wake_the_due(true);
+    return next_ns <= until_ns;
+}
+
+/* Winnow's wait. It ends early if Winnow has something to read. Returns whether all is still. */
+static bool pass_time(struct request request)
+{
+    int64_t until_ns = now_ns() + request.longest_ns;
+    int64_t real_until_ns = real_ns(CLOCK_MONOTONIC) + request.longest_real_ns;
+    int64_t look_at_ns = 0, pause_ns = FIRST_LOOK_NS;
+    for (;;) {
+        int64_t end_ns = earlier(until_ns, real_until_ns + *lead_ns);
+        if (serve_threads(winnows, earlier(look_at_ns, end_ns)))
+            return false;
+        bool is_over = now_ns() >= end_ns;
+        if (now_ns() < look_at_ns && !is_over)
+            continue;
+        /* Nobody may be woken between the look and the skip, so the deadline is found first. */
+        int64_t next_ns = wake_the_due(false);
+        if (!is_still()) {
+            if (is_over)
+                return false;
+            look_at_ns = now_ns() + pause_ns;
+            pause_ns *= 2;
+            continue;
+        }
+        if (has_socket_timeouts)
+            next_ns = earlier(next_ns, find_socket_waits());
+        if (is_over || !request.may_skip)
+            return true;
+        if (is_connected_outside() || *why_not_skipping) {
+            look_at_ns = end_ns;
+            continue;
+        }
+        if (!skip(next_ns, until_ns))
+            return true;
+        pause_ns = FIRST_LOOK_NS;
+        look_at_ns = now_ns() + pause_ns;
+    }
+}
+
+/* Tried in a child, since a filter cannot be taken off again. */
+static bool is_filter_allowed(void)
+{
+    int status = -1;
+    pid_t child = fork();
+    if (child == 0)
+        _exit(!install_filter());
+    waitpid(child, &status, 0);
+    return status == 0;
+}
+
+/* Why this machine cannot skip time, or NULL. */
+static const char *prepare(void)
+{
+    sigset_t child_signal;
+    sigemptyset(&child_signal);
+    sigaddset(&child_signal, SIGCHLD);
+    sigprocmask(SIG_BLOCK, &child_signal, NULL);
+    stops = signalfd(-1, &child_signal, SFD_NONBLOCK);
+    prctl(PR_SET_TIMERSLACK, FIRST_LOOK_NS);
+    if (!make_clock())
+        return "this machine gives no System V shared memory";
+    if (!find_kernels_clock())
+        return "this kernel has no vDSO";
+    return is_filter_allowed() ? NULL : "seccomp filters are not allowed here";
+}
+
+/* Returns when Winnow has closed its socket, or has died. */
+static int serve(void)
+{
+    struct request request;
+    struct answer answer = {0};
+    const char *obstacle = prepare();
+    snprintf(answer.why_not_skipping, sizeof answer.why_not_skipping, "%s", obstacle ?: "");
+    while (send(STDIN_FILENO, &answer, sizeof answer, MSG_NOSIGNAL) > 0 && !obstacle) {
+        while (!serve_threads(STDIN_FILENO, NEVER))
+            continue;
+        if (read(STDIN_FILENO, &request, sizeof request) != sizeof request)
+            break;
+        pid_t process = request.process_to_adopt;
+        answer.is_yes = process ? adopt(process) : pass_time(request);
+        answer.lead_ns = *lead_ns;
+        memcpy(answer.why_not_skipping, why_not_skipping, sizeof why_not_skipping);
+    }
+    return 0;
+}
+
+int main(int count, char **words)
+{
+    if (count >= 3 && !strcmp(words[1], "serve")) {
+        winnows = atoi(words[2]);
+        for (int at = 3; at < count; at++)
+            is_winnows_port[(uint16_t)atoi(words[at])] = true;
+        return serve();
+    }
+    if (count > 3 && !strcmp(words[1], "launch"))
+        return launch(atoi(words[2]), words + 3);
+    fputs("This program is a part of Winnow, which starts it by itself.\n", stderr);
+    return 2;
+}

@@ -1,0 +1,184 @@
+/* Follows every thread of the run, deals with its ptrace stops, and says whether all are asleep. */
+#include "timekeeper.h"
+
+#include <fcntl.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/ptrace.h>
+#include <sys/wait.h>
+
+struct thread *threads;
+int thread_count;
+
+struct thread *find_thread(pid_t id)
+{
+    for (struct thread *thread = threads; thread < threads + thread_count; thread++)
+        if (thread->id == id)
+            return thread;
+    return NULL;
+}
+
+/* It may move the others in memory. */
+static struct thread *add(pid_t id)
+{
+    char path[64];
+    snprintf(path, sizeof path, "/proc/%d/task/%d/stat", id, id);
+    threads = realloc(threads, (thread_count + 1) * sizeof *threads);
+    struct thread *thread = &threads[thread_count++];
+    *thread = (struct thread){.id = id, .socket_deadline_ns = NEVER, .times_run = -1};
+    thread->process = proc_number(id, "status", "Tgid: %ld");
+    thread->stat_file = open(path, O_RDONLY);
+    if (thread->stat_file < 0)
+        stop_skipping(thread->process, "cannot be looked at in /proc");
+    return thread;
+}
+
+static void forget(pid_t id)
+{
+    struct thread *thread = find_thread(id);
+    if (thread) {
+        close(thread->stat_file);
+        *thread = threads[--thread_count];
+    }
+}
+
+/* All that it starts is traced too. If the timekeeper ends, the kernel kills them all. */
+bool adopt(pid_t process)
+{
+    long options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE |
+                   PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL;
+    if (ptrace(PTRACE_SEIZE, process, 0, options)) {
+        stop_skipping(0, "could not be traced, as ptrace is not allowed here");
+        return false;
+    }
+    add(process);
+    return true;
+}
+
+/* The filter has stopped the thread at the start of a call. */
+static void begin_call(struct thread *thread)
+{
+    registers call;
+    long result;
+    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || begin_wait(thread, &call))
+        return;
+    if (call.orig_rax == SYS_setsockopt) {
+        has_socket_timeouts = true;
+    } else if (call.orig_rax == SYS_socket) {
+        thread->is_making_a_socket = true;
+    } else if (call.orig_rax == SYS_io_uring_setup || call.orig_rax == SYS_io_setup) {
+        stop_skipping(thread->process, "uses io_uring or Linux AIO, whose waits cannot be seen");
+    } else if (answer_clock_call(thread, &call, &result) ||
+               answer_timer_call(thread, &call, &result)) {
+        call.orig_rax = -1; /* the kernel then passes the call over, and returns rax */
+        call.rax = result;
+        ptrace(PTRACE_SETREGS, thread->id, 0, &call);
+    }
+}
+
+/* The thread has stopped at the end of a call, as it was told to. */
+static void finish_call(struct thread *thread)
+{
+    registers call;
+    if (thread->hand_over_step)
+        continue_hand_over(thread);
+    else if (!thread->is_making_a_socket)
+        finish_wait(thread);
+    else if (!ptrace(PTRACE_GETREGS, thread->id, 0, &call) && (long)call.rax >= 0)
+        note_socket(thread->process, call.rax);
+    thread->is_making_a_socket = false;
+}
+
+static void serve_stop(pid_t id, int signal, int event)
+{
+    unsigned long other = 0;
+    if (event == PTRACE_EVENT_EXEC) {
+        /* Whichever thread made the call now has the process's id, and all others are gone. */
+        ptrace(PTRACE_GETEVENTMSG, id, 0, &other);
+        forget(other);
+        forget(id);
+        forget_timers(id, true);
+        add(id)->hand_over_step = 1;
+    } else if (event >= PTRACE_EVENT_FORK && event <= PTRACE_EVENT_CLONE) {
+        /* The new thread may be slow to make its first stop, and must count as busy until then.
+         * It may also have come and gone already, and is then no longer ours to wait for. */
+        int flags = WEXITED | WSTOPPED | WNOHANG | WNOWAIT | __WALL;
+        ptrace(PTRACE_GETEVENTMSG, id, 0, &other);
+        if (!find_thread(other) && !waitid(P_PID, other, &(siginfo_t){0}, flags))
+            add(other);
+    }
+    struct thread *thread = find_thread(id) ?: add(id);
+    bool is_at_a_call = signal == (SIGTRAP | 0x80);
+    if (thread->is_socket_timing_out)
+        finish_socket_wait(thread);
+    if (event == PTRACE_EVENT_STOP && signal != SIGTRAP) {
+        ptrace(PTRACE_LISTEN, id, 0, 0); /* it has been paused, and stays so until SIGCONT */
+        return;
+    }
+    if (event == PTRACE_EVENT_SECCOMP)
+        begin_call(thread);
+    else if (is_at_a_call)
+        finish_call(thread);
+    bool is_in_a_call =
+        thread->wait == WAITING || thread->hand_over_step || thread->is_making_a_socket;
+    int passed_on = event || is_at_a_call ? 0 : signal;
+    ptrace(is_in_a_call ? PTRACE_SYSCALL : PTRACE_CONT, id, 0, passed_on);
+}
+
+/* Threads on other cores may keep stopping. So it makes one round, and says if more may be left. */
+bool serve_stops(void)
+{
+    int status;
+    for (int round = 0; round <= thread_count; round++) {
+        pid_t id = waitpid(-1, &status, __WALL | WNOHANG);
+        if (id <= 0)
+            return false;
+        if (WIFSTOPPED(status)) {
+            serve_stop(id, WSTOPSIG(status), status >> 16);
+        } else {
+            forget(id);
+            forget_timers(id, false);
+        }
+    }
+    return true;
+}
+
+/* One that waits for a core or a disk is at work too. */
+static bool is_at_work(const struct thread *thread)
+{
+    char stat[64] = ""; /* as in "123 (name) S 1 ...", where the name may hold brackets too */
+    (void)!pread(thread->stat_file, stat, sizeof stat - 1, 0);
+    const char *name_end = strrchr(stat, ')');
+    return !name_end || name_end[2] == 'R' || name_end[2] == 'D';
+}
+
+static int64_t cpu_time_ns(void)
+{
+    int64_t total_ns = 0;
+    for (struct thread *thread = threads; thread < threads + thread_count; thread++)
+        if (thread->id == thread->process) /* the id is made as clock_getcpuclockid makes it */
+            total_ns += real_ns(~(unsigned)thread->id << 3 | 2);
+    return total_ns;
+}
+
+/* The stops do not tell this: a wait with no timeout makes none, and a thread that has been woken
+ * makes its next only once it has had a core. So the scheduler is asked about each thread.
+ *
+ * One that was looked at early could be woken by one that is looked at late, and has gone to sleep
+ * by then. That takes CPU time, so the processes' CPU clocks must have stood still meanwhile.
+ */
+bool are_all_asleep(void)
+{
+    static int last_at_work; /* most often, it still is */
+    if (last_at_work < thread_count && is_at_work(&threads[last_at_work]))
+        return false;
+    int64_t before_ns = cpu_time_ns();
+    for (int at = 0; at < thread_count; at++) {
+        if (is_at_work(&threads[at])) {
+            last_at_work = at;
+            return false;
+        }
+    }
+    return cpu_time_ns() == before_ns;
+}

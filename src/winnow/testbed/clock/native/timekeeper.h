@@ -1,0 +1,137 @@
+/* The timekeeper lets unchanged programs skip the time in which all of them are asleep.
+ *
+ * One timekeeper serves one run. It traces every process of the run with ptrace, and keeps one
+ * number, the lead: how far their clock is ahead of the machine's. Say that a replica calls
+ * epoll_wait with a timeout of 500 ms, and nothing else is going on:
+ *
+ * 1. A seccomp filter stops the call (filter.c). The timekeeper notes the deadline, and lets the
+ *    call go on with no timeout (waits.c).
+ * 2. Winnow has nothing to do either, and says for how long it would wait (main.c).
+ * 3. No thread is runnable (threads.c), and Winnow has nothing to read. So the lead grows, until
+ *    Winnow's wait is over or the deadline has come.
+ * 4. The timekeeper interrupts the call, and makes it return as if it had timed out.
+ * 5. The replica reads the clock. Its vDSO was swapped for one that adds the lead (hand_over.c,
+ *    vdso.c), so it finds that 500 ms have passed.
+ *
+ * While any thread works, or waits for a core or a disk, the clock goes at the real pace. Nothing
+ * here chooses which thread runs. If a process waits in a way that is not understood, the lead
+ * never grows again, and Winnow is told why.
+ *
+ * It is for Linux on x86-64. journal/skipping-idle-time.md has the designs that lost.
+ */
+#pragma once
+
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <sys/types.h>
+#include <sys/user.h>
+#include <time.h>
+#include <unistd.h>
+
+#define SECOND_NS 1000000000L
+#define NEVER INT64_MAX
+#define COUNT_OF(array) (sizeof(array) / sizeof *(array))
+
+typedef struct user_regs_struct registers;
+
+/* A system call that waits with a timeout. waits.c has the table of them. */
+struct waiting_call {
+    long number;
+    int timeout_argument; /* counted from 0 */
+    enum { MILLISECONDS, TIMESPEC, TIMEVAL } unit;
+    long timed_out;      /* what it returns when its time is up */
+    int futex_operation; /* only for SYS_futex, whose operations differ in their arguments */
+};
+
+struct thread {
+    pid_t id, process;
+    int stat_file; /* its stat in /proc, kept open because opening costs more than reading */
+
+    /* The latest timed wait, which the timekeeper ends in place of the kernel. */
+    const struct waiting_call *call;
+    registers at_call; /* as the program set them */
+    int64_t deadline_ns;
+    enum { NOT_WAITING, WAITING, TIMING_OUT, INTERRUPTED } wait;
+
+    /* A call that blocks on a socket with a timeout of its own. See socket_timeouts.c. */
+    long socket_call;
+    int64_t socket_deadline_ns, times_run;
+    bool is_socket_timing_out;
+
+    bool is_making_a_socket; /* see connections.c */
+
+    /* Just after an exec, while the new program is given its clock. See hand_over.c. */
+    int hand_over_step;
+    long first_instruction, vdso_address;
+};
+
+/* clock.c: the time. Every deadline is a reading of now_ns(). */
+extern char why_not_skipping[200]; /* empty for as long as time may be skipped */
+extern int lead_memory;            /* the id of the shared memory that holds the lead */
+extern volatile int64_t *lead_ns;
+bool make_clock(void);
+int64_t real_ns(clockid_t clock);
+int64_t now_ns(void);
+bool is_skipping_clock(clockid_t clock);
+int64_t deadline_at(clockid_t clock, int64_t reading_ns);
+struct timespec as_timespec(int64_t ns);
+void stop_skipping(pid_t culprit, const char *why);
+bool answer_clock_call(struct thread *thread, registers *call, long *result);
+
+/* tracee.c: the registers, the memory and the files of a traced thread. */
+unsigned long long *argument(registers *call, int index);
+bool read_memory(struct thread *thread, long address, void *into, size_t size);
+bool write_memory(struct thread *thread, long address, const void *from, size_t size);
+int64_t read_time(struct thread *thread, long address, int unit);
+bool write_time(struct thread *thread, long address, int unit, int64_t ns);
+int borrow_descriptor(pid_t process, int descriptor);
+FILE *open_proc(pid_t id, const char *name);
+long proc_number(pid_t id, const char *name, const char *format);
+
+/* threads.c */
+extern struct thread *threads;
+extern int thread_count;
+struct thread *find_thread(pid_t id);
+bool adopt(pid_t process);
+bool serve_stops(void);
+bool are_all_asleep(void);
+
+/* filter.c */
+bool install_filter(void);
+int launch(pid_t timekeeper, char **command);
+
+/* hand_over.c */
+bool find_kernels_clock(void);
+void continue_hand_over(struct thread *thread);
+
+/* waits.c */
+extern const struct waiting_call waiting_calls[];
+extern const size_t waiting_call_count;
+bool begin_wait(struct thread *thread, registers *call);
+void finish_wait(struct thread *thread);
+int64_t end_due_waits(void);
+
+/* timers.c */
+bool answer_timer_call(struct thread *thread, registers *call, long *result);
+int64_t ring_due_timers(bool has_skipped);
+void forget_timers(pid_t process, bool keeps_alarm);
+
+/* connections.c */
+extern bool is_winnows_port[1 << 16];
+void note_socket(pid_t process, int descriptor);
+bool is_connected_outside(void);
+
+/* socket_timeouts.c */
+extern bool has_socket_timeouts;
+int64_t find_socket_waits(void);
+int64_t end_due_socket_waits(void);
+void finish_socket_wait(struct thread *thread);
+
+static inline int64_t earlier(int64_t one_ns, int64_t other_ns)
+{
+    return one_ns < other_ns ? one_ns : other_ns;
+}

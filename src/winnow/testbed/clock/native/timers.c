@@ -1,0 +1,207 @@
+/* Timers that run while a program does something else: alarms, POSIX timers and timerfds.
+ *
+ * The first two cannot be reached from outside. So the kernel is never told to start them, and the
+ * timekeeper sends their signals. A timerfd stays the kernel's, since the program reads from it.
+ * The timekeeper borrows it after each skip, and sets it to what is left of its time.
+ */
+#include "timekeeper.h"
+
+#include <poll.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/time.h>
+#include <sys/timerfd.h>
+
+/* How long the kernel may take to ring a timerfd that has been set to ring at once. */
+#define RINGS_WITHIN_NS 200000
+
+struct timer {
+    pid_t process;
+    enum kind { ALARM, POSIX, DESCRIPTOR } kind;
+    int id; /* of a POSIX timer; or the descriptor */
+    clockid_t clock;
+    int64_t deadline_ns, interval_ns; /* NEVER while it is stopped; 0 if it rings only once */
+    /* Its signal. It is for the whole process, unless a thread is named. */
+    int signal;
+    pid_t thread;
+    void *value;
+};
+
+static struct timer *timers;
+static int timer_count;
+
+static struct timer *find(pid_t process, enum kind kind, int id)
+{
+    for (struct timer *timer = timers; timer < timers + timer_count; timer++)
+        if (timer->process == process && timer->kind == kind && timer->id == id)
+            return timer;
+    timers = realloc(timers, (timer_count + 1) * sizeof *timers);
+    timers[timer_count] = (struct timer){process, kind, id, CLOCK_MONOTONIC, NEVER};
+    return &timers[timer_count++];
+}
+
+/* An alarm outlasts an exec, and so may a descriptor. */
+void forget_timers(pid_t process, bool keeps_alarm)
+{
+    for (int at = timer_count - 1; at >= 0; at--)
+        if (timers[at].process == process && (timers[at].kind == POSIX || !keeps_alarm))
+            timers[at] = timers[--timer_count];
+}
+
+/* Reads what timer_create was told. False if there is no such timer, or it counts CPU time. */
+static bool describe_posix_timer(struct thread *thread, struct timer *timer)
+{
+    FILE *file = open_proc(thread->process, "timers");
+    if (!file) {
+        stop_skipping(thread->process, "has a POSIX timer, and this kernel does not list those");
+        return false;
+    }
+    int id = -1, receiver;
+    char manner[8], receiver_kind[4];
+    while (id != timer->id &&
+           fscanf(file, " ID: %d signal: %d/%lx notify: %7[a-z]/%3[a-z].%d ClockID: %d", &id,
+                  &timer->signal, (unsigned long *)&timer->value, manner, receiver_kind, &receiver,
+                  &timer->clock) == 7) {
+        timer->thread = strcmp(receiver_kind, "tid") ? 0 : receiver;
+        timer->signal = strcmp(manner, "none") ? timer->signal : 0;
+    }
+    fclose(file);
+    return id == timer->id && is_skipping_clock(timer->clock);
+}
+
+static int64_t time_left_ns(const struct timer *timer)
+{
+    int64_t left_ns = timer->deadline_ns - now_ns();
+    return timer->deadline_ns == NEVER ? 0 : left_ns > 1000 ? left_ns : 1000; /* 0 means stopped */
+}
+
+/* Writes an itimerspec or an itimerval, if the program has asked for one. */
+static bool report(struct thread *thread, const struct timer *timer, long address, int unit)
+{
+    return !address || (write_time(thread, address, unit, timer->interval_ns) &&
+                        write_time(thread, address + 16, unit, time_left_ns(timer)));
+}
+
+/* Sets the timer from an itimerspec or an itimerval, and reports what it was set to before. If
+ * that cannot be done, the timer is left to the kernel. */
+static bool set(struct thread *thread, struct timer *timer, bool is_absolute, long new, long old)
+{
+    int unit = timer->kind == ALARM ? TIMEVAL : TIMESPEC;
+    int64_t interval_ns = read_time(thread, new, unit), first_ns = read_time(thread, new + 16, unit);
+    bool is_understood = interval_ns >= 0 && first_ns >= 0 && report(thread, timer, old, unit);
+    timer->deadline_ns = NEVER;
+    timer->interval_ns = is_understood ? interval_ns : 0;
+    if (is_understood && first_ns)
+        timer->deadline_ns = is_absolute ? deadline_at(timer->clock, first_ns) : now_ns() + first_ns;
+    return is_understood;
+}
+
+static void set_kernels_timer(const struct timer *timer, int copy)
+{
+    int64_t left_ns = time_left_ns(timer);
+    struct itimerspec setting = {as_timespec(timer->interval_ns), as_timespec(left_ns)};
+    timerfd_settime(copy, 0, &setting, NULL);
+    /* Until it has rung, its reader looks asleep, and more time would be skipped. */
+    if (left_ns && left_ns < RINGS_WITHIN_NS)
+        ppoll(&(struct pollfd){copy, POLLIN}, 1, &(struct timespec){0, RINGS_WITHIN_NS}, NULL);
+}
+
+static bool set_descriptor(struct thread *thread, registers *call)
+{
+    int descriptor = *argument(call, 0);
+    char details[32];
+    snprintf(details, sizeof details, "fdinfo/%d", descriptor);
+    clockid_t clock = proc_number(thread->id, details, "clockid: %ld");
+    int copy = clock < 0 ? -1 : borrow_descriptor(thread->process, descriptor);
+    if (copy < 0)
+        return false;
+    struct timer *timer = find(thread->process, DESCRIPTOR, descriptor);
+    timer->clock = clock;
+    bool is_absolute = *argument(call, 1) & TFD_TIMER_ABSTIME;
+    bool is_set = set(thread, timer, is_absolute, *argument(call, 2), *argument(call, 3));
+    if (is_set)
+        set_kernels_timer(timer, copy);
+    close(copy);
+    return is_set;
+}
+
+/* Does what the call asks, in place of the kernel. False if the kernel should do it. */
+bool answer_timer_call(struct thread *thread, registers *call, long *result)
+{
+    int first = *argument(call, 0);
+    long second = *argument(call, 1), third = *argument(call, 2);
+    struct timer *timer;
+    *result = 0;
+    switch (call->orig_rax) {
+    case SYS_alarm:
+        timer = find(thread->process, ALARM, 0);
+        *result = (time_left_ns(timer) + SECOND_NS - 1) / SECOND_NS;
+        timer->deadline_ns = first ? now_ns() + (unsigned)first * SECOND_NS : NEVER;
+        timer->interval_ns = 0;
+        return true;
+    case SYS_setitimer:
+        timer = find(thread->process, ALARM, 0);
+        return first == ITIMER_REAL && set(thread, timer, false, second, third);
+    case SYS_getitimer:
+        timer = find(thread->process, ALARM, 0);
+        return first == ITIMER_REAL && report(thread, timer, second, TIMEVAL);
+    case SYS_timer_settime:
+        timer = find(thread->process, POSIX, first);
+        return describe_posix_timer(thread, timer) &&
+               set(thread, timer, second & TIMER_ABSTIME, third, *argument(call, 3));
+    case SYS_timer_gettime:
+        timer = find(thread->process, POSIX, first);
+        return timer->deadline_ns != NEVER && report(thread, timer, second, TIMESPEC);
+    case SYS_timer_delete:
+        timer = find(thread->process, POSIX, first);
+        *timer = timers[--timer_count];
+        return false;
+    case SYS_timerfd_settime:
+        return set_descriptor(thread, call);
+    }
+    return false;
+}
+
+static void send_signal(const struct timer *timer)
+{
+    /* The C library's thread for timers heeds only signals with this code. */
+    siginfo_t details = {.si_signo = timer->signal, .si_code = SI_TIMER};
+    details.si_timerid = timer->id;
+    details.si_ptr = timer->value;
+    if (timer->kind == ALARM)
+        kill(timer->process, SIGALRM);
+    else if (timer->thread)
+        syscall(SYS_rt_tgsigqueueinfo, timer->process, timer->thread, timer->signal, &details);
+    else
+        syscall(SYS_rt_sigqueueinfo, timer->process, timer->signal, &details);
+}
+
+static void catch_up(struct timer *timer)
+{
+    struct itimerspec setting;
+    int copy = borrow_descriptor(timer->process, timer->id);
+    if (timerfd_gettime(copy, &setting) || !(setting.it_value.tv_sec || setting.it_value.tv_nsec))
+        timer->deadline_ns = NEVER; /* it has been closed, or has rung for the last time */
+    else if (!poll(&(struct pollfd){copy, POLLIN}, 1, 0)) /* setting it would lose an unread ring */
+        set_kernels_timer(timer, copy);
+    close(copy);
+}
+
+/* Returns the earliest deadline that is still to come. */
+int64_t ring_due_timers(bool has_skipped)
+{
+    int64_t now = now_ns(), next_ns = NEVER;
+    for (struct timer *timer = timers; timer < timers + timer_count; timer++) {
+        if (has_skipped && timer->kind == DESCRIPTOR && timer->deadline_ns != NEVER)
+            catch_up(timer);
+        if (timer->deadline_ns <= now) {
+            if (timer->kind != DESCRIPTOR)
+                send_signal(timer);
+            int64_t interval_ns = timer->interval_ns, late_ns = now - timer->deadline_ns;
+            timer->deadline_ns = interval_ns ? now + interval_ns - late_ns % interval_ns : NEVER;
+        }
+        next_ns = earlier(next_ns, timer->deadline_ns);
+    }
+    return next_ns;
+}

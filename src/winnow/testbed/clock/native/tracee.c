@@ -1,0 +1,89 @@
+/* Reaches into a traced thread: its registers, its memory, its descriptors and its /proc files. */
+#include "timekeeper.h"
+
+#include <sys/uio.h>
+
+/* A later time would overflow. It is 250 years, so the kernel may as well keep it. */
+#define LATEST_SECOND 8000000000L
+
+unsigned long long *argument(registers *call, int index)
+{
+    unsigned long long *in_order[] = {&call->rdi, &call->rsi, &call->rdx,
+                                      &call->r10, &call->r8,  &call->r9};
+    return in_order[index];
+}
+
+/* A bad address is the program's own mistake, and the kernel will tell it so. */
+static bool was_copied(struct thread *thread, ssize_t copied, size_t size)
+{
+    if (copied < 0 && errno != EFAULT && errno != ESRCH)
+        stop_skipping(thread->process, "does not let its memory be read");
+    return copied == (ssize_t)size;
+}
+
+bool read_memory(struct thread *thread, long address, void *into, size_t size)
+{
+    struct iovec ours = {into, size}, theirs = {(void *)address, size};
+    return was_copied(thread, process_vm_readv(thread->id, &ours, 1, &theirs, 1, 0), size);
+}
+
+bool write_memory(struct thread *thread, long address, const void *from, size_t size)
+{
+    struct iovec ours = {(void *)from, size}, theirs = {(void *)address, size};
+    return was_copied(thread, process_vm_writev(thread->id, &ours, 1, &theirs, 1, 0), size);
+}
+
+/* A timespec or a timeval in nanoseconds. -1 if it cannot be read or is out of range. */
+int64_t read_time(struct thread *thread, long address, int unit)
+{
+    uint64_t parts[2], part_ns = unit == TIMEVAL ? 1000 : 1;
+    if (!read_memory(thread, address, parts, sizeof parts) || parts[0] > LATEST_SECOND)
+        return -1;
+    /* The kernel takes a timeval with over a second of microseconds, and no such timespec. */
+    if (parts[1] >= (unit == TIMEVAL ? 1UL << 40 : SECOND_NS))
+        return -1;
+    return parts[0] * SECOND_NS + parts[1] * part_ns;
+}
+
+bool write_time(struct thread *thread, long address, int unit, int64_t ns)
+{
+    struct timespec time = as_timespec(ns > 0 ? ns : 0);
+    if (unit == TIMEVAL)
+        time.tv_nsec /= 1000;
+    return write_memory(thread, address, &time, sizeof time);
+}
+
+/* A copy of one of its descriptors, or -1. Close it soon: while the copy is open, the process's
+ * own close has no effect. */
+int borrow_descriptor(pid_t process, int descriptor)
+{
+    int handle = syscall(SYS_pidfd_open, process, 0);
+    if (handle < 0)
+        return -1;
+    int copy = syscall(SYS_pidfd_getfd, handle, descriptor, 0);
+    if (copy < 0 && errno != EBADF && errno != ESRCH)
+        stop_skipping(process, "does not lend its descriptors");
+    close(handle);
+    return copy;
+}
+
+FILE *open_proc(pid_t id, const char *name)
+{
+    char path[64];
+    snprintf(path, sizeof path, "/proc/%d/%s", id, name);
+    return fopen(path, "re");
+}
+
+/* The number on the first line of a /proc file that fits the format, or -1. */
+long proc_number(pid_t id, const char *name, const char *format)
+{
+    long number = -1;
+    char line[256];
+    FILE *file = open_proc(id, name);
+    if (!file)
+        return -1;
+    while (fgets(line, sizeof line, file) && sscanf(line, format, &number) != 1)
+        continue;
+    fclose(file);
+    return number;
+}

@@ -1,0 +1,50 @@
+/* A stand-in for the kernel's vDSO, the small library through which every program reads the clock.
+ *
+ * It returns the kernel's time plus the lead. The C library, Go and the JVM all find the vDSO by an
+ * address that they are given at their start, so it reaches static programs too.
+ */
+#include <sys/time.h>
+
+#include "vdso.h"
+
+#define SECOND_NS 1000000000L
+
+__attribute__((visibility("hidden"))) extern struct settings settings;
+
+static int read_clock(clockid_t clock, struct timespec *time)
+{
+    struct timespec real = {.tv_nsec = ASKED_BY_THE_STAND_IN};
+    int error = settings.kernels_clock_gettime(clock, &real);
+    if (error)
+        return error;
+    int64_t ns = real.tv_sec * SECOND_NS + real.tv_nsec;
+    if (!counts_cpu_time(clock))
+        ns += *settings.lead_ns;
+    *time = (struct timespec){ns / SECOND_NS, ns % SECOND_NS};
+    return 0;
+}
+
+int __vdso_clock_gettime(clockid_t clock, struct timespec *time)
+{
+    return read_clock(clock, time);
+}
+
+int __vdso_gettimeofday(struct timeval *time, struct timezone *zone)
+{
+    struct timespec now;
+    int error = read_clock(CLOCK_REALTIME, &now);
+    if (time && !error)
+        *time = (struct timeval){now.tv_sec, now.tv_nsec / 1000};
+    if (zone)
+        *zone = (struct timezone){0};
+    return error;
+}
+
+time_t __vdso_time(time_t *seconds)
+{
+    struct timespec now = {0};
+    read_clock(CLOCK_REALTIME, &now);
+    if (seconds)
+        *seconds = now.tv_sec;
+    return now.tv_sec;
+}

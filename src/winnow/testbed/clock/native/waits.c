@@ -1,0 +1,199 @@
+/* System calls that wait with a timeout.
+ *
+ * The kernel counts a timeout in real time, so the timekeeper takes it out of the call and counts
+ * it itself. When it is due, the call is interrupted, and its result is changed to that of a
+ * timeout. A call that ends for any other reason keeps its result.
+ */
+#include "timekeeper.h"
+
+#include <linux/futex.h>
+#include <sys/ptrace.h>
+
+/* Newer than the headers of some systems. */
+#define SYS_EPOLL_PWAIT2 441
+#define SYS_FUTEX_WAITV 449
+#define SYS_FUTEX_WAIT 455
+#define FUTEX_LOCK_PI_2 13
+
+/* Results that only a tracer sees. With each, the kernel makes the call again after a signal. */
+#define ERESTARTSYS 512
+#define ERESTARTNOINTR 513
+#define ERESTART_RESTARTBLOCK 516
+
+const struct waiting_call waiting_calls[] = {
+    {SYS_epoll_wait, 3, MILLISECONDS, 0},
+    {SYS_epoll_pwait, 3, MILLISECONDS, 0},
+    {SYS_EPOLL_PWAIT2, 3, TIMESPEC, 0},
+    {SYS_poll, 2, MILLISECONDS, 0},
+    {SYS_ppoll, 2, TIMESPEC, 0},
+    {SYS_select, 4, TIMEVAL, 0},
+    {SYS_pselect6, 4, TIMESPEC, 0},
+    {SYS_nanosleep, 0, TIMESPEC, 0},
+    {SYS_clock_nanosleep, 2, TIMESPEC, 0},
+    {SYS_futex, 3, TIMESPEC, -ETIMEDOUT, FUTEX_WAIT},
+    {SYS_futex, 3, TIMESPEC, -ETIMEDOUT, FUTEX_WAIT_BITSET},
+    {SYS_futex, 3, TIMESPEC, -ETIMEDOUT, FUTEX_WAIT_REQUEUE_PI},
+    {SYS_futex, 3, TIMESPEC, -ETIMEDOUT, FUTEX_LOCK_PI},
+    {SYS_futex, 3, TIMESPEC, -ETIMEDOUT, FUTEX_LOCK_PI_2},
+    {SYS_FUTEX_WAITV, 3, TIMESPEC, -ETIMEDOUT},
+    {SYS_FUTEX_WAIT, 4, TIMESPEC, -ETIMEDOUT},
+    {SYS_rt_sigtimedwait, 2, TIMESPEC, -EAGAIN},
+    {SYS_semtimedop, 3, TIMESPEC, -EAGAIN},
+    {SYS_mq_timedsend, 4, TIMESPEC, -ETIMEDOUT},
+    {SYS_mq_timedreceive, 4, TIMESPEC, -ETIMEDOUT},
+};
+const size_t waiting_call_count = COUNT_OF(waiting_calls);
+
+static const struct waiting_call *look_up(registers *call)
+{
+    int operation = call->orig_rax == SYS_futex ? *argument(call, 1) & FUTEX_CMD_MASK : 0;
+    for (size_t at = 0; at < waiting_call_count; at++) {
+        const struct waiting_call *each = &waiting_calls[at];
+        if (each->number == (long)call->orig_rax && each->futex_operation == operation)
+            return each;
+    }
+    return NULL;
+}
+
+/* Whether the timeout is a time to wait until, and not a length. Also says on which clock. */
+static bool is_absolute(const struct waiting_call *kind, registers *call, clockid_t *clock)
+{
+    *clock = CLOCK_MONOTONIC;
+    switch (kind->number) {
+    case SYS_clock_nanosleep:
+        *clock = *argument(call, 0);
+        return *argument(call, 1) & TIMER_ABSTIME;
+    case SYS_futex:
+        if (*argument(call, 1) & FUTEX_CLOCK_REALTIME || kind->futex_operation == FUTEX_LOCK_PI)
+            *clock = CLOCK_REALTIME;
+        return kind->futex_operation != FUTEX_WAIT;
+    case SYS_FUTEX_WAITV:
+    case SYS_FUTEX_WAIT:
+        *clock = *argument(call, kind->timeout_argument + 1);
+        return true;
+    case SYS_mq_timedsend:
+    case SYS_mq_timedreceive:
+        *clock = CLOCK_REALTIME;
+        return true;
+    }
+    return false;
+}
+
+/* NEVER for a call that is best left to the kernel: one that does not wait, or is malformed. */
+static int64_t deadline_of(struct thread *thread, const struct waiting_call *kind, registers *call)
+{
+    long timeout = *argument(call, kind->timeout_argument);
+    int64_t timeout_ns = kind->unit == MILLISECONDS ? (int)timeout * 1000000L
+                                                    : read_time(thread, timeout, kind->unit);
+    clockid_t clock;
+    bool is_a_time = is_absolute(kind, call, &clock);
+    if (timeout_ns <= 0 || !is_skipping_clock(clock))
+        return NEVER;
+    return is_a_time ? deadline_at(clock, timeout_ns) : now_ns() + timeout_ns;
+}
+
+/* After a signal with no handler, such as SIGSTOP, a wait goes on until its first deadline. */
+static bool is_resumed(struct thread *thread, registers *call)
+{
+    if (call->orig_rax != SYS_restart_syscall || thread->wait != INTERRUPTED)
+        return false;
+    int timeout = thread->call->timeout_argument;
+    return call->rip == thread->at_call.rip && call->rsp == thread->at_call.rsp &&
+           *argument(call, timeout) == *argument(&thread->at_call, timeout);
+}
+
+/* The thread is stopped at the start of a call. False if that is no timed wait. */
+bool begin_wait(struct thread *thread, registers *call)
+{
+    if (is_resumed(thread, call)) {
+        call->orig_rax = thread->call->number;
+    } else {
+        const struct waiting_call *kind = look_up(call);
+        int64_t deadline_ns = kind ? deadline_of(thread, kind, call) : NEVER;
+        if (deadline_ns == NEVER)
+            return false;
+        thread->call = kind;
+        thread->deadline_ns = deadline_ns;
+        thread->at_call = *call;
+    }
+    thread->wait = WAITING;
+    *argument(call, thread->call->timeout_argument) = thread->call->unit == MILLISECONDS ? -1 : 0;
+    if (call->orig_rax == SYS_nanosleep || call->orig_rax == SYS_clock_nanosleep)
+        call->orig_rax = SYS_pause; /* the only sleep that needs no timeout */
+    ptrace(PTRACE_SETREGS, thread->id, 0, call);
+    return true;
+}
+
+/* Some calls tell the program how much of their timeout was left. */
+static void report_time_left(struct thread *thread, bool was_interrupted)
+{
+    registers *call = &thread->at_call;
+    long address = 0;
+    switch (thread->call->number) {
+    case SYS_select:
+    case SYS_pselect6:
+    case SYS_ppoll:
+        address = *argument(call, thread->call->timeout_argument);
+        break;
+    case SYS_nanosleep:
+        address = was_interrupted ? *argument(call, 1) : 0;
+        break;
+    case SYS_clock_nanosleep:
+        address = was_interrupted && !(*argument(call, 1) & TIMER_ABSTIME) ? *argument(call, 3) : 0;
+    }
+    if (address)
+        write_time(thread, address, thread->call->unit, thread->deadline_ns - now_ns());
+}
+
+/* An interrupted select leaves its sets as they were, and one that times out empties them. */
+static void empty_descriptor_sets(struct thread *thread)
+{
+    static const char zeros[(1 << 20) / 8]; /* for the most descriptors that a process can have */
+    size_t size = earlier(((int)*argument(&thread->at_call, 0) + 63) / 64 * 8, sizeof zeros);
+    for (int set = 1; set <= 3; set++)
+        if (*argument(&thread->at_call, set))
+            write_memory(thread, *argument(&thread->at_call, set), zeros, size);
+}
+
+/* The thread is stopped at the end of its wait. */
+void finish_wait(struct thread *thread)
+{
+    registers call;
+    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call))
+        return;
+    const struct waiting_call *kind = thread->call;
+    long error = -call.rax;
+    bool would_restart = error >= ERESTARTSYS && error <= ERESTART_RESTARTBLOCK;
+    bool has_timed_out = thread->wait == TIMING_OUT && (would_restart || error == EINTR);
+    call.orig_rax = kind->number;
+    *argument(&call, kind->timeout_argument) = *argument(&thread->at_call, kind->timeout_argument);
+    thread->wait = NOT_WAITING;
+    if (has_timed_out) {
+        call.rax = kind->timed_out;
+        if (kind->number == SYS_select || kind->number == SYS_pselect6)
+            empty_descriptor_sets(thread);
+    } else if (would_restart && error != ERESTARTNOINTR) {
+        /* The kernel turns this into EINTR if a handler runs, and else calls restart_syscall. */
+        call.rax = -ERESTART_RESTARTBLOCK;
+        thread->wait = INTERRUPTED;
+    }
+    report_time_left(thread, thread->wait == INTERRUPTED);
+    ptrace(PTRACE_SETREGS, thread->id, 0, &call);
+}
+
+/* Returns the earliest deadline that is still to come. */
+int64_t end_due_waits(void)
+{
+    int64_t now = now_ns(), next_ns = NEVER;
+    for (struct thread *thread = threads; thread < threads + thread_count; thread++) {
+        if (thread->wait != WAITING)
+            continue;
+        if (thread->deadline_ns <= now) {
+            thread->wait = TIMING_OUT;
+            ptrace(PTRACE_INTERRUPT, thread->id, 0, 0);
+        } else {
+            next_ns = earlier(next_ns, thread->deadline_ns);
+        }
+    }
+    return next_ns;
+}

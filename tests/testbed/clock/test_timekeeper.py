@@ -1,0 +1,154 @@
+"""The timekeeper, with single programs and no network."""
+
+import os
+import re
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from winnow.testbed.channels.poller import Poller
+from winnow.testbed.clock import skipping
+from winnow.testbed.clock.skipping import SkippingClock
+from winnow.testbed.errors import ControllerError
+from winnow.testbed.processes.process import Process
+
+WAITS = Path(__file__).with_name("waits.py")
+WAYS_TO_WAIT = re.findall(r"^def ([a-z]\w+)\(\)", WAITS.read_text(), re.MULTILINE)
+LONG_S = 40
+
+
+class Bench:
+    def __init__(self) -> None:
+        self.poller = Poller()
+        self.clock = SkippingClock(self.poller)
+
+    def start(self, *command: str) -> Process:
+        return Process(command, os.environ, Path(), self.poller, self.clock)
+
+    def finish(self, process: Process) -> str:
+        """Its last line."""
+        while process.exit_status is None:
+            if self.clock.is_skipping:
+                self.clock.pass_time(0.05, 0.002, may_skip=True)
+            self.poller.serve(self.poller.wait(0 if self.clock.is_skipping else 0.01))
+        process.wait()
+        assert process.exit_status == 0, "\n".join(process.tail)
+        return process.tail[-1] if process.tail else ""
+
+    def python(self, code: str) -> str:
+        return self.finish(self.start(sys.executable, "-c", f"import time\n{code}"))
+
+    def close(self) -> None:
+        self.clock.close()
+        self.poller.close()
+
+
+@pytest.fixture
+def bench() -> Iterator[Bench]:
+    with closing(Bench()) as bench:
+        bench.clock.start()
+        assert bench.clock.is_skipping, bench.clock.obstacle
+        yield bench
+
+
+@pytest.mark.parametrize("way", WAYS_TO_WAIT)
+def test_a_wait_is_skipped_and_ends_on_time(bench: Bench, way: str) -> None:
+    waited_s = float(bench.finish(bench.start(sys.executable, str(WAITS), way, str(LONG_S))))
+    # Whatever real time a busy machine took may have been added, and nothing else.
+    assert LONG_S - 0.001 <= waited_s <= LONG_S + 0.1 + bench.poller.real_s
+    assert bench.poller.skipped_s > LONG_S and not bench.clock.obstacle
+
+
+def test_a_static_program_has_the_same_clock(bench: Bench, tmp_path: Path) -> None:
+    source = """#include <stdio.h>\n#include <time.h>\n#include <unistd.h>
+    int main(void) { long began = time(0); sleep(100); printf("%ld", time(0) - began); }"""
+    program = tmp_path / "sleeper"
+    subprocess.run(["cc", "-static", "-xc", "-o", program, "-"], input=source.encode(), check=True)
+    assert int(bench.finish(bench.start(str(program)))) >= 99
+    assert bench.poller.skipped_s > 50
+
+
+def test_no_time_is_skipped_while_any_process_works(bench: Bench) -> None:
+    sleeper = bench.start("sleep", "1000")
+    working = "while time.process_time() < 0.5: pass"
+    bench.python(working)
+    assert bench.poller.skipped_s == 0
+    sleeper.kill()
+
+
+def test_no_time_is_skipped_unless_winnow_is_waiting(bench: Bench) -> None:
+    sleeper = bench.start("sleep", "1000")
+    bench.poller.wait(0.3)
+    bench.clock.pass_time(0.5, 0.5, may_skip=True)
+    assert bench.poller.skipped_s <= 0.5
+    sleeper.kill()
+
+
+def test_a_process_that_starts_late_has_the_time_that_the_others_have(bench: Bench) -> None:
+    woke_s = float(bench.python("time.sleep(100); print(time.time())"))
+    assert 0 < float(bench.python("print(time.time())")) - woke_s < bench.poller.real_s + 0.1
+
+
+def test_a_service_outside_the_run_gets_real_time_to_answer(bench: Bench) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as service:
+
+        def answer_slowly() -> None:
+            with service.accept()[0] as connection:
+                threading.Event().wait(0.3)
+                connection.send(b"!")
+
+        threading.Thread(target=answer_slowly, daemon=True).start()
+        asking = f"import socket; socket.create_connection({service.getsockname()}, 5).recv(1)"
+        bench.python(asking)
+
+
+def test_a_lasting_connection_to_the_outside_means_real_time(bench: Bench) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as service:
+        address = service.getsockname()
+        bench.python(f"import socket; kept = socket.create_connection({address}); time.sleep(2)")
+    assert "is connected to a program outside the run" in bench.clock.obstacle
+    assert bench.poller.skipped_s == 0
+
+
+def test_a_wait_that_cannot_be_seen_ends_the_skipping_but_keeps_the_lead(bench: Bench) -> None:
+    io_uring_setup = "import ctypes; ctypes.CDLL(None).syscall(425, 0, 0)"
+    woke_s = float(bench.python(f"time.sleep(100); {io_uring_setup}; print(time.time())"))
+    assert "uses io_uring" in bench.clock.obstacle
+    skipped_s = bench.poller.skipped_s
+    assert float(bench.python("time.sleep(0.1); print(time.time())")) > woke_s
+    assert bench.poller.skipped_s == skipped_s
+
+
+def test_without_the_timekeeper_time_is_real_and_the_reason_is_given(
+    monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    monkeypatch.setattr(skipping, "TIMEKEEPER", tmp_path / "missing")
+    with closing(Bench()) as bench:
+        bench.clock.start()
+        bench.python("time.sleep(0.1)")
+    assert "was not built" in bench.clock.obstacle
+
+
+def test_where_ptrace_is_refused_time_is_real_and_the_reason_is_given(
+    bench: Bench, tmp_path: Path
+) -> None:
+    """A process can have only one tracer, so a second timekeeper inside the first is refused."""
+    inner = f"""import sys; sys.path.insert(0, {str(Path(__file__).parents[3])!r})
+from tests.testbed.clock.test_timekeeper import Bench
+bench = Bench(); bench.clock.start(); bench.python("time.sleep(0.1)")
+print(bench.clock.obstacle)"""
+    assert "ptrace is not allowed" in bench.python(inner)
+
+
+def test_the_timekeepers_death_is_an_error_and_no_crash_of_the_controller(bench: Bench) -> None:
+    sleeper = bench.start("sleep", "1000")
+    os.kill(bench.clock.pids[0], signal.SIGKILL)
+    with pytest.raises(ControllerError, match="timekeeper has died"):
+        bench.finish(sleeper)
