@@ -6,6 +6,7 @@ import sys
 import time
 from pathlib import Path
 
+import cluster
 from sockets import DATABASES, NoAnswerError, call, leader_of, members_of, select
 
 _SYNC_S = 1.0  # Winnow tries again for as long as `grace` lasts
@@ -23,9 +24,9 @@ _STAGES = {
 _INCIDENTAL = re.compile(r"(duration|n_packets|n_bytes|cookie)=\S+ |(?<=reg8=0x)\w(?=\w{4},)")
 
 
-def leader():
+def leader(db="nb"):
     """Prints where to send a change. An election takes a moment."""
-    print(leader_of("nb", patience_s=1.0))
+    print(leader_of(db, patience_s=1.0))
 
 
 def first_use():
@@ -33,30 +34,26 @@ def first_use():
         time.sleep(0.02)
 
 
-def members_of_one(db):
-    if sum(status["connected"] for _, status in members_of(db)) < 3:
-        return f"a member of {DATABASES[db]} is not connected"
+def members():
+    for db, name in DATABASES.items():
+        if problem := cluster.unfinished_change(db):
+            return problem
+        if sum(status["connected"] for _, status in members_of(db)) < cluster.member_count(db):
+            return f"a member of {name} is not connected"
     return None
 
 
-def members():
-    for db in _being_replaced():
-        os.system(f"sh database.sh finish_replacing {db}")
-    return members_of_one("nb") or members_of_one("sb")
-
-
-def _being_replaced():
-    """Such a database may be down to two members, and can then spare neither."""
-    return [db for db in DATABASES if Path(f"{db}.replacing").exists()]
-
-
 def leaders():
-    for db in DATABASES.keys() - _being_replaced():
-        leader_of(db)
+    """A partition cannot be seen from here, and a cluster of two members can spare neither."""
+    for db in DATABASES:
+        if not cluster.is_changing(db):
+            leader_of(db)
 
 
 def northd():
-    if _being_replaced() or _catches_up("sb_cfg"):
+    """Winnow counts a majority of the replicas. While members are out, we count by members."""
+    is_owed = all(cluster.has_majority(db) for db in DATABASES if cluster.is_changing(db))
+    if not is_owed or _catches_up("sb_cfg"):
         return None
     return "no ovn-northd passes a change on"
 
@@ -174,17 +171,7 @@ def _in_order(flow):
 
 
 if __name__ == "__main__":
-    functions = (
-        leader,
-        first_use,
-        members_of_one,
-        leaders,
-        northd,
-        members,
-        sync,
-        reach,
-        recompute,
-    )
+    functions = (leader, first_use, leaders, northd, members, sync, reach, recompute)
     if sys.argv[1] in os.environ["UNCHECKED"].split(","):
         sys.exit(0)
     try:

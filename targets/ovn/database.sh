@@ -19,6 +19,7 @@ join() {
 serve() { # FOLDER RAFT_ADDRESS RAFT_ADDRESSES PORT
     echo "file=$1/$db.db address=$2 members=$3 port=$4" > "$settings"
     . "$settings"
+    echo "$file" > "$OVN_RUNDIR/$db.file"  # for cluster.py
     # The first member founds the cluster, and only once: with an empty disk it joins like any other.
     if [ "$address" = "${members%%,*}" ] && [ ! -e "$db.founded" ]; then
         ovsdb-tool create-cluster "$file" "$prefix/share/ovn/ovn-$db.ovsschema" "tcp:$address"
@@ -36,27 +37,17 @@ await_first_use() {
 
 compact() { control ovsdb-server/compact $name; }
 
-# As ovsdb(7) says to replace a member. A careful operator does so only while all three are well.
-# A fault may hold it up. It is then finished by check.py, once all is up again.
-leave_and_join() {
-    "$PYTHON" -S check.py members_of_one "$db" || exit 0
-    echo "$OVN_RUNDIR" > "$db.replacing"
-    control cluster/leave $name
-    for _ in $(seq 20); do
-        finish_replacing && return
-        sleep 0.05
-    done
+reconnect() { control ovsdb-server/reconnect; }
+
+# As an upgrade does, though to the same schema. Every client is made to connect again.
+convert() {
+    leader=$("$PYTHON" -S check.py leader "$db")
+    ovsdb-client --timeout=3 convert "$leader" "$prefix/share/ovn/ovn-$db.ovsschema"
 }
 
-finish_replacing() {
-    OVN_RUNDIR=$(cat "$db.replacing")
-    . "$OVN_RUNDIR/$db.settings"
-    if has_left; then
-        control ovsdb-server/remove-db $name || true
-        join
-        control ovsdb-server/add-db "$file"
-    fi
-    "$PYTHON" -S check.py members_of_one "$db" && rm "$db.replacing"
+renew() { # REPLICA
+    . "./central$1/$db.settings"
+    join
 }
 
 "$action" "$@"

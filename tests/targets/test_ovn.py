@@ -34,6 +34,38 @@ def test_the_invariants_hold_through_every_input_and_two_reboots() -> None:
     assert outcome["violation"] is None
 
 
+def test_members_may_be_replaced_amid_faults_without_an_alarm(tmp_path: Path) -> None:
+    def for_both_members(script: str) -> list[str]:
+        commands = {
+            replica: f"id=$(ovsdb-tool db-sid $(cat central{replica}/{db}.file)); db={db}; {script}"
+            for replica, db in ((1, "nb"), (2, "sb"))
+        }
+        return [
+            json.dumps({"do": "run", "replica": replica, "command": ["sh", "-c", command]})
+            for replica, command in commands.items()
+        ]
+
+    lines = [
+        *for_both_members("echo $id > $db.first-id"),
+        *(OVN / "scenarios" / "every-operation.jsonl").read_text().splitlines(),
+        '{"do": "settle"}',
+        *for_both_members('test "$id" != "$(cat $db.first-id)"'),
+    ]
+    (tmp_path / "inputs").write_text("\n".join(lines))
+    outcome = as_json("record", OVN, "-t", "none", "-s", tmp_path / "inputs")
+    assert outcome["violation"] is None
+    assert [each for each in outcome["warnings"] if "exited" in each] == []
+
+
+def test_a_member_that_is_replaced_without_being_removed_is_noticed(tmp_path: Path) -> None:
+    target = shutil.copytree(OVN, tmp_path / "ovn") / "target.toml"
+    target.write_text(re.sub(r"grace = \S+", "grace = 6.0", target.read_text()))
+    renewal = ["sh", "-c", f"{DROP_NORTHBOUND} && sh database.sh renew nb 2"]
+    lines = [json.dumps({"do": "run", "replica": 2, "command": renewal})]
+    said = violation_of(tmp_path, lines, "--env", "UNCHECKED=leaders,northd", target=target)
+    assert "OVN_Northbound still counts a member that has left" in said
+
+
 @pytest.mark.parametrize(
     ("invariant", "machines", "command"),
     [
