@@ -47,6 +47,18 @@ For the first, we could have ended every partition of one port within its burst.
 
 One job failed with a division by zero in `propose_edges`: its misses had a history, and its hits were too long to keep one.
 
+## An operator who acts at any time
+
+The first target let a member leave only while all three were well, never kicked one out, and asked nothing of a database while a replacement was under way. So a change of members
+hardly ever met a fault, and that is where the known bugs of OVSDB's Raft are. Now the only guards are the manual's own two: the cluster has a leader, and one member remains.
+
+The guards had stood in for a missing idea. Winnow counts a majority of the replicas, but a cluster that is down to two members can spare neither. We could have taught Winnow to count
+members, but only the target can ask a database who they are. So `cluster.py` writes each change down, and `northd` is judged whenever most members run however those changes turn out.
+`leaders` still skips a database that has a member out, because a command cannot see Winnow's partitions. `members` gained a direct check: the leader must count just the servers that there should be.
+
+The first three runs of the fuzzer gave one false alarm, "a member cannot be removed". We had taken the leader to be the one with the latest term of any server. But a server that was kicked out
+while it was down comes back unawares, and raises its term with every election that it calls. Candidates' terms are now ignored, and the test of `every-operation.jsonl` fails without that.
+
 ## The first nights hardly fuzzed
 
 With the default `campaign_share` of 0.1, one hard search took most of a small farm. After 12 minutes, three farms of 34 workers in all had booked 2,368 s of fuzzing, with some runs still under way.
