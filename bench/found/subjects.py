@@ -146,4 +146,5 @@ SUBJECTS: dict[str, Subject] = {
         "real", "gannet/buggy.toml", "leaf-spine:8", 100_000, _GANNET, "GANNET"
     ),
     "faucet": Subject("real", "faucet/three-replicas.toml", "leaf-spine:6", 300_000),
+    "ovn": Subject("real", "ovn/target.toml", "none", 60_000),
 }

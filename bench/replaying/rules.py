@@ -10,11 +10,14 @@ name the bugs that are. Each replay has one core.
 import argparse
 import os
 import random
+import tempfile
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator
 from functools import partial
 from itertools import product
+from math import inf
 from pathlib import Path
+from statistics import mean
 
 import msgspec
 from msgspec import Struct
@@ -25,12 +28,23 @@ from bench.replaying.seats import Answer, in_processes
 from winnow.replay import study
 from winnow.replay.attempt import Subsequence
 from winnow.replay.derive import cuts, limits, planner, races, timers, writing
+from winnow.replay.derive.reading import Mark
 from winnow.replay.driver import Replayer
 from winnow.replay.learn import profile
 from winnow.testbed.gate import gate
 from winnow.testbed.testbed import Testbed
+from winnow.trace.events import Input
 from winnow.trace.file import read_trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF, subject_of
+
+Pair = tuple[float, float]
+
+_COLUMNS = (
+    *("Controller", "Rules", "Came back", "Another violation", "Orderings", "Given up"),
+    *("Bursts stretched by", "Outages much longer", "Mean s"),
+)
+# An outage is much longer than it was if it lasts so many times as long, and this time besides.
+_MUCH, _A_LITTLE_S = 1.2, 0.05
 
 
 def _without(*rules: planner.BurstRule) -> Callable[[], None]:
@@ -81,6 +95,7 @@ CHANGES: dict[str, Callable[[], None]] = {
     "no order": _without(cuts.aim, cuts.after, cuts.before, *_RACE_RULES),
     "no time": _without_time,
     "no waiting for idle": _be_hasty,
+    "no orderings at all": _setting(planner.Planner, "_derive", lambda *_: ()),
     "timing alone": lambda: None,
 }
 
@@ -91,15 +106,51 @@ class Row(Struct, frozen=True):
     outcome: str
     has_other_violation: bool
     seconds: float
+    orderings: int
+    matched: int
+    given_up: int
+    # Each is a pair: the seconds in the recording, and those in the replay.
+    spans: list[Pair]  # from the first input of a burst to its last
+    outages: list[Pair]  # from a failure to its recovery, if no settle is between them
 
 
 def _replay(path: Path, change: str, last_bursts: int | None) -> Row:
     CHANGES[change]()
     trace = read_trace(path)
     replayer = (TimedReplayer if change == "timing alone" else Replayer)(trace)
-    attempt = replayer.attempt(_ending_of(replayer, last_bursts) if last_bursts else None)
-    is_other = attempt.outcome == "missed" and attempt.violation is not None
-    return Row(path.stem, change, attempt.outcome, is_other, round(attempt.seconds, 2))
+    with tempfile.TemporaryDirectory() as scratch:
+        log = Path(scratch) / "log"
+        attempt = replayer.attempt(_ending_of(replayer, last_bursts) if last_bursts else None, log)
+        replayed = read_trace(log).records if attempt.has_run else ()
+        times_s = {each.number: each.time_us / 1e6 for each in replayed if type(each) is Input}
+    bursts = [[mark for mark in burst if mark.number in times_s] for burst in replayer.study.bursts]
+
+    def both_durations(first: Mark, last: Mark) -> Pair:
+        replayed_s = times_s[last.number or 0] - times_s[first.number or 0]
+        return round((last.time_us - first.time_us) / 1e6, 4), round(replayed_s, 4)
+
+    return Row(
+        path.stem,
+        change,
+        attempt.outcome,
+        attempt.outcome == "missed" and attempt.violation is not None,
+        round(attempt.seconds, 2),
+        attempt.orderings,
+        attempt.tally.matched,
+        attempt.tally.given_up,
+        [both_durations(burst[0], burst[-1]) for burst in bursts if burst[1:]],
+        [both_durations(*ends) for burst in bursts for ends in _outages_in(burst)],
+    )
+
+
+def _outages_in(burst: list[Mark]) -> Iterator[tuple[Mark, Mark]]:
+    failures: dict[Hashable, Mark] = {}
+    for mark in burst:
+        line = mark.record.line
+        if line.do in RECOVERY_OF and line.selector is None:
+            failures[subject_of(line)] = mark
+        elif line.do in FAILURE_OF and subject_of(line) in failures:
+            yield failures.pop(subject_of(line)), mark
 
 
 def _ending_of(replayer: Replayer, count: int) -> Subsequence:
@@ -123,36 +174,47 @@ def _on_all_cores(tasks: list[Callable[[], Answer]]) -> Iterator[Answer]:
 
 
 def _run(arguments: argparse.Namespace) -> None:
-    failures = (each for each in failures_in(arguments.folder) if each.bug in arguments.bugs)
+    failures = [
+        each
+        for each in failures_in(arguments.folder)
+        if (not arguments.bugs or each.bug in arguments.bugs)
+        and (not arguments.subjects or each.subject in arguments.subjects)
+        and each.inputs <= arguments.most_inputs
+    ]
     traces = (arguments.folder / f"{each.name}.trace" for each in failures)
     runs = product(filter(Path.exists, traces), arguments.changes)
     tasks: list[Callable[[], Row]] = [partial(_replay, *run, arguments.last_bursts) for run in runs]
     tasks *= arguments.times
-    random.shuffle(tasks)
+    shard, shards = map(int, arguments.shard.split("/"))
+    random.Random(0).shuffle(tasks)
+    tasks = tasks[shard::shards]
     with arguments.output.open("ab", buffering=0) as output:
         for row in _on_all_cores(tasks):
             output.write(msgspec.json.encode(row) + b"\n")
 
 
 def _report(files: list[Path]) -> None:
-    rows: dict[str, list[Row]] = defaultdict(list)
+    groups: dict[tuple[str, str], list[Row]] = defaultdict(list)
     for file in files:
         for row in msgspec.json.Decoder(Row).decode_lines(file.read_bytes()):
-            rows[row.change].append(row)
-    subjects = sorted({row.trace.rpartition("-")[0] for some in rows.values() for row in some})
-    print("|", " | ".join(["", *subjects, "All", "Another violation", "Mean s"]), "|")
-    print("|---" * (len(subjects) + 4) + "|")
-    for change in (each for each in CHANGES if each in rows):
-        groups = [
-            [row for row in rows[change] if row.trace.startswith(f"{name}-")] for name in subjects
+            groups[row.trace.rpartition("-")[0], row.change].append(row)
+    print("|", " | ".join(_COLUMNS), "|")
+    print("|---" * len(_COLUMNS) + "|")
+    for subject, change in sorted(groups, key=lambda key: (key[0], list(CHANGES).index(key[1]))):
+        rows = groups[subject, change]
+        matched, given_up = sum(row.matched for row in rows), sum(row.given_up for row in rows)
+        spans = [pair for row in rows for pair in row.spans]
+        outages = [pair for row in rows for pair in row.outages]
+        cells = [
+            f"{sum(row.outcome == 'reproduced' for row in rows)}/{len(rows)}",
+            f"{sum(row.has_other_violation for row in rows)}",
+            f"{mean(row.orderings for row in rows):.0f}",
+            f"{given_up / max(matched + given_up, 1):.0%}",
+            f"{sum(new for _, new in spans) / max(sum(old for old, _ in spans), 0.001):.2f}",
+            f"{sum(new > _MUCH * old + _A_LITTLE_S for old, new in outages)}/{len(outages)}",
+            f"{mean(row.seconds for row in rows):.1f}",
         ]
-        hits = [
-            f"{sum(row.outcome == 'reproduced' for row in some)}/{len(some)}"
-            for some in (*groups, rows[change])
-        ]
-        others = sum(row.has_other_violation for row in rows[change])
-        seconds = sum(row.seconds for row in rows[change]) / len(rows[change])
-        print("|", " | ".join([change, *hits, str(others), f"{seconds:.1f}"]), "|")
+        print("|", " | ".join([subject, change, *cells]), "|")
 
 
 def main() -> None:
@@ -165,7 +227,10 @@ def main() -> None:
     run.add_argument("--changes", nargs="+", choices=CHANGES, default=list(CHANGES))
     run.add_argument("--times", type=int, default=1)
     run.add_argument("--last-bursts", type=int, help="replay only so many, which is far quicker")
-    run.add_argument("--bugs", nargs="+", required=True)
+    run.add_argument("--bugs", nargs="+")
+    run.add_argument("--subjects", nargs="+")
+    run.add_argument("--most-inputs", type=float, default=inf, help="leave longer traces out")
+    run.add_argument("--shard", default="0/1", help="I/N: this is machine I of N, counting from 0")
     run.add_argument("-o", "--output", type=Path, required=True, help="added to, a line a replay")
     commands.add_parser("report").add_argument("files", nargs="+", type=Path)
     arguments = parser.parse_args()

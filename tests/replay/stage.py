@@ -4,7 +4,7 @@ import heapq
 import itertools
 import random
 import struct
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -24,6 +24,7 @@ from winnow.trace.events import (
     Header,
     Input,
     Message,
+    MessageRoute,
     Node,
     Outcome,
     Record,
@@ -39,6 +40,7 @@ from winnow.trace.topologies.topology_file import load_topology
 QUIET_S = 0.03
 GRACE_S = 2.0
 TICK_S = 0.0005
+COMMAND_S = 0.5  # what each `run` takes
 TOPOLOGY = load_topology("mesh:6")
 _LONGEST_RUN_S = 600
 
@@ -53,6 +55,7 @@ class Send:
     data: bytes
     # What its receiver sends in turn, each so long after it has been delivered.
     answers: tuple["Send", ...] = ()
+    route: MessageRoute | None = None
 
 
 Controller = Callable[[Line, random.Random], list[Send]]
@@ -71,7 +74,7 @@ class Stage:
     delivered_s: dict[int, float] = field(default_factory=dict)
     held: set[int] = field(default_factory=set)
     _due: list[tuple[float, int, Send]] = field(default_factory=list)
-    _channels: dict[tuple[Node, Node], Channel] = field(default_factory=dict)
+    _channels: dict[Hashable, Channel] = field(default_factory=dict)
     _order: "itertools.count[int]" = field(default_factory=itertools.count)
     _sends: dict[int, Send] = field(default_factory=dict)
     _last_send_s: float = 0.0
@@ -97,10 +100,11 @@ class Stage:
 
     def _send(self, send: Send, cause: int = NO_CAUSE) -> None:
         ends, position = (send.source, send.dest), len(self.records)
-        channel = self._channels.setdefault(ends, Channel(*ends, lambda data: None))
+        channel = Channel(*ends, lambda data: None, route=send.route)
+        channel = self._channels.setdefault((ends, send.route), channel)
         fate = self.gate.sent(position, channel, send.data, "", self.now_s)
         self._sends[position] = send
-        self.records.append(Message(self.now_us, *ends, send.data, cause, fate))
+        self.records.append(Message(self.now_us, *ends, send.data, cause, fate, send.route))
         self._last_send_s = self.now_s
         self._meet(position, fate)
 
@@ -152,6 +156,10 @@ class Stage:
         self._expect(each for each in sends if each.delay_s)
         self._last_send_s = self.now_s
         self.follow_orders()
+        began_us = self.now_us
+        while cue.line.do == "run" and self.now_us < began_us + 1e6 * COMMAND_S:
+            self.run_once()
+        self.records[position] = replace(self.records[position], took_us=self.now_us - began_us)
 
     def message(self, position: int) -> Message:
         record = self.records[position]

@@ -173,7 +173,7 @@ def test_a_stream_that_cannot_be_read_is_all_chatter() -> None:
     forms = {
         Fingerprinter(profile).form_of(each).name for each in records if isinstance(each, Message)
     }
-    assert forms == profile.periodic == {"peer"}
+    assert forms == profile.periodic == {"message/unreadable"}
 
 
 def test_a_read_that_follows_at_once_on_an_answer_to_work_is_work() -> None:

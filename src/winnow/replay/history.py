@@ -29,8 +29,13 @@ class Wave(Struct, frozen=True, array_like=True, gc=False):
     # It was never sent, but was due: the usual sequel in a conversation that was cut short.
     is_due_only: bool = False
     usual_delay_us: int | None = None  # the longest silence that its kind usually follows, if known
-    # Where calls and their answers are labelled, as in HTTP, and so each may have a connection.
-    route: MessageRoute | None = None
+    route: MessageRoute | None = None  # of a client's call, or of a server's answer
+
+    @property
+    def is_anonymous(self) -> bool:
+        """It is among the members of a store, say, so its fingerprint names no replica."""
+        fingerprint = self.fingerprint
+        return (fingerprint.replica, fingerprint.sender, fingerprint.receiver) == (None,) * 3
 
 
 class Aim(Struct, frozen=True, array_like=True):
@@ -56,6 +61,12 @@ class PlayedLine(Struct, frozen=True, omit_defaults=True):
     # The switches that reported its frame, in the order in which the controller answered them.
     reporters: tuple[int, ...] = ()
     races: tuple[Ordering, ...] = ()  # of its own `order`, those between two messages
+    took_us: int = 0  # a command takes its time, in the replay too
+
+    @property
+    def done_us(self) -> int:
+        """When the next line began to wait."""
+        return self.time_us + self.took_us
 
 
 # The steps up to and including a settle.

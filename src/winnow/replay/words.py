@@ -15,7 +15,8 @@ from winnow.replay.plan import PlacedEdge, ReplayPlan
 from winnow.testbed.gate.player import Cue
 from winnow.trace.scenarios.lines import ReplicaName, Selector
 from winnow.trace.scenarios.selecting import renamed_line, renamed_selector
-from winnow.trace.words import describe_line, describe_replica
+from winnow.trace.targets.processes import PEER_PORT
+from winnow.trace.words import describe_ends, describe_line, describe_replica, describe_tag
 
 _SHORTEST_NAMED_S = 0.0002
 _ORDINALS = {2: "second", 3: "third"}
@@ -64,11 +65,7 @@ def describe_event(fingerprint: Selector, master: int | None, habits: Habits) ->
     if named.state:
         return f'{replica or "a replica"} logs a {nth}change of "{named.state}"'
     if named.type is None:
-        ends = (
-            None if each is None else describe_replica(each)
-            for each in (named.sender, named.receiver)
-        )
-        return _message(f"{nth}{_peer_noun(named)}", *ends)
+        return _message(f"{nth}{_peer_noun(named)}", *describe_ends(named))
     noun = f"{named.type} ({named.subtype})" if named.subtype else named.type
     noun = nth + _FAMILIAR_NAMES.get((named.type, named.subtype or ""), noun)
     switch = None if named.switch is None else f"switch {named.switch}"
@@ -78,14 +75,15 @@ def describe_event(fingerprint: Selector, master: int | None, habits: Habits) ->
 
 
 def _peer_noun(fingerprint: Selector) -> str:
-    if fingerprint.contains:
-        word = fingerprint.contains.strip('"')
-        return f'"{word}" message'
-    noun = f"{fingerprint.channel or 'peer'} message"
-    return f"{noun} of kind 0x{fingerprint.hex}" if fingerprint.hex else noun
+    word, tag = (fingerprint.contains or "").strip('"'), describe_tag(fingerprint)
+    port = "" if fingerprint.channel in (None, PEER_PORT) else f"{fingerprint.channel} "
+    noun = f'"{word}" {port}message' if word else f"{port or 'peer '}message"
+    return f"{noun} of kind {tag}" if tag else noun
 
 
 def _message(noun: str, sender: str | None, receiver: str | None) -> str:
+    if sender and "'s " in sender:
+        return f"the {noun} from {sender} to {receiver}"
     owner = f"{sender}'s" if sender else "the next"
     return f"{owner} {noun} to {receiver}" if receiver else f"{owner} {noun}"
 

@@ -123,8 +123,6 @@ class Run:
         position = recording.add(Input(time_us, number, line, master, changed=True))
         recording.events += 1
         changed = inputs.act(testbed, line)
-        if not changed:
-            recording.rewrite(position, Input(time_us, number, line, master, changed))
         testbed.exchange.send_from_switches(position)
         if changed:
             self._unheard.note_input(line, position)
@@ -140,6 +138,9 @@ class Run:
         failed_before = testbed.failed_commands
         inputs.finish(testbed, line)
         self._declared_inputs.finish(line)
+        testbed.poller.tick()
+        took_us = testbed.exchange.now_us - time_us
+        recording.rewrite(position, Input(time_us, number, line, master, changed, took_us))
         # One that the crash cut short has done its part, and must not be excused on another build.
         if testbed.failed_commands > failed_before and not testbed.crash:
             self._note_failed_command(number)

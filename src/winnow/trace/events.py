@@ -82,6 +82,7 @@ class Input(_Record, tag=3, frozen=True):
     line: Line  # with every replica given by number
     master: int | None  # the replica that was master of the most switches just before
     changed: bool  # False if it did nothing, like the link-up of a live link
+    took_us: int = 0  # until the next line could begin to wait. A command takes its time
 
 
 class Caught(_Record, tag=4, frozen=True):

@@ -5,6 +5,7 @@ import shlex
 from winnow.trace.events import Node, Summary
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line, ReplicaName, Selector
+from winnow.trace.scenarios.selecting import names_peers
 from winnow.trace.violation import Violation, Witness
 
 
@@ -78,15 +79,13 @@ def describe_selector(selector: Selector) -> str:
     replica = None if selector.replica is None else describe_replica(selector.replica)
     if selector.state is not None:
         return _phrase(f'change of "{selector.state}"', ("at", replica))
-    if (selector.sender, selector.receiver, selector.contains, selector.channel) != (None,) * 4:
-        sender, receiver = (
-            None if each is None else describe_replica(each)
-            for each in (selector.sender, selector.receiver)
-        )
+    if names_peers(selector):
+        sender, receiver = describe_ends(selector)
         is_within = isinstance(selector.sender, int) and sender == receiver
         ends = [("from", sender), ("to", receiver)]
         return _phrase(
             f"{selector.channel or 'peer'} message",
+            ("of kind", describe_tag(selector)),
             *([("between the processes of", sender)] if is_within else ends),
             ("containing", selector.contains and _quoted(selector.contains)),
         )
@@ -100,6 +99,26 @@ def describe_selector(selector: Selector) -> str:
     if switch and replica:
         return f"{noun} between {switch} and {replica}"
     return _phrase(noun, ("to or from", switch or replica))
+
+
+def describe_ends(selector: Selector) -> tuple[str | None, str | None]:
+    """The sender and the receiver, as in "replica 0's agent" and "etcd". None for anyone."""
+
+    def describe_end(replica: ReplicaName | None, process: str | None) -> str | None:
+        if replica is None:
+            return process
+        return describe_replica(replica) + (f"'s {process}" if process else "")
+
+    return (
+        describe_end(selector.sender, selector.sender_process),
+        describe_end(selector.receiver, selector.receiver_process),
+    )
+
+
+def describe_tag(selector: Selector) -> str | None:
+    """The bytes that it asks for at one place, as a number: "0x05"."""
+    is_a_tag = selector.hex and selector.offset is not None
+    return f"0x{int(selector.hex or '', 16):02x}" if is_a_tag else None
 
 
 def describe_replica(replica: ReplicaName) -> str:

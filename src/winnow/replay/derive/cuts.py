@@ -12,19 +12,22 @@ rest follows.
 """
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 
 from msgspec.structs import replace
 
 from winnow.replay.derive import limits
 from winnow.replay.derive.pruning import WRITES, Expected, Window, at_any_switch, by_role
 from winnow.replay.graph import Edge, Rule
-from winnow.replay.history import Aim, Habits
+from winnow.replay.history import Aim, Habits, PlayedLine
 from winnow.trace.scenarios.lines import WAVE_S, Selector
 from winnow.trace.scenarios.selecting import contradict
 
 # Later waves than this are not counted: by then two runs hardly ever agree on the count.
 _MOST_WAVES = 3
+STRICT = HORIZON = True
+# Enough to keep a line from going in with the one before, so that the controller reads that first.
+_A_MOMENT_S = 0.0001
 
 
 def edge_to(
@@ -44,6 +47,27 @@ def edge_to(
     return Edge(rule, line, counted_from, first, then, seconds, numbers[index] is None)
 
 
+def kept_wait_s(windows: list[Window], index: int, habits: Habits) -> float:
+    """For how long a line waits again, once the line before is done. 0 if only events time it."""
+    window, step = windows[index], windows[index].opener
+    before = windows[index - 1] if index and windows[index - 1].has_cause else None
+    seconds = sum(_meant_wait_s(each, habits) for each in (window.merged if before else [step]))
+    if before is None or step.aim:
+        return seconds
+    last_us = max([before.opener.done_us, *(each.wave.sent_us for each in before.expected)])
+    if seconds or limits.is_timers_work((step.time_us - last_us) / 1e6, habits):
+        return (step.time_us - before.opener.done_us) / 1e6
+    has_waited = any(each.line.wait_s or each.line.after for each in window.merged)
+    return _A_MOMENT_S if has_waited and not before.expected else 0.0
+
+
+def _meant_wait_s(step: PlayedLine, habits: Habits) -> float:
+    """An `after` that never came was only time passing."""
+    seconds = step.line.wait_s if step.aim else step.waited_us / 1e6
+    is_meant = limits.is_long_wait(seconds, habits) or (habits.is_scripted and step.line.wait_s)
+    return seconds if is_meant else 0.0
+
+
 def aim(windows: list[Window], habits: Habits) -> Iterator[Edge]:
     """A line that waited for an event waits for that event again, and goes the moment it comes."""
     for index, window in enumerate(windows):
@@ -56,10 +80,11 @@ def aim(windows: list[Window], habits: Habits) -> Iterator[Edge]:
             continue
         fingerprint = by_role(target.fingerprint, before or window, habits)
         if target.is_chatter:
-            seconds = window.opener.line.within_s or habits.grace_s
+            seconds = window.opener.line.wait_s + (window.opener.line.within_s or habits.grace_s)
         else:
             began_us = window.opener.time_us - sum(each.waited_us for each in window.merged)
-            seconds = limits.to_await((target.sent_us - began_us) / 1e6, window.is_sure, habits)
+            came_after_s = max(target.sent_us - began_us, 0) / 1e6
+            seconds = limits.to_await(came_after_s, window.is_sure, habits)
             alike = (
                 [each for each in before.expected if each.fingerprint == fingerprint]
                 if before
@@ -75,8 +100,12 @@ def after(windows: list[Window], habits: Habits) -> Iterator[Edge]:
     present = _present_in(windows)
     for index in range(1, len(windows)):
         before, target = windows[index - 1], windows[index].opener.aim
+        wait_s = kept_wait_s(windows, index, habits)
         latest = {
-            _conversation_of(at_any_switch(each.fingerprint)): each for each in before.expected
+            _conversation_of(each): each
+            for each in before.expected
+            # Any heartbeat of any member would pass for such a one.
+            if not (each.wave.is_anonymous and each.wave.is_like_chatter)
         }
         for last in latest.values():
             fingerprint = at_any_switch(last.fingerprint)
@@ -84,11 +113,16 @@ def after(windows: list[Window], habits: Habits) -> Iterator[Edge]:
             is_a_guess = not last.is_sure or fingerprint.type in WRITES
             if target and (is_a_guess or _comes_with(target, last)):
                 continue
-            came_after_s = (last.wave.sent_us - before.opener.time_us) / 1e6
-            on_the_way = (
+            came_after_s = max(last.wave.sent_us - before.opener.done_us, 0) / 1e6
+            on_the_way = [
                 each.wave for each in before.expected if each.wave.sent_us <= last.wave.sent_us
-            )
+            ]
             seconds = limits.to_await(came_after_s, last.is_sure, habits, on_the_way)
+            if seconds < wait_s:
+                continue  # it came so early in the line's wait that it cannot be late
+            if STRICT and limits.is_long_wait(wait_s, habits):
+                # A wait keeps its length. A longer outage is noticed by more of the replicas.
+                seconds = limits.to_await(came_after_s, False, habits, on_the_way)
             alike = [
                 each for each in present[index - 1] if _takes_in(fingerprint, each.fingerprint)
             ]
@@ -97,7 +131,11 @@ def after(windows: list[Window], habits: Habits) -> Iterator[Edge]:
             yield edge_to("after", windows, index, since, seconds, first=first)
 
 
-def _conversation_of(fingerprint: Selector) -> Selector:
+def _conversation_of(wave: Expected) -> Hashable:
+    """A client and its server take turns, so both directions of their connection are one."""
+    if wave.wave.route and not wave.wave.is_anonymous:
+        return wave.wave.route.connection
+    fingerprint = at_any_switch(wave.fingerprint)
     return replace(fingerprint, type=None, subtype=None, contains=None, hex=None, offset=None)
 
 
@@ -112,15 +150,22 @@ def _comes_with(target: Aim, wave: Expected) -> bool:
 def before(windows: list[Window], habits: Habits) -> Iterator[Edge]:
     """What was delivered after a line is held until that line is in, should it come early."""
     present = _present_in(windows)
-    done: set[tuple[Selector, int]] = set()
+    done: set[tuple[Hashable, int]] = set()
     waves = [each for window in windows for each in (*window.expected, *window.due_only)]
     # The broad classes first, since holding one holds its narrow ones too.
     for each in sorted(waves, key=lambda each: each.fingerprint.switch is not None):
         fingerprint, index = each.fingerprint, each.delivered_in
         start = min(each.sent_in, index - 1)
-        is_done = {(fingerprint, index), (replace(fingerprint, switch=None), index)} & done
+        # What follows on a client's connection waits behind the first message that is held there.
+        covered = {
+            (fingerprint, index),
+            (_conversation_of(each) if each.wave.route else fingerprint, index),
+        }
+        is_done = {*covered, (replace(fingerprint, switch=None), index)} & done
         # A log line cannot be held, and a packet-in could be the very report of an input.
         can_be_held = fingerprint.state is None and fingerprint.type != "PACKET_IN"
+        if each.wave.is_anonymous:
+            continue  # to hold the messages of every member of a store would stop it
         if is_done or not can_be_held or start < 0 or not windows[start].has_cause:
             continue
         earlier = [
@@ -130,12 +175,15 @@ def before(windows: list[Window], habits: Habits) -> Iterator[Edge]:
         ]
         if not _can_be_told_apart(each, earlier, _is_long(windows, start, habits)):
             continue
-        done.add((fingerprint, index))
+        done |= covered
         if not earlier:
             start = _earliest_without(fingerprint, present, windows, start, habits)
-        span_s = (windows[index].opener.time_us - windows[start].opener.time_us) / 1e6
-        then = _nth(fingerprint, _count(fingerprint, earlier) + 1)
-        yield edge_to("before", windows, index, start, limits.to_hold(span_s, habits), then=then)
+        line_us = windows[index].opener.time_us
+        seconds = limits.to_hold((line_us - windows[start].opener.time_us) / 1e6, habits)
+        # What came long after the line was in no race with it. To hold its like can only do harm.
+        if not HORIZON or each.wave.sent_us - line_us <= 1e6 * seconds:
+            then = _nth(fingerprint, _count(fingerprint, earlier) + 1)
+            yield edge_to("before", windows, index, start, seconds, then=then)
 
 
 def _can_be_told_apart(wave: Expected, earlier: list[Expected], is_long: bool) -> bool:
@@ -186,7 +234,9 @@ def _is_long(windows: list[Window], index: int, habits: Habits) -> bool:
 
 def _count(fingerprint: Selector, waves: list[Expected]) -> int:
     """As the gate counts: on each channel by itself."""
-    if _is_broad(fingerprint) or any(each.wave.is_like_chatter for each in waves):
+    if _is_broad(fingerprint) or any(
+        each.wave.is_like_chatter or each.wave.is_anonymous for each in waves
+    ):
         return min(len(waves), 1)
     counts = Counter(each.wave.fingerprint for each in waves)
     return min(max(counts.values(), default=0), _MOST_WAVES)

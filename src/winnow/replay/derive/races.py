@@ -131,7 +131,7 @@ def _deliveries(windows: list[Window]) -> Iterator[tuple[int, list[Expected]]]:
     waves: dict[int, list[Expected]] = defaultdict(list)
     for window in windows:
         for each in window.expected:
-            if each.wave.delivered_us is not None:
+            if each.wave.delivered_us is not None and not each.wave.is_anonymous:
                 waves[each.delivered_in].append(each)
     for index in sorted(waves):
         # In an election nobody's role is known, so no message could be told from another.

@@ -36,6 +36,10 @@ class Mark(Struct, frozen=True, array_like=True):
     def time_us(self) -> int:
         return self.record.began_us if isinstance(self.record, Settle) else self.record.time_us
 
+    @property
+    def done_us(self) -> int:
+        return self.record.time_us + (self.record.took_us if isinstance(self.record, Input) else 0)
+
 
 def find_bursts(records: Sequence[Record]) -> list[list[Mark]]:
     """The first is the start-up. A run that a crash cut short gets the settle that it lacks."""
@@ -111,14 +115,16 @@ class BurstReader:
             replace(record.line, orderings=(), alias=None),
             mark.number,
             mark.time_us,
-            waited_us=max(mark.time_us - previous.record.time_us, 0),
+            waited_us=max(mark.time_us - previous.done_us, 0),
             aim=self._aim(index),
             races=tuple(each for each in record.line.orderings if each.first and each.then),
         )
         if isinstance(record, Settle):
             # Its own record has the master at its end.
             return replace(step, master=previous.record.master)
-        step = replace(step, master=record.master, had_effect=record.changed)
+        step = replace(
+            step, master=record.master, had_effect=record.changed, took_us=record.took_us
+        )
         if record.line.do in ("drop", "hold"):
             victim = self._victim(record)
             return replace(step, had_effect=victim is not None, victim=victim)

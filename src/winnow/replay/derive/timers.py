@@ -16,17 +16,15 @@ from collections.abc import Container, Iterator, Sequence
 from msgspec import Struct
 
 from winnow.replay.derive import limits
-from winnow.replay.derive.cuts import edge_to
+from winnow.replay.derive.cuts import edge_to, kept_wait_s
 from winnow.replay.derive.pruning import Window
 from winnow.replay.derive.reading import Mark
 from winnow.replay.graph import END, Edge
-from winnow.replay.history import Habits, PlayedLine
+from winnow.replay.history import Habits
 from winnow.trace.events import Message, Trace
 from winnow.trace.scenarios.kinds import touched_by
 from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, type_of
 
-# Enough to keep a line from going in with the one before, so that the controller reads that first.
-_A_MOMENT_S = 0.0001
 # Where all the long waits of a trace come to this many graces or less, pruning drops none.
 _WAITS_KEPT_IN_GRACES = 2
 # Timers that are longer than this are left to the search.
@@ -45,26 +43,9 @@ _TIMEOUT_REASONS = (0, 1)
 
 def wait(windows: list[Window], habits: Habits) -> Iterator[Edge]:
     """A line that came after a silence waits as long again."""
-    for index, window in enumerate(windows):
-        step = window.opener
-        before = windows[index - 1] if index and windows[index - 1].has_cause else None
-        seconds = sum(_meant_wait_s(each, habits) for each in (window.merged if before else [step]))
-        if before and not step.aim:
-            last_us = max([before.opener.time_us, *(each.wave.sent_us for each in before.expected)])
-            has_waited = any(each.line.wait_s or each.line.after for each in window.merged)
-            if seconds or limits.is_timers_work((step.time_us - last_us) / 1e6, habits):
-                seconds = (step.time_us - before.opener.time_us) / 1e6
-            elif has_waited and not before.expected:
-                seconds = _A_MOMENT_S
-        if seconds:
+    for index in range(len(windows)):
+        if seconds := kept_wait_s(windows, index, habits):
             yield edge_to("wait", windows, index, None, seconds)
-
-
-def _meant_wait_s(step: PlayedLine, habits: Habits) -> float:
-    """An `after` that never came was only time passing."""
-    seconds = step.line.wait_s if step.aim else step.waited_us / 1e6
-    is_meant = limits.is_long_wait(seconds, habits) or (habits.is_scripted and step.line.wait_s)
-    return seconds if is_meant else 0.0
 
 
 def between_bursts(

@@ -13,25 +13,42 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from winnow.replay.history import Wave
-from winnow.replay.learn.fingerprints import ChatterFilter, Fingerprinter, Form, with_ends
-from winnow.trace.events import Connection, Fate, Input, Message, Node, Outcome, Record, StateChange
+from winnow.replay.learn.fingerprints import ChatterFilter, Fingerprinter, Form, ends_of
+from winnow.trace.events import (
+    Connection,
+    Fate,
+    Input,
+    Message,
+    MessageRoute,
+    Outcome,
+    Record,
+    StateChange,
+)
 from winnow.trace.scenarios.lines import WAVE_S
 
 # What a switch sends by itself, or because of what happened at another switch.
 _UNASKED = ("FLOW_REMOVED", "PACKET_IN")
 
-Ends = tuple[Node, Node]
-
 
 def is_report(event: Message | StateChange, records: Sequence[Record]) -> bool:
     """Whether a switch sent it because of an input, and so sends it at once in every run."""
-    return _ends_of(event)[0] >= 0 and type(records[event.cause]) in (Input, Connection)
+    return _is_from_a_switch(event) and type(records[event.cause]) in (Input, Connection)
 
 
-def _ends_of(event: Message | StateChange) -> Ends:
-    if isinstance(event, StateChange):
-        return ~event.replica, ~event.replica
-    return event.source, event.dest
+def _is_from_a_switch(event: Message | StateChange) -> bool:
+    return isinstance(event, Message) and event.source >= 0
+
+
+def _replica_of(event: Message | StateChange) -> int:
+    """Of a message to or from a switch, or of a change of state."""
+    return ~min(event.source, event.dest) if isinstance(event, Message) else event.replica
+
+
+def _route_of_call(event: Message | StateChange) -> MessageRoute | None:
+    """None unless it is a client's call or a server's answer."""
+    if not (isinstance(event, Message) and event.route):
+        return None
+    return event.route if event.label or event.route.sender != event.route.receiver else None
 
 
 @dataclass(slots=True)
@@ -68,7 +85,7 @@ class WaveGatherer:
         self._waves: list[_GrowingWave] = []
         self._latest: dict[Hashable, _GrowingWave] = {}  # a wave goes on even if a line cuts it
         self._held: dict[int, _GrowingWave] = {}  # by the position of its first message
-        self._blocking: dict[Ends, int] = {}  # the position of the message that a hold has caught
+        self._blocking: dict[Hashable, int] = {}  # the position of the message that a hold caught
 
     def read(self, line: int, positions: range) -> None:
         """The records that follow the line with this index, or -1 for those before the first."""
@@ -80,17 +97,22 @@ class WaveGatherer:
                 self._add(position, record, line)
 
     def _add(self, position: int, event: Message | StateChange, line: int) -> None:
-        form, ends = self._fingerprinter.form_of(event), _ends_of(event)
-        fate = event.fate if isinstance(event, Message) else Fate.DELIVERED
+        form = self._fingerprinter.form_of(event)
+        ends: Hashable
+        if isinstance(event, Message):
+            fate, ends, switch = event.fate, ends_of(event), max(event.source, event.dest)
+        else:
+            fate, ends, switch = Fate.DELIVERED, event.replica, -1
         if fate is Fate.HELD and position in self._catchers:
             self._blocking.setdefault(ends, position)
         if self._filter.is_chatter(position, form):
             self.chatter.add(position)
             return
-        if ends[0] >= 0 and (form.content.type not in _UNASKED or is_report(event, self._records)):
+        is_unasked = form.content.type in _UNASKED and not is_report(event, self._records)
+        if _is_from_a_switch(event) and not is_unasked:
             return
-        is_named = max(ends) < 0 or max(ends) in self._named
-        key = form.kind, *(None if node >= 0 and not is_named else node for node in ends)
+        is_named = switch < 0 or switch in self._named
+        key = form.kind, ends if is_named else _replica_of(event)
         wave = self._latest.get(key)
         if wave is None or event.time_us - wave.last_us > 1e6 * WAVE_S:
             wave = self._latest[key] = _GrowingWave(
@@ -134,20 +156,18 @@ class WaveGatherer:
             self._fingerprinter.is_like_chatter(wave.form.kind),
             wave.held_by,
             usual_delay_us=None if delay_s is None else round(1e6 * delay_s),
-            route=wave.first.route
-            if isinstance(wave.first, Message) and wave.first.label
-            else None,
+            route=_route_of_call(wave.first),
         )
 
     def _cut_short(self, sent: list[_GrowingWave], lines_us: list[int]) -> Iterator[Wave]:
         """The sequels that never came, each put after the last line that it may have waited for."""
-        next_in: dict[frozenset[Node], _GrowingWave] = {}  # each conversation
+        next_in: dict[Hashable, _GrowingWave] = {}  # each conversation
         for wave in reversed(sent):
             if not wave.is_named or isinstance(wave.first, StateChange):
                 continue
-            source, dest = _ends_of(wave.first)
-            following = next_in.get(frozenset((source, dest)))
-            next_in[frozenset((source, dest))] = wave
+            source, dest = wave.first.source, wave.first.dest
+            following = next_in.get(conversation := frozenset(ends_of(wave.first)))
+            next_in[conversation] = wave
             sequel = self._fingerprinter.profile.sequels.get(wave.form.kind)
             if sequel is None or wave.delivered_us is None:
                 continue
@@ -160,7 +180,7 @@ class WaveGatherer:
             if line > wave.delivered_after:
                 ends = (dest, source) if sequel.is_reply else (source, dest)
                 is_like_chatter = self._fingerprinter.is_like_chatter(sequel.kind)
-                fingerprint = with_ends(sequel.content, *ends)
+                fingerprint = self._fingerprinter.with_ends(sequel.content, *ends)
                 yield Wave(
                     fingerprint, lines_us[line], None, line, is_like_chatter, is_due_only=True
                 )

@@ -102,7 +102,7 @@ def with_edges(
             lines[index] = replace(line, wait_s=wait_s, orderings=orderings)
             placed.append(PlacedEdge(edge, index, len(line.orderings)))
         elif edge.rule == "aim" and line.after is None:
-            lines[index] = replace(line, after=edge.first, within_s=edge.seconds)
+            lines[index] = replace(line, after=edge.first, within_s=round(within_s, 4))
             placed.append(PlacedEdge(edge, index, "after"))
         else:
             ordering = Ordering(

@@ -5,23 +5,26 @@ A fingerprint is a selector that the same event would fit in any other run:
     a FLOW_MOD, xid 0x5e1f, cookie 0x91    switch 7, to-switch, FLOW_MOD, add, replica 0
     {"type":"update","term":8,...}         from 0, to 1, contains "update"
     a binary message whose byte 2 is 05    from 0, to 1, hex 05 at offset 2
+    a client's call to some server         from 0, from process "agent", channel "store", ...
     the log line "leader is 2"             state "leader", replica 1
 
 *Chatter* is what a controller says all the time, with no input to drive it: heartbeats, echoes,
 polls and LLDP. It is never waited for, unless a line was aimed at it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from typing import NamedTuple
 from zlib import crc32
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from winnow.replay.learn.kinds import Dialect, kind_of, stream_of
 from winnow.trace.events import Connection, Input, Message, Node, Record, StateChange
 from winnow.trace.scenarios.lines import Selector
 from winnow.trace.scenarios.openflow_types import full_type_of
-from winnow.trace.scenarios.shapes import SAMPLE_BYTES, body_of, words_of
+from winnow.trace.scenarios.shapes import body_of, words_of
+from winnow.trace.targets.processes import PEER_PORT
 
 # What looks like chatter and comes later than this after some work is taken for the next beat.
 AT_ONCE_S = 0.01
@@ -39,12 +42,10 @@ class Sequel(Struct, frozen=True, array_like=True):
 class ControllerProfile(Struct, frozen=True):
     """What was learned about a controller from one recording. See profile.py."""
 
-    # Words that nearly every message between replicas has, and that so tell nothing.
-    common_words: frozenset[bytes] = frozenset()
-    # In binary messages between replicas, the byte that seems to say which kind each is.
-    tag_offset: int | None = None
-    # Streams that Winnow cannot cut into messages, nor find a kind in. They are all chatter.
-    unreadable_channels: frozenset[str] = frozenset()
+    dialects: dict[str, Dialect] = {}  # by the stream of messages that speaks each
+    # The processes whose part goes by chance, such as the members of a store. See `with_ends`.
+    interchangeable: frozenset[str] = frozenset()
+    owners: dict[str, str] = {}  # the process that listens at each port
     periodic: frozenset[str] = frozenset()  # the forms that keep a beat
     probes: frozenset[str] = frozenset()  # echoes, reads and frames, which count as if they did
     sequels: dict[str, Sequel] = {}  # by the kind that they follow
@@ -75,7 +76,8 @@ class Fingerprinter:
         elif event.source >= 0 or event.dest >= 0:
             key = full_type_of(event.data)
         else:
-            key = event.data[:SAMPLE_BYTES], event.label, event.route and event.route.channel
+            route = event.route
+            key = event.data, event.label, route and (route.channel, route.sender, route.receiver)
         if key not in self._forms:
             if len(self._forms) > _MAX_CACHED:
                 self._forms.clear()
@@ -89,28 +91,23 @@ class Fingerprinter:
             name = full_type_of(event.data)
             plain, _, subtype = name.partition(" ")
             return Form(name, name, Selector(type=plain, subtype=subtype or None))
-        channel = event.route.channel if event.route else None
-        if channel in self.profile.unreadable_channels:
-            return Form(f"{channel}", f"peer {channel}", Selector(channel=channel))
+        dialect = self.profile.dialects.get(stream_of(event), Dialect())
+        name, content = kind_of(event, dialect)
+        name = name.replace("/", ".")
+        if route := event.route:
+            content = replace(content, channel=route.channel)
+            if route.sender != route.receiver:
+                content = replace(
+                    content, sender_process=route.sender, receiver_process=route.receiver
+                )
+            if route.channel != PEER_PORT:
+                name = f"{name or 'message'} on {route.channel}"
+        name = name or "message"
+        if not dialect.is_readable:
+            return Form(f"{name}/unreadable", f"peer {name}", content)
         words, size = words_of(body_of(event.data))
-        kind, content = self._kind_of(event, words)
         wording = f"/{crc32(b' '.join(sorted(set(words)))):08x}" if words else ""
-        return Form(f"{kind}/{size}{wording}", f"peer {kind}", replace(content, channel=channel))
-
-    def _kind_of(self, message: Message, words: list[bytes]) -> tuple[str, Selector]:
-        """By what its framing says of it, or else by its tag, or else by its first telling word."""
-        if message.label:
-            return message.label.replace("/", "."), Selector(contains=message.label)
-        body, offset = body_of(message.data), self.profile.tag_offset
-        if offset is not None and offset < len(body):
-            tag = body[offset : offset + 1].hex()
-            return f"0x{tag}", Selector(hex=tag, offset=offset + message.data.index(body))
-        word = next((each for each in words if each not in self.profile.common_words), None)
-        if word is None:
-            return (message.route.channel if message.route else "message"), Selector()
-        # In quotes, "vote" does not name "voted" as well.
-        quoted = b'"' + word + b'"'
-        return word.decode(), Selector(contains=(quoted if quoted in body else word).decode())
+        return Form(f"{name}/{size}{wording}", f"peer {name}", content)
 
     def is_like_chatter(self, kind: str) -> bool:
         """Whether the fingerprints of this kind fit some chatter too."""
@@ -118,17 +115,43 @@ class Fingerprinter:
 
     def fingerprint_of(self, event: Message | StateChange) -> Selector:
         content = self.form_of(event).content
-        if isinstance(event, StateChange):
-            return replace(content, replica=event.replica)
-        return with_ends(content, event.source, event.dest)
+        if isinstance(event, Message):
+            return self.with_ends(content, event.source, event.dest)
+        is_known = event.process not in self.profile.interchangeable
+        return replace(content, replica=event.replica) if is_known else content
+
+    def with_ends(self, content: Selector, source: Node, dest: Node) -> Selector:
+        """Which member leads a store is chance, and so is the member that a client calls.
+
+        So a fingerprint gives a replica's number only at the controller's end of a message, where
+        a replay sees who plays which part, and at a machine that is no replica.
+        """
+        if dest >= 0:
+            return replace(content, switch=dest, direction="to-switch", replica=~source)
+        if source >= 0:
+            return replace(content, switch=source, direction="to-controller", replica=~dest)
+        owner = self.profile.owners.get(content.channel or "")
+        ends = {
+            "sender": (~source, content.sender_process or owner),
+            "receiver": (~dest, content.receiver_process or owner),
+        }
+        known = {
+            end: number
+            for end, (number, process) in ends.items()
+            if process not in self.profile.interchangeable
+        }
+        return replace(content, **known)
 
 
-def with_ends(content: Selector, source: Node, dest: Node) -> Selector:
-    if dest >= 0:
-        return replace(content, switch=dest, direction="to-switch", replica=~source)
-    if source >= 0:
-        return replace(content, switch=source, direction="to-controller", replica=~dest)
-    return replace(content, sender=~source, receiver=~dest)
+def ends_of(message: Message) -> tuple[Hashable, Hashable]:
+    """Who speaks, and to whom. Two processes of one replica are two, and so are two ports."""
+    route = message.route
+    if route is None:
+        return message.source, message.dest
+    return (
+        (message.source, route.sender, route.channel),
+        (message.dest, route.receiver, route.channel),
+    )
 
 
 class ChatterFilter:
@@ -137,7 +160,7 @@ class ChatterFilter:
     Work often looks just like chatter: the ack of an update like that of a heartbeat, a handshake's
     question like a poll, a host's frame like a probe. So whatever its form, a message is work if
 
-    - it is the usual sequel of the last work between the same two nodes; or
+    - it is the usual sequel of the last work between the same two ends; or
     - a switch sent it because of an input, or of work; or
     - it is a request that follows at once on a switch's answer to work (a role request, on any
       work); or
@@ -151,16 +174,17 @@ class ChatterFilter:
         self._profile = profile
         self._chatter = profile.periodic | profile.probes
         self._quiet_us = 1e6 * quiet_s
-        self._due: dict[tuple[Node, Node], tuple[str, float]] = {}  # a kind, and until when
+        self._due: dict[Hashable, tuple[str, float]] = {}  # a kind, and until when
         self._work: set[int] = set()
-        self._answers: dict[tuple[Node, Node], int] = {}  # the latest to work, from each switch
+        self._answers: dict[Hashable, int] = {}  # the latest to work, from each switch
 
     def is_chatter(self, position: int, form: Form) -> bool:
         event = self._records[position]
         is_chatter = form.name in self._chatter
         if not isinstance(event, Message):
             return is_chatter
-        way, back = (event.source, event.dest), (event.dest, event.source)
+        way = ends_of(event)
+        back = way[::-1]
         if event.source >= 0:
             is_prompted = isinstance(self._records[event.cause], Input | Connection)
             is_chatter &= not (is_prompted or event.cause in self._work)

@@ -9,10 +9,10 @@ cannot show that, and yet a replay must hold it back.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 
-from winnow.replay.learn.fingerprints import AT_ONCE_S, Form, Sequel
-from winnow.trace.events import Message, Node
+from winnow.replay.learn.fingerprints import AT_ONCE_S, Form, Sequel, ends_of
+from winnow.trace.events import Message
 from winnow.trace.scenarios.lines import WAVE_S
 
 _USUAL_SHARE = 0.5
@@ -24,13 +24,13 @@ def learn_sequels(said: Iterable[tuple[Message, Form, bool]], quiet_s: float) ->
     """`said` has the messages that replicas sent, each with whether it is known to be work."""
     totals: Counter[str] = Counter()
     followers: dict[str, Counter[Sequel]] = defaultdict(Counter)
-    latest: dict[tuple[Node, Node], tuple[Message, Form]] = {}  # the work in each conversation
+    latest: dict[Hashable, tuple[Message, Form]] = {}  # the work in each conversation
     for message, form, is_work in said:
-        ends = min(message.source, message.dest), max(message.source, message.dest)
+        ends = frozenset(ends_of(message))
         if ends in latest:
             last, last_form = latest[ends]
             gap_s = (message.time_us - last.time_us) / 1e6
-            is_reply = message.source != last.source
+            is_reply = ends_of(message) != ends_of(last)
             # Of those that were sent in one go, only the last has a sequel.
             if is_reply or gap_s > (WAVE_S if form.kind == last_form.kind else 0):
                 del latest[ends]

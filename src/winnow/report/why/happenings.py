@@ -186,6 +186,8 @@ class ToldRun:
         if kind == "peer" or not happening.is_periodic:
             happening.text = self.wording.of_message(message)
         if kind == "peer":
+            if tag := re.search(r"\b0x[0-9a-f]+", name):  # its bytes do not show a reader its kind
+                happening.text = f"kind {tag[0]}: {happening.text}"
             happening.whole = whole_text_of(message)
             if (route := message.route) and self.trace.header.target.processes:
                 happening.processes = (route.sender, route.receiver)

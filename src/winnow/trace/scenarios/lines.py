@@ -67,6 +67,9 @@ class Selector(Struct, frozen=True, omit_defaults=True):
     offset: int | None = None  # where, if not anywhere
     # Leaves out the earlier ones on each channel. A wave counts once. Not for a drop or a hold.
     nth: int | None = None
+    # These tell a call from its answer within one replica. "from_process" and "to_process".
+    sender_process: str | None = None
+    receiver_process: str | None = None
 
 
 class Ordering(Struct, frozen=True, omit_defaults=True):

@@ -34,7 +34,7 @@ from winnow.trace.topologies.topology import HostStart, Topology
 _ROLES = ("master", "backup", "other")
 _SELECTOR_KEYS: tuple[str, ...]
 _SELECTOR_KEYS = ("switch", "direction", "type", "replica", "from", "to", "contains", "channel")
-_SELECTOR_KEYS += ("subtype", "hex", "offset")
+_SELECTOR_KEYS += ("subtype", "hex", "offset", "from_process", "to_process")
 _COMMON_KEYS = ("do", "as", "id", "wait", "after", "within", "order")
 _KEY_OF_FIELD = {"delay_s": "delay", "arguments": "with"}
 
@@ -55,6 +55,8 @@ class _WrittenSelector(Struct, forbid_unknown_fields=True, omit_defaults=True):
     hex: str | None = None
     offset: int | None = None
     nth: int | None = None
+    sender_process: str | None = field(default=None, name="from_process")
+    receiver_process: str | None = field(default=None, name="to_process")
 
 
 class _WrittenOrdering(Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -252,7 +254,7 @@ class _Checker:
             self._check_switch(switch)
         for replica in (line.replica, line.peer):
             self._check_replica(replica)
-        self._check_process(line)
+        self._check_process(line.replica, line.process)
         if (
             line.switch is not None
             and line.name is None
@@ -345,16 +347,15 @@ class _Checker:
                 'a number has no quotes, and a name comes from an earlier line\'s "as"',
             )
 
-    def _check_process(self, line: Line) -> None:
-        if self._layout and line.process is not None:
-            machine = line.replica if isinstance(line.replica, int) else None
+    def _check_process(self, machine: ReplicaName | None, process: str | None) -> None:
+        if self._layout and process is not None:
             there = (
-                self._layout.processes.values()
-                if machine is None
-                else self._layout.processes_on(machine)
+                self._layout.processes_on(machine)
+                if isinstance(machine, int)
+                else self._layout.processes.values()
             )
-            if line.process not in (names := [each.name for each in there]):
-                raise _flaw(f'it has no process "{line.process}"', suggestion(line.process, names))
+            if process not in (names := [each.name for each in there]):
+                raise _flaw(f'it has no process "{process}"', suggestion(process, names))
 
     def _check_channel(self, channel: str | None) -> None:
         if self._layout and channel is not None and channel not in self._layout.channels:
@@ -366,6 +367,8 @@ class _Checker:
         self._check_switch(selector.switch)
         for replica in (selector.replica, selector.sender, selector.receiver):
             self._check_replica(replica)
+        self._check_process(selector.sender, selector.sender_process)
+        self._check_process(selector.receiver, selector.receiver_process)
         if selector.type is not None and selector.type not in TYPE_NAMES:
             raise _flaw(
                 f'there is no message type "{selector.type}"', suggestion(selector.type, TYPE_NAMES)
@@ -383,9 +386,10 @@ class _Checker:
         state = selector.state
         if state is not None and self._states is not None and state not in self._states:
             raise _flaw(f'the target has no [[state]] "{state}"', suggestion(state, self._states))
+        processes = selector.sender_process, selector.receiver_process
         groups = [
             (selector.switch, selector.direction, selector.type),
-            (selector.sender, selector.receiver, selector.contains, selector.channel),
+            (selector.sender, selector.receiver, selector.contains, selector.channel, *processes),
             (selector.state,),
         ]
         if sum(any(value is not None for value in group) for group in groups) > 1:

@@ -7,6 +7,7 @@ from msgspec.structs import astuple, replace
 from winnow.trace.events import Message, MessageRoute, Node, Record, StateChange
 from winnow.trace.scenarios.lines import Line, Ordering, ReplicaName, Selector
 from winnow.trace.scenarios.openflow_types import subtype_of, type_of
+from winnow.trace.scenarios.shapes import chunk_head_bytes
 
 Renaming = Callable[[ReplicaName], ReplicaName]
 
@@ -27,6 +28,8 @@ def selects_message(
             and selector.sender in (None, ~source)
             and selector.receiver in (None, ~dest)
             and selector.channel in (None, route and route.channel)
+            and selector.sender_process in (None, route and route.sender)
+            and selector.receiver_process in (None, route and route.receiver)
         )
     else:
         is_to_switch = source < 0
@@ -49,7 +52,9 @@ def _has_content(selector: Selector, data: bytes, label: str) -> bool:
     if selector.hex is None:
         return True
     wanted = bytes.fromhex(selector.hex)
-    return wanted in data if selector.offset is None else data.startswith(wanted, selector.offset)
+    if selector.offset is None:
+        return wanted in data
+    return data.startswith(wanted, chunk_head_bytes(data) + selector.offset)
 
 
 def selects(selector: Selector, record: Record) -> bool:
@@ -70,7 +75,8 @@ def names_openflow(selector: Selector) -> bool:
 
 
 def names_peers(selector: Selector) -> bool:
-    if (selector.sender, selector.receiver, selector.channel) != (None, None, None):
+    ends = selector.sender, selector.receiver, selector.sender_process, selector.receiver_process
+    if (*ends, selector.channel) != (None,) * 5:
         return True
     return selector.contains is not None and not names_openflow(selector)
 

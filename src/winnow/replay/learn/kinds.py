@@ -1,0 +1,232 @@
+"""Learns how the messages between processes say which kind they are. It knows no protocol.
+
+Nearly every protocol has a *tag*: a field with a few values, which decides what the rest of the
+message looks like. Each stream of messages is searched for its own:
+
+    {"id": null, "method": "vote_request", "params": [...]}    in JSON, the field whose value says
+                 ^^^^^^^^                                      most about the other keys
+
+    00 00 00 2a | 00 00 00 04 | 00 00 00 09 ...                in binary, the first byte that goes
+    a counter              ^^   a length                       back and forth among a few values
+
+A message with no tag, such as a line of text or the answer to a JSON-RPC call, is known by its
+first word that not all messages of its stream have.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable, Iterator, Sequence
+from itertools import pairwise
+from math import log2
+from typing import NamedTuple
+
+from msgspec import DecodeError, Struct, json
+
+from winnow.trace.events import Message
+from winnow.trace.scenarios.lines import Selector
+from winnow.trace.scenarios.shapes import body_at, body_of, chunk_head_bytes, is_text, words_of
+
+_MOST_KINDS = 32
+_HEAD_BYTES = 24  # a binary message's tag is among these
+_WIDEST_TAG_BYTES = 4
+_MOST_PARSED = 2000  # of one stream's messages
+_NEARLY_ALL, _HARDLY_ANY = 0.98, 0.02
+_NAME = re.compile(r"[A-Za-z][\w./-]{0,47}")
+# These are more often the upper bytes of a number than a kind, so the search goes on behind them.
+_PADDING = (0x00, 0xFF)
+
+
+class ByteTag(Struct, frozen=True):
+    offset: int  # in the message's body
+    width: int  # with the bytes in front of it that never change
+    further: dict[int, "ByteTag"] = {}  # for values that do not yet say which kind it is
+
+
+class Dialect(Struct, frozen=True):
+    """How the messages of one stream say their kind."""
+
+    json_tag: tuple[str, ...] = ()  # the keys that lead to it
+    byte_tag: ByteTag | None = None
+    common_words: frozenset[bytes] = frozenset()  # nearly every message has them
+    is_readable: bool = True  # False if a read may begin anywhere, and shows no kind
+
+
+class MessageKind(NamedTuple):
+    name: str  # "vote_request", "0x04" or "POST /v3/kv/txn"
+    content: Selector  # fits every message of this kind
+
+
+class _Sample(NamedTuple):
+    connection: Hashable  # and its direction
+    body: bytes
+    size_bytes: int
+
+
+def stream_of(message: Message) -> str:
+    """A client's calls and a server's answers have a header each, but equals speak alike."""
+    route = message.route
+    return f"{route.channel} {route.sender} {message.label}" if route else message.label
+
+
+def kind_of(message: Message, dialect: Dialect) -> MessageKind:
+    """The name is empty if the message does not say."""
+    body = body_of(message.data)
+    if dialect.byte_tag and (found := _read_tag(dialect.byte_tag, body)):
+        offset, tag = found
+        name = f"{message.label} 0x{int.from_bytes(tag):02x}".lstrip()
+        offset += body_at(message.data) - chunk_head_bytes(message.data)
+        return MessageKind(
+            name, Selector(contains=message.label or None, hex=tag.hex(), offset=offset)
+        )
+    if message.label:
+        return MessageKind(message.label, Selector(contains=message.label))
+    name = _names_in(_parsed(message)).get(dialect.json_tag, "") if dialect.json_tag else ""
+    if not name and dialect.is_readable:
+        telling = (word for word in words_of(body)[0] if word not in dialect.common_words)
+        name = next(telling, b"").decode()
+    # In quotes, "vote" does not name "voted" as well.
+    text = f'"{name}"' if f'"{name}"'.encode() in message.data else name
+    return MessageKind(name, Selector(contains=text) if name else Selector())
+
+
+def learn_dialect(messages: Sequence[Message], is_framed: bool) -> Dialect:
+    """From the messages of one stream, in their order."""
+    some = messages[:: len(messages) // _MOST_PARSED + 1]
+    bodies = [body_of(each.data) for each in some]
+    counts = Counter(word for body in bodies for word in set(words_of(body)[0]))
+    common = frozenset(word for word, count in counts.items() if count >= _NEARLY_ALL * len(some))
+    text_share = sum(map(is_text, bodies)) / len(some)
+    if messages[0].label:
+        # A label says enough, but for a stream that carries a binary protocol of its own in chunks.
+        is_tunnel = text_share < _HARDLY_ANY and chunk_head_bytes(messages[0].data) > 0
+        return Dialect(byte_tag=_find_byte_tag(_samples_of(messages)) if is_tunnel else None)
+    # MessagePack and its like spell their keys out, and a word makes a better name than a byte.
+    with_words = sum(is_text(body) or bool(words_of(body[:_HEAD_BYTES])[0]) for body in bodies)
+    if with_words >= _NEARLY_ALL * len(some):
+        return Dialect(_find_json_tag(some), common_words=common)
+    # Reads that are now text and now binary are pieces of something that needs its framing.
+    tag = _find_byte_tag(_samples_of(messages)) if is_framed or text_share < _HARDLY_ANY else None
+    return Dialect(byte_tag=tag, common_words=common, is_readable=is_framed or tag is not None)
+
+
+# JSON
+
+
+def _parsed(message: Message) -> object:
+    try:
+        return json.decode(message.data[body_at(message.data) :])
+    except (DecodeError, UnicodeDecodeError, RecursionError):
+        return None
+
+
+def _fields_in(value: object, depth: int) -> Iterator[tuple[tuple[str, ...], object]]:
+    """Each field, with the keys that lead to it. Of a list only the first item is looked at."""
+    if isinstance(value, list):
+        value = {"first": value[0]} if value else {}
+    for key, inner in value.items() if isinstance(value, dict) and depth else ():
+        if _NAME.fullmatch(key):
+            yield (key,), inner
+            yield from (((key, *path), each) for path, each in _fields_in(inner, depth - 1))
+
+
+def _names_in(document: object) -> dict[tuple[str, ...], str]:
+    fields = _fields_in(document, depth=2)
+    return {path: each for path, each in fields if isinstance(each, str) and _NAME.fullmatch(each)}
+
+
+def _find_json_tag(messages: Sequence[Message]) -> tuple[str, ...]:
+    documents = [_parsed(each) for each in messages]
+    shapes = [frozenset(path for path, _ in _fields_in(each, depth=3)) for each in documents]
+    names = [_names_in(each) for each in documents]
+    doubts = {}
+    for path in {path for each in names for path in each}:
+        values = [each.get(path) for each in names]
+        if 1 < len(set(values) - {None}) <= _MOST_KINDS:
+            # How many bits it takes to guess a message's keys, given this field's value.
+            doubts[path] = _bits_in(zip(values, shapes, strict=True)) - _bits_in(values)
+    # A tag is in the envelope. A field further in may say more, but only of some kinds.
+    return min(doubts, key=lambda path: (len(path), round(doubts[path]), path), default=())
+
+
+def _bits_in(values: Iterable[Hashable]) -> float:
+    counts = Counter(values)
+    return sum(count * log2(counts.total() / count) for count in counts.values())
+
+
+# Binary
+
+
+def _samples_of(messages: Sequence[Message]) -> list[_Sample]:
+    return [
+        _Sample((each.source, each.dest, each.route), body_of(each.data), len(each.data))
+        for each in messages
+    ]
+
+
+def _read_tag(tag: ByteTag, body: bytes) -> tuple[int, bytes] | None:
+    """Where the bytes that tell the message's kind begin, and those bytes."""
+    if tag.offset >= len(body):
+        return None
+    if further := tag.further.get(body[tag.offset]):
+        return _read_tag(further, body)
+    start = tag.offset + 1 - tag.width
+    return start, body[start : tag.offset + 1]
+
+
+def _find_byte_tag(
+    samples: list[_Sample], first_offset: int = 0, others: Sequence[_Sample] = ()
+) -> ByteTag | None:
+    """`others` have been told from these by an earlier byte, which a selector will not name."""
+    width = 1
+    for offset in range(first_offset, _HEAD_BYTES):
+        samples = [each for each in samples if offset < len(each.body)]
+        values = {each.body[offset] for each in samples}
+        if _is_a_tag(samples, offset):
+            further = {}
+            for value in values.intersection(_PADDING):
+                alike = [each for each in samples if each.body[offset] == value]
+                unlike = [*others, *(each for each in samples if each.body[offset] != value)]
+                if tag := _find_byte_tag(alike, offset + 1, unlike):
+                    further[value] = tag
+            tag = ByteTag(offset, min(width, _WIDEST_TAG_BYTES) if others else 1, further)
+            found = {_read_tag(tag, each.body) for each in samples}
+            is_ambiguous = any(
+                each.body.startswith(text, start)
+                for start, text in filter(None, found)
+                for each in others
+            )
+            return None if is_ambiguous else tag
+        width = width + 1 if len(values) == 1 else 1
+    return None
+
+
+def _is_a_tag(samples: list[_Sample], offset: int) -> bool:
+    by_connection: dict[Hashable, list[int]] = defaultdict(list)
+    for each in samples:
+        by_connection[each.connection].append(each.body[offset])
+    # What never changes on a connection is an address, a version or a session.
+    changing = [values for values in by_connection.values() if len(set(values)) > 1]
+    if not changing or len({each.body[offset] for each in samples}) > _MOST_KINDS:
+        return False
+    return not (_is_a_counter(changing) or _is_a_length(samples, offset))
+
+
+def _is_a_counter(connections: list[list[int]]) -> bool:
+    """A term or a sequence number takes few values too, but leaves each behind for good."""
+    steps = left_behind = 0
+    for values in connections:
+        last_seen = {value: at for at, value in enumerate(values)}
+        for lower, higher in pairwise(sorted(last_seen)):
+            steps += 1
+            left_behind += last_seen[lower] < values.index(higher)
+    return 2 * left_behind > steps
+
+
+def _is_a_length(samples: list[_Sample], offset: int) -> bool:
+    """As its lower byte or its upper one, it goes with the size of the message."""
+    pairs = {(each.body[offset], each.size_bytes) for each in samples}
+    values = {value for value, _ in pairs}
+    lower_byte_of = Counter((size - value) % 256 for value, size in pairs)
+    upper_bytes = {value for value, size in pairs if 0 <= size - 256 * value < 256 + _HEAD_BYTES}
+    is_upper_byte = upper_bytes == values and all(256 * value < size for value, size in pairs)
+    return 2 * max(lower_byte_of.values()) > len(pairs) or is_upper_byte
