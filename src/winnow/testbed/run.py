@@ -134,7 +134,8 @@ class Run:
         self._burst.append(line)
         if changed and (fault := fault_made_by(line)):
             self._makers[fault] = number
-        self._master_was_cut_off |= changed and KINDS[line.do].cuts_off and line.replica == master
+        if changed and KINDS[line.do].cuts_off and line.replica == master:
+            self._master_was_cut_off |= line.do != "partition" or testbed.proxy.is_in_use(line)
         failed_before = testbed.failed_commands
         inputs.finish(testbed, line)
         self._declared_inputs.finish(line)

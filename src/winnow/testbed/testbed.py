@@ -327,8 +327,11 @@ class Testbed:
             self.run_once()
         return port.has_been_reached
 
-    def await_ready(self) -> None:
-        """Gives what was started again `startup` to get ready, unless a fault is in its way."""
+    def await_ready(self) -> bool:
+        """Gives what was started again `startup` to get ready, unless a fault is in its way.
+
+        False if all of that time has passed in vain.
+        """
         startup_s = self.target.check.startup_s
 
         def awaited() -> list[Member]:
@@ -341,10 +344,12 @@ class Testbed:
                 self.recording.warn(
                     f"{member} was not ready in {startup_s:g} s: {member.why_unready}"
                 )
+            return False
         for replica in self.replicas:
             # A controller beside a store may listen only once it has reached that.
             if not (self.target.processes and self._is_hindered(replica.number)):
                 self.await_listening(replica.number)
+        return True
 
     def _is_hindered(self, machine: int) -> bool:
         """A member of a store, for one, is not ready until it has found a majority."""

@@ -107,6 +107,31 @@ def test_a_process_restarts_alone_and_a_settle_waits_until_it_is_ready(tmp_path:
     assert all(each.time_us < all_of(trace, Input)[0].time_us for each in all_of(trace, Message))
 
 
+def settle_lengths_s(trace: Trace) -> list[float]:
+    return [(each.time_us - each.began_us) / 1e6 for each in all_of(trace, Settle)]
+
+
+def test_a_settle_waits_only_once_for_a_process_that_does_not_get_ready_again(
+    tmp_path: Path,
+) -> None:
+    """Its patience with a controller that is at work is 4 s here, and must not come on top."""
+    only_once = AGENT.replace('log = "history"', "log = 'history prepared started$'")
+    target = target_of(tmp_path, "startup = 3\ngrace = 1", only_once)
+    trace = run(tmp_path, target, of_agent("crash"), of_agent("start"), SETTLE)
+    assert "agent of replica 0 was not ready" in trace.summary.unjudged
+    assert 3 <= settle_lengths_s(trace)[1] < 6
+
+
+@pytest.mark.parametrize(("process", "is_awaited"), [("agent", False), ("controller", True)])
+def test_no_takeover_is_awaited_after_a_partition_that_cuts_nothing(
+    tmp_path: Path, process: str, is_awaited: bool
+) -> None:
+    """The agent talks to nobody. The toy's master never gives way, so a wait takes all of grace."""
+    cut = {"do": "partition", "replica": "master", "process": process}
+    trace = run(tmp_path, target_of(tmp_path, "grace = 3", AGENT, replicas=3), cut, SETTLE)
+    assert (settle_lengths_s(trace)[1] >= 3) == is_awaited
+
+
 @pytest.mark.parametrize("line", [of_agent("wipe"), {"do": "controller-wipe", "replica": 0}])
 def test_a_wiped_process_is_prepared_again_and_remembers_nothing(
     tmp_path: Path, line: object

@@ -42,6 +42,7 @@ class Proxy:
         self._warn = warn
         self._listeners: dict[Endpoint, socket.socket] = {}
         self._relays: list[Relay] = []
+        self._latest: dict[tuple[ProcessId, Endpoint], Relay] = {}  # of each caller, open or not
         self._numbers = count()
         # Reading a key takes a millisecond, which not every connection should pay.
         self._wire_opener = cache(self._make_wire_opener)
@@ -71,6 +72,11 @@ class Proxy:
         for relay in relays:
             relay.reset()
         return bool(relays)
+
+    def is_in_use(self, line: Line) -> bool:
+        """Whether any connection of this run has gone a way that the line cuts."""
+        ways = (way for relay in self._latest.values() for way in (relay.request, relay.reply))
+        return any(affects(line, way) for way in ways)
 
     def complaints(self) -> list[str]:
         return sorted({relay.complaint for relay in self._relays} - {""})
@@ -105,6 +111,7 @@ class Proxy:
             self._warn,
         )
         self._relays.append(relay)
+        self._latest[caller, endpoint] = relay
         relay.tend()
 
     def _look_up(self, connection: socket.socket, endpoint: Endpoint) -> ProcessId:

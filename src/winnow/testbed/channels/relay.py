@@ -111,7 +111,7 @@ class Relay:
             _Flow(self._channel(is_reply), split, exchange, self._stop_framing)
             for is_reply, split in zip((False, True), FRAMINGS[spec.framing](spec), strict=True)
         ]
-        self.request = self._flows[0].channel
+        self.request, self.reply = (flow.channel for flow in self._flows)
 
     def _channel(self, is_reply: bool) -> Channel:
         sender, receiver = reversed(self.ends) if is_reply else self.ends

@@ -111,7 +111,7 @@ def settle(
     `awaits_warmup`, a switch that has connected again gets the target's `warmup` again. However
     quiet the network is, it is not called sound before `least_s`.
     """
-    testbed.await_ready()
+    has_waited_in_vain = not testbed.await_ready()
     clock = _GraceClock(testbed, max(LONGEST_IN_GRACES * grace_s, 2 * patience_s))
     work = _WorkWatch(testbed, quiet_s)
     violation: Violation | None = None
@@ -141,7 +141,10 @@ def settle(
             if elapsed_s < least_s:
                 has_seemed_sound |= is_finished
             elif is_finished or is_overdue or elapsed_s >= grace_s:
-                unjudged = _why_unconnected(testbed) or work.why_unfinished(elapsed_s)
+                unjudged = _why_unconnected(testbed)
+                if unjudged and has_waited_in_vain:
+                    return Settled(None, unjudged=unjudged)
+                unjudged = unjudged or work.why_unfinished(elapsed_s)
                 unjudged = unjudged or (_why_cold(testbed) if awaits_warmup else "")
                 if not unjudged and is_judged(testbed):
                     return _judge_by_commands(testbed, clock, grace_s)
