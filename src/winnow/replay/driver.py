@@ -74,7 +74,7 @@ class Replayer:
         def leader() -> int | None:
             return run.testbed.network.leading_replica() if plan.habits.has_leader else None
 
-        roles = Roles(self._target.replicas, leader)
+        roles = Roles(self._target.replicas, leader, lambda: run.testbed.leaders)
         gate = Gate(roles.number_of, self._target.check.grace_s)
         planned_s = time.monotonic()
         try:

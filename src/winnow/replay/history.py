@@ -62,6 +62,7 @@ class PlayedLine(Struct, frozen=True, omit_defaults=True):
     reporters: tuple[int, ...] = ()
     races: tuple[Ordering, ...] = ()  # of its own `order`, those between two messages
     took_us: int = 0  # a command takes its time, in the replay too
+    leaders: tuple[tuple[str, int], ...] = ()
 
     @property
     def done_us(self) -> int:

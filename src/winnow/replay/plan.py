@@ -79,7 +79,9 @@ def as_played(plan: ReplayPlan) -> ReplayPlan:
     cues = []
     for cue, rename in zip(plan.cues, renamings, strict=True):
         master = None if cue.master is None else int(rename(cue.master))
-        cues.append(replace(cue, line=renamed_line(cue.line, rename), master=master))
+        leaders = {role: int(rename(holder)) for role, holder in cue.leaders.items()}
+        line = renamed_line(cue.line, rename)
+        cues.append(replace(cue, line=line, master=master, leaders=leaders))
     edges = []
     for placed in plan.edges:
         edge, rename = placed.edge, renamings[placed.cue]

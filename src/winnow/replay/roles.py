@@ -4,9 +4,12 @@ Elections are random. If replica 0 was master in the recording and replica 2 is 
 was aimed at 0 hits 2. A replica that an input has touched keeps its role if it can, so a recovery
 reaches the replica that failed. The others take theirs in the order of their numbers. Where
 there is no leader, `live_master` gives None, and each replica stands for itself.
+
+A store beside the controllers holds elections of its own. If a state pattern says who has won,
+the faults of that store follow its leader in the same way, whoever is master of the switches.
 """
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -14,56 +17,97 @@ from winnow.testbed.gate.player import Cue
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of
 from winnow.trace.scenarios.lines import Line, ReplicaName
 from winnow.trace.scenarios.selecting import renamed_line
+from winnow.trace.targets.target import Target
 
 
-class Roles:
-    def __init__(self, replicas: int, live_master: Callable[[], int | None]) -> None:
-        self._live_master = live_master
-        self._live = list(range(replicas))  # by recorded number
+def with_roles(cues: Iterable[Cue], target: Target) -> Iterator[Cue]:
+    """Says for each input which of the target's own roles it follows, if any."""
+    role_of = {state.process: state.name for state in target.states if state.is_role}
+    failures: dict[Hashable, Cue] = {}  # in force
+    for cue in cues:
+        line = cue.line
+        # One of the target's own inputs may name the process in an argument.
+        named = (line.process, *(value for _, value in line.arguments or ()))
+        role = next((role_of[name] for name in named if name in role_of), None)
+        if role is None and target.openflow.own_switches and line.replica is not None:
+            # No master can be seen, so the replica is known by whatever it was leader of.
+            held = [name for name, holder in cue.leaders.items() if holder == line.replica]
+            role = next(iter(held or cue.leaders), None)
+        # All that is done to a replica during an outage must reach the same one.
+        earlier = (each.role for each in failures.values() if each.line.replica == line.replica)
+        role = next(earlier, role)
+        cue = replace(cue, role=role if role in cue.leaders else None)
+        if line.do in RECOVERY_OF and line.replica is not None:
+            failures[subject_of(line)] = cue
+        elif line.do in FAILURE_OF:
+            failures.pop(subject_of(line), None)
+        yield cue
+
+
+class _Cast:
+    def __init__(self, replicas: int) -> None:
+        self.live = list(range(replicas))  # by recorded number
         self._touched: list[int] = []  # recorded numbers, the latest last
-        self._failures: dict[Hashable, Line] = {}  # in force, by recorded subject, as they went in
 
     def number_of(self, name: ReplicaName) -> int:
         """A machine that is no replica, and so has a higher number, is always itself."""
         assert isinstance(name, int)
-        return self._live[name] if name < len(self._live) else name
+        return self.live[name] if name < len(self.live) else name
+
+    def touch(self, recorded: int) -> None:
+        self._touched = [*(each for each in self._touched if each != recorded), recorded]
+
+    def follow(self, recorded: int | None, live: int | None, out: set[ReplicaName | None]) -> None:
+        """Lets the live leader stand for the recorded one. `out` has those that are cut off."""
+        if recorded is None or live is None or self.live[recorded] == live:
+            return
+        # A leader that is cut off is about to be replaced, in one run or the other.
+        if live in out or self.live[recorded] in out:
+            return
+        cast = {recorded: live}
+        latest_first = self._touched[::-1]
+        for each in sorted(latest_first, key=lambda each: self.live[each] not in out):
+            if each not in cast and self.live[each] not in cast.values():
+                cast[each] = self.live[each]
+        numbers = range(len(self.live))
+        free = iter(sorted(set(numbers) - set(cast.values())))
+        self.live = [cast[each] if each in cast else next(free) for each in numbers]
+
+
+class Roles:
+    def __init__(
+        self,
+        replicas: int,
+        live_master: Callable[[], int | None],
+        live_leaders: Callable[[], Mapping[str, int]] = dict,
+    ) -> None:
+        self._live_master = live_master
+        self._live_leaders = live_leaders
+        self._controllers, self._stores = _Cast(replicas), _Cast(replicas)
+        self._failures: dict[Hashable, Line] = {}  # in force, by recorded subject, as they went in
+        self.number_of = self._controllers.number_of
 
     @property
     def cast(self) -> tuple[int, ...]:
-        """The live number of each recorded replica."""
-        return tuple(self._live)
+        """The live number of each recorded replica's controller."""
+        return tuple(self._controllers.live)
 
     def look_around(self, cue: Cue) -> None:
-        self._follow_master(cue.master)
+        out = {each.replica for each in self._failures.values() if KINDS[each.do].cuts_off}
+        self._controllers.follow(cue.master, self._live_master(), out)
+        if cue.role:
+            self._stores.follow(cue.leaders[cue.role], self._live_leaders().get(cue.role), out)
 
     def take(self, cue: Cue) -> Line:
-        self._follow_master(cue.master)
-        recorded = cue.line
-        line = renamed_line(replace(recorded, orderings=()), self.number_of)
-        if not isinstance(recorded.replica, int) or recorded.replica >= len(self._live):
+        self.look_around(cue)
+        recorded, cast = cue.line, self._stores if cue.role else self._controllers
+        line = renamed_line(replace(recorded, orderings=()), cast.number_of)
+        if not isinstance(recorded.replica, int) or recorded.replica >= len(cast.live):
             return line
         if recorded.do in FAILURE_OF:
             failure = self._failures.pop(subject_of(recorded), line)
             line = replace(line, replica=failure.replica, peer=failure.peer)
         elif recorded.do in RECOVERY_OF:
             self._failures[subject_of(recorded)] = line
-        others = [each for each in self._touched if each != recorded.replica]
-        self._touched = [*others, recorded.replica]
+        cast.touch(recorded.replica)
         return line
-
-    def _follow_master(self, recorded: int | None) -> None:
-        live = self._live_master()
-        if recorded is None or live is None or self._live[recorded] == live:
-            return
-        out = {each.replica for each in self._failures.values() if KINDS[each.do].cuts_off}
-        # A master that is cut off is about to be replaced, in one run or the other.
-        if live in out or self._live[recorded] in out:
-            return
-        cast = {recorded: live}
-        latest_first = self._touched[::-1]
-        for each in sorted(latest_first, key=lambda each: self._live[each] not in out):
-            if each not in cast and self._live[each] not in cast.values():
-                cast[each] = self._live[each]
-        numbers = range(len(self._live))
-        free = iter(sorted(set(numbers) - set(cast.values())))
-        self._live = [cast[each] if each in cast else next(free) for each in numbers]

@@ -13,7 +13,7 @@ from winnow.replay.graph import END
 from winnow.replay.history import Habits
 from winnow.replay.plan import PlacedEdge, ReplayPlan
 from winnow.testbed.gate.player import Cue
-from winnow.trace.scenarios.lines import ReplicaName, Selector
+from winnow.trace.scenarios.lines import ReplicaName, Selector, role_names
 from winnow.trace.scenarios.selecting import renamed_line, renamed_selector
 from winnow.trace.targets.processes import PEER_PORT
 from winnow.trace.words import describe_ends, describe_line, describe_replica, describe_tag
@@ -54,6 +54,9 @@ def describe_edge(plan: ReplayPlan, placed: PlacedEdge) -> str:
 
 def describe_cue(cue: Cue, habits: Habits) -> str:
     line = replace(cue.line, wait_s=0.0, after=None, orderings=())
+    if cue.role:
+        holder, (role, backup, _) = cue.leaders[cue.role], role_names(cue.role)
+        return describe_line(renamed_line(line, lambda each: role if each == holder else backup))
     return describe_line(renamed_line(line, lambda each: _role(each, cue.master, habits)))
 
 

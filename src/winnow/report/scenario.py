@@ -17,7 +17,7 @@ from winnow.replay.study import study_of
 from winnow.testbed.gate.player import Cue
 from winnow.trace.events import Input, Settle, Trace
 from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF, subject_of
-from winnow.trace.scenarios.lines import SETTLE, Line, ReplicaName
+from winnow.trace.scenarios.lines import SETTLE, Line, ReplicaName, role_names
 from winnow.trace.scenarios.selecting import (
     renamed_line,
     renamed_ordering,
@@ -42,9 +42,8 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
             planner = Planner(trace, study)
             cues = planner.plan(Subsequence(planner.numbers)).cues
     lines = [cue.line for cue in cues]
-    # With shares of their own, or with no master, replicas are not alike.
-    if has_leader and not numbered and trace.header.target.replicas > 1:
-        lines = _RoleNamer(trace.header.target.replicas).named(cues)
+    if not numbered and trace.header.target.replicas > 1:
+        lines = _RoleNamer(trace.header.target.replicas, has_leader).named(cues)
     # Every scenario ends with a settle anyway.
     while lines[-1:] == [SETTLE] and lines[-2:-1] and lines[-2].do == "settle":
         lines.pop()
@@ -64,7 +63,7 @@ def _as_they_went_in(cues: Sequence[Cue], log: Trace) -> tuple[Cue, ...]:
 
     def as_logged(cue: Cue, logged: Input) -> Cue:
         line = replace(cue.line, replica=logged.line.replica, peer=logged.line.peer)
-        return replace(cue, line=line, master=logged.master)
+        return replace(cue, line=line, master=logged.master, leaders=dict(logged.leaders))
 
     return tuple(
         as_logged(cue, went_in[cue.number]) if cue.number in went_in else cue for cue in cues
@@ -96,8 +95,10 @@ def _as_written(trace: Trace) -> tuple[Cue, ...]:
 class _RoleNamer:
     """Names each replica by the role that it had, line by line."""
 
-    def __init__(self, replicas: int) -> None:
+    def __init__(self, replicas: int, has_leader: bool) -> None:
         self._replicas = replicas
+        # With shares of their own, or with no master, replicas are not alike, and keep numbers.
+        self._has_leader = has_leader
         self._aliases: dict[int, str] = {}
         self._failures: dict[Hashable, ReplicaName | None] = {}  # in force, and of which replica
         self._backups: list[int] = []  # in the order in which they first came up
@@ -112,19 +113,20 @@ class _RoleNamer:
             for place, each in enumerate(carried):
                 named_after[index + 1 - (each.since if each.then else 1)].append((index, place))
         lines, master = [], None
+        of_stores = _RoleNamer(self._replicas, has_leader=True)  # whose elections are their own
         for index, cue in enumerate(cues):
             is_after_input = index and cues[index - 1].line.do != "settle"
-            rename = partial(self._role, master if is_after_input else cue.master, False)
+            rename = partial(self._role, None, master if is_after_input else cue.master, False)
             for carrier, place in named_after[index]:
                 orderings[carrier][place] = renamed_ordering(orderings[carrier][place], rename)
             after = cue.line.after and renamed_selector(cue.line.after, rename)
-            lines.append(replace(self._name(cue), after=after))
+            lines.append(replace((of_stores if cue.role else self)._name(cue), after=after))
             master = cue.master
         return [
             replace(
                 line,
                 orderings=tuple(carried),
-                alias=line.alias if line.alias in self._used else None,
+                alias=line.alias if line.alias in self._used | of_stores._used else None,
             )
             for line, carried in zip(lines, orderings, strict=True)
         ]
@@ -132,8 +134,9 @@ class _RoleNamer:
     def _name(self, cue: Cue) -> Line:
         line = replace(cue.line, after=None, orderings=())
         subject, is_recovery = replica_of(line), line.do in FAILURE_OF
-        named = renamed_line(line, partial(self._role, cue.master, is_recovery))
-        if isinstance(subject, int) and replica_of(named) in ("master", "backup", "other"):
+        leader = cue.leaders.get(cue.role) if cue.role else cue.master
+        named = renamed_line(line, partial(self._role, cue.role, leader, is_recovery))
+        if isinstance(subject, int) and replica_of(named) in role_names(cue.role):
             self._given += 1
             self._aliases[subject] = f"{replica_of(named)}-{self._given}"
             named = replace(named, alias=self._aliases[subject])
@@ -143,12 +146,18 @@ class _RoleNamer:
             self._failures.pop(subject_of(line), None)
         return named
 
-    def _role(self, master: int | None, is_recovery: bool, replica: ReplicaName) -> ReplicaName:
+    def _role(
+        self, role: str | None, master: int | None, is_recovery: bool, replica: ReplicaName
+    ) -> ReplicaName:
+        """`master` is the holder of the role, and with no role the master of the switches."""
         assert isinstance(replica, int)
+        if not self._has_leader:
+            return replica
+        holder, backup, other = role_names(role)
         alias = self._aliases.get(replica)
         is_pinned = is_recovery or replica in self._failures.values()
         if replica == master and not (alias and is_pinned):
-            return "master"
+            return holder
         if alias:
             self._used.add(alias)
             return alias
@@ -159,5 +168,5 @@ class _RoleNamer:
         # Backups are alike until an input tells them apart, so either may be "the" backup.
         named = [each for each in self._aliases if each != master]
         unnamed = [each for each in self._backups if each != master and each not in self._aliases]
-        names = ["other"] if named else ["backup", "other"]
+        names = [other] if named else [backup, other]
         return dict(zip(unnamed, names, strict=False)).get(replica, replica)

@@ -115,7 +115,7 @@ class Run:
     def apply(self, number: int, line: Line) -> None:
         """Puts in one input, whose replicas are given by number."""
         testbed, recording = self.testbed, self.testbed.recording
-        master = testbed.network.leading_replica()
+        master, leaders = testbed.network.leading_replica(), tuple(testbed.leaders.items())
         testbed.poller.tick()
         time_us = testbed.exchange.now_us
         recording.begin_step()
@@ -141,7 +141,7 @@ class Run:
         self._declared_inputs.finish(line)
         testbed.poller.tick()
         took_us = testbed.exchange.now_us - time_us
-        recording.rewrite(position, Input(time_us, number, line, master, changed, took_us))
+        recording.rewrite(position, Input(time_us, number, line, master, changed, took_us, leaders))
         # One that the crash cut short has done its part, and must not be excused on another build.
         if testbed.failed_commands > failed_before and not testbed.crash:
             self._note_failed_command(number)

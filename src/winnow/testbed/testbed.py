@@ -94,6 +94,7 @@ class Testbed:
         self._build_machines(options)
 
         self.cut_channels: set[tuple[int, int]] = set()  # by switch and replica
+        self.leaders: dict[str, int] = {}  # by role: the replica that last logged its state
         self.crash: Violation | None = None
         self._crashed: list[ProcessId] = []
         self._overlooked: dict[tuple[str, str], str] = {}  # invariants, by kind and place
@@ -161,6 +162,8 @@ class Testbed:
 
     def _note_state(self, machine: int, name: str, groups: Groups, process: str) -> None:
         self.exchange.change_state(machine, name, groups, process)
+        if name in self.target.roles and machine < self.target.replicas:
+            self.leaders[name] = machine
         for invariant in self._state_invariants:
             if invariant.declared.state == name:
                 invariant.note(ProcessId(machine, process), groups)

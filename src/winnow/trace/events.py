@@ -83,6 +83,7 @@ class Input(_Record, tag=3, frozen=True):
     master: int | None  # the replica that was master of the most switches just before
     changed: bool  # False if it did nothing, like the link-up of a live link
     took_us: int = 0  # until the next line could begin to wait. A command takes its time
+    leaders: tuple[tuple[str, int], ...] = ()  # who held each role that the target's states name
 
 
 class Caught(_Record, tag=4, frozen=True):

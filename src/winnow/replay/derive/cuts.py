@@ -19,13 +19,12 @@ from msgspec.structs import replace
 from winnow.replay.derive import limits
 from winnow.replay.derive.pruning import WRITES, Expected, Window, at_any_switch, by_role
 from winnow.replay.graph import Edge, Rule
-from winnow.replay.history import Aim, Habits, PlayedLine
+from winnow.replay.history import Aim, Habits, PlayedLine, Wave
 from winnow.trace.scenarios.lines import WAVE_S, Selector
 from winnow.trace.scenarios.selecting import contradict
 
 # Later waves than this are not counted: by then two runs hardly ever agree on the count.
 _MOST_WAVES = 3
-STRICT = HORIZON = True
 # Enough to keep a line from going in with the one before, so that the controller reads that first.
 _A_MOMENT_S = 0.0001
 
@@ -120,7 +119,7 @@ def after(windows: list[Window], habits: Habits) -> Iterator[Edge]:
             seconds = limits.to_await(came_after_s, last.is_sure, habits, on_the_way)
             if seconds < wait_s:
                 continue  # it came so early in the line's wait that it cannot be late
-            if STRICT and limits.is_long_wait(wait_s, habits):
+            if limits.is_long_wait(wait_s, habits):
                 # A wait keeps its length. A longer outage is noticed by more of the replicas.
                 seconds = limits.to_await(came_after_s, False, habits, on_the_way)
             alike = [
@@ -157,16 +156,10 @@ def before(windows: list[Window], habits: Habits) -> Iterator[Edge]:
         fingerprint, index = each.fingerprint, each.delivered_in
         start = min(each.sent_in, index - 1)
         # What follows on a client's connection waits behind the first message that is held there.
-        covered = {
-            (fingerprint, index),
-            (_conversation_of(each) if each.wave.route else fingerprint, index),
-        }
+        connection = _conversation_of(each) if each.wave.route else fingerprint
+        covered = {(fingerprint, index), (connection, index)}
         is_done = {*covered, (replace(fingerprint, switch=None), index)} & done
-        # A log line cannot be held, and a packet-in could be the very report of an input.
-        can_be_held = fingerprint.state is None and fingerprint.type != "PACKET_IN"
-        if each.wave.is_anonymous:
-            continue  # to hold the messages of every member of a store would stop it
-        if is_done or not can_be_held or start < 0 or not windows[start].has_cause:
+        if is_done or not _can_be_held(each.wave) or start < 0 or not windows[start].has_cause:
             continue
         earlier = [
             other
@@ -181,9 +174,16 @@ def before(windows: list[Window], habits: Habits) -> Iterator[Edge]:
         line_us = windows[index].opener.time_us
         seconds = limits.to_hold((line_us - windows[start].opener.time_us) / 1e6, habits)
         # What came long after the line was in no race with it. To hold its like can only do harm.
-        if not HORIZON or each.wave.sent_us - line_us <= 1e6 * seconds:
+        if each.wave.sent_us - line_us <= 1e6 * seconds:
             then = _nth(fingerprint, _count(fingerprint, earlier) + 1)
             yield edge_to("before", windows, index, start, seconds, then=then)
+
+
+def _can_be_held(wave: Wave) -> bool:
+    """A log line cannot be held, and a packet-in could be the very report of an input. To hold a
+    kind of message at every member of a store, on a guess, would stop that store."""
+    fingerprint = wave.fingerprint
+    return not (fingerprint.state or fingerprint.type == "PACKET_IN" or wave.is_anonymous)
 
 
 def _can_be_told_apart(wave: Expected, earlier: list[Expected], is_long: bool) -> bool:

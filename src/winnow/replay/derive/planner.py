@@ -19,6 +19,7 @@ from winnow.replay.graph import END, Edge
 from winnow.replay.history import Burst, Habits
 from winnow.replay.learn.fingerprints import Fingerprinter
 from winnow.replay.plan import ReplayPlan
+from winnow.replay.roles import with_roles
 from winnow.replay.study import Study
 from winnow.trace.events import Trace
 from winnow.trace.scenarios.lines import Line
@@ -88,6 +89,7 @@ class Planner:
         edges += _gap_edges(subsequence, kept)
         edges = [edge for edge in edges if _can_happen(edge, switches)]
         cues = cues_of(bursts, set(kept), rewrites, switches, study.habits)
+        cues = list(with_roles(cues, self._trace.header.target))
         cues, placed = with_edges(cues, edges, self._burst_of)
         return ReplayPlan(
             tuple(cues),

@@ -123,7 +123,11 @@ class BurstReader:
             # Its own record has the master at its end.
             return replace(step, master=previous.record.master)
         step = replace(
-            step, master=record.master, had_effect=record.changed, took_us=record.took_us
+            step,
+            master=record.master,
+            had_effect=record.changed,
+            took_us=record.took_us,
+            leaders=record.leaders,
         )
         if record.line.do in ("drop", "hold"):
             victim = self._victim(record)

@@ -43,7 +43,15 @@ def cues_of(
             if step.victim and line.selector == step.line.selector:
                 line = replace(line, selector=_trap_for(window, burst, switches, habits))
             is_armed = step.had_effect or step.number in rewrites or line.selector is None
-            cues.append(Cue(line, step.number, master=step.master, is_armed=is_armed))
+            cues.append(
+                Cue(
+                    line,
+                    step.number,
+                    master=step.master,
+                    is_armed=is_armed,
+                    leaders=dict(step.leaders),
+                )
+            )
         settle = replace(SETTLE, id=burst[-1].line.id, quiet_s=burst[-1].line.quiet_s)
         cues.append(Cue(settle, master=burst[-1].master))
     return [*cues, Cue(SETTLE, is_last=True)]

@@ -1,4 +1,4 @@
-"""Which replica a scenario means by "master", "backup", "other", or a name from an `as`."""
+"""Which replica a scenario means by "master", "backup", "other", a role, or a name from `as`."""
 
 from collections.abc import Hashable
 
@@ -7,8 +7,10 @@ from msgspec.structs import replace
 from winnow.testbed.gate.player import Cue
 from winnow.testbed.testbed import Testbed
 from winnow.trace.scenarios.kinds import RECOVERY_OF, subject_of
-from winnow.trace.scenarios.lines import Line, ReplicaName
+from winnow.trace.scenarios.lines import Line, ReplicaName, role_names
 from winnow.trace.scenarios.selecting import renamed_line, replica_of
+
+_HOLDER, _OTHER = 0, 2  # among `role_names`
 
 
 class ScenarioNames:
@@ -34,7 +36,7 @@ class ScenarioNames:
         peers = self._peers.setdefault(subject_of(replace(line, peer=None)), [])
         if line.do in RECOVERY_OF:
             peers.append(peer)
-        elif peers and (peer in peers or written in ("master", "backup", "other")):
+        elif peers and (peer in peers or self._role_of(written) is not None):
             return replace(line, peer=peers.pop(peers.index(peer) if peer in peers else 0))
         return line
 
@@ -43,14 +45,22 @@ class ScenarioNames:
             return name
         if name in self._aliases:
             return self._aliases[name]
-        master = self._master()
+        role, place = self._role_of(name) or (None, _HOLDER)
+        master = self.testbed.leaders.get(role, 0) if role else self._master()
         others = [replica for replica in self.testbed.replicas if replica.number != master]
-        if name == "master" or not others:
+        if place == _HOLDER or not others:
             return master
-        if name == "other":
+        if place == _OTHER:
             unnamed = [each for each in others if each.number not in self._aliases.values()]
             return (unnamed or others)[-1].number
         return max(others, key=lambda replica: (replica.is_running, replica.is_alive)).number
+
+    def _role_of(self, name: ReplicaName | None) -> tuple[str | None, int] | None:
+        """The role that it goes by, and its place among that role's names."""
+        for role in (None, *self.testbed.target.roles):
+            if name in (names := role_names(role)):
+                return role, names.index(name)
+        return None
 
     def _master(self) -> int:
         """While no switch has a master, a live replica stands in: the last master, if it can."""

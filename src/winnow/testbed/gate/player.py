@@ -18,9 +18,11 @@ class Cue(Struct, frozen=True, omit_defaults=True):
     line: Line
     number: int | None = None  # of an input
     is_last: bool = False  # the settle that ends the run
-    # Only a replay has these two.
+    # Only a replay has these.
     master: int | None = None  # the replica that was master at this point of the recording
     is_armed: bool = True  # False for a drop or a hold that caught nothing then
+    leaders: dict[str, int] = {}  # who then held each of the target's own roles
+    role: str | None = None  # the one that this input follows, in place of the master
 
 
 class Cast(Protocol):

@@ -50,6 +50,13 @@ ReplicaName = int | str
 WAVE_S = 0.0015
 
 
+def role_names(role: str | None) -> tuple[str, str, str]:
+    """What the holder of a role and two others are called. None is the master of the switches."""
+    if role is None:
+        return "master", "backup", "other"
+    return role, f"backup of {role}", f"other of {role}"
+
+
 class Selector(Struct, frozen=True, omit_defaults=True):
     """Names messages, or a state change. A field that is None matches anything."""
 

@@ -21,6 +21,7 @@ from winnow.trace.scenarios.lines import (
     ReplicaName,
     Selector,
     Way,
+    role_names,
 )
 from winnow.trace.scenarios.openflow_types import SUBTYPES, TYPE_NAMES
 from winnow.trace.seeds import Seed
@@ -31,7 +32,6 @@ from winnow.trace.targets.process_tables import own_placeholders
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import HostStart, Topology
 
-_ROLES = ("master", "backup", "other")
 _SELECTOR_KEYS: tuple[str, ...]
 _SELECTOR_KEYS = ("switch", "direction", "type", "replica", "from", "to", "contains", "channel")
 _SELECTOR_KEYS += ("subtype", "hex", "offset", "from_process", "to_process")
@@ -237,7 +237,9 @@ class _Checker:
         self._placeholders = own_placeholders(target) if target else []
         self._target = target
         self._states = states
-        self._names = list(_ROLES)
+        roles = (None, *(target.roles if target else ()))
+        self._roles = [name for role in roles for name in role_names(role)]
+        self._names = list(self._roles)
         self._lines = self._lines_in_burst = 0  # before the one that is being checked
         self._hosts = dict.fromkeys(host.name for host in topology.hosts)
         self._neighbours: dict[int, set[int]] = {switch: set() for switch in topology.switches}
@@ -404,6 +406,6 @@ class _Checker:
         named = (line.replica, selector.replica, selector.sender, selector.receiver)
         if all(replica is None for replica in named):
             raise _flaw('this line has no replica for "as" to name', 'remove "as"')
-        if alias in _ROLES:
+        if alias in self._roles:
             raise _flaw(f'"{alias}" already has a meaning', 'choose another name for "as"')
         self._names.append(alias)

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from winnow.trace.flaws import FlawError, Keys, convert, suggestion
 from winnow.trace.scenarios.kinds import FAULT_KINDS, KINDS
@@ -57,11 +58,7 @@ def processes_in(tables: tuple[ProcessTable, ...]) -> tuple[ProcessSpec, ...]:
 
 
 def states_in(tables: tuple[ProcessTable, ...]) -> tuple[StatePattern, ...]:
-    return tuple(
-        StatePattern(state.name, state.pattern, process=table.name)
-        for table in tables
-        for state in table.state
-    )
+    return tuple(replace(state, process=table.name) for table in tables for state in table.state)
 
 
 def _channel_of(written: object, keys: Keys) -> ChannelSpec:

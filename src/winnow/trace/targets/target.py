@@ -28,6 +28,8 @@ class StatePattern(Struct, frozen=True, forbid_unknown_fields=True, omit_default
     name: str
     pattern: str
     process: str = ""  # whose lines it is looked for in; by default, those of all
+    # The replica that logged it last holds the role of this name, such as leader of a store.
+    is_role: bool = field(default=False, name="role")
 
 
 class Check(Struct, frozen=True, forbid_unknown_fields=True):
@@ -99,6 +101,10 @@ class Target(Struct, frozen=True):
     openflow: OpenFlowSpec = OpenFlowSpec()
     label: str = ""  # of this build, for people: `--build`, or else the git commit
     seeds: tuple[str, ...] = ()  # environment variables from which it seeds its own randomness
+
+    @property
+    def roles(self) -> list[str]:
+        return [state.name for state in self.states if state.is_role]
 
     @property
     def drawn_seeds(self) -> list[str]:
