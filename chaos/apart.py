@@ -8,12 +8,15 @@
 
 The faults must be over when the load ends, and the run must be under an hour.
 coordinator.json needs a webhook with a secret, at a free port of the clients' machine.
+`winnow configure --workers` must have named the host of each workers' machine, and three at least.
 """
 
 import argparse
 import json
 import random
+import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -41,15 +44,15 @@ _HARMS: dict[str, Callable[[Disk], None]] = {
 
 def serve(role: str, name: str, config: Path, disk: Disk, notes: Path) -> None:
     """`notes` must be on a disk that the faults spare."""
-    command = [*WINNOW, role, "--name", name, "--config", str(config / f"{role}.json")]
+    own = config / name if role == "worker" else config
+    command = [*WINNOW, role, "--name", name, "--config", str(own / f"{role}.json")]
     if role == "worker":
         _STARTS.touch()
         _STARTS.chmod(0o666)
         settings = json.loads((config / "worker.json").read_text()) | {"writable": [str(_STARTS)]}
-        # Another worker of this machine may be reading it.
-        (config / name).touch(0o600)
-        (config / name).write_text(json.dumps(settings))
-        (config / name).replace(config / "worker.json")
+        own.mkdir(0o700, exist_ok=True)
+        (own / "worker.json").write_text(json.dumps(settings))
+        shutil.copy(config / "machines" / f"{socket.gethostname()}.key", own / "machine.key")
         for followed in (disk.folder / "replays.jsonl", _STARTS):
             _follow(followed, notes / f"{name}.{followed.name}")
     with (notes / f"{name}.log").open("ab") as log:

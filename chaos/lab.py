@@ -10,6 +10,7 @@ import os
 import random
 import re
 import secrets
+import shutil
 import socket
 import subprocess
 import sys
@@ -185,6 +186,13 @@ class Lab:
         settings: dict[str, Any] = json.loads((self.folder / f"config/{role}.json").read_text())
         return settings
 
+    def key_for(self, host: str) -> str:
+        """Adds a workers' machine as an operator would, unless it has been, and gives its key."""
+        config = self.folder / "config"
+        command = [*WINNOW, "configure", "-o", str(config), "--workers", host]
+        subprocess.run(command, check=True, capture_output=True)
+        return (config / f"machines/{host}.key").read_text().strip()
+
     def store_port(self, kind: str) -> int:
         """With a machine each, the stores all have the same."""
         return int(self.settings("store")["access"]["stores"][0][f"{kind}_port"])
@@ -219,6 +227,7 @@ class Lab:
         command = [*WINNOW, "configure", "-o", str(config), "--port", str(port)]
         command += ["--stores", ",".join(each.address for each in self.stores)]
         command += ["--coordinators", ",".join(each.address for each in self.coordinators)]
+        command += ["--workers", ",".join(each.name for each in self.workers)]
         if self.bucket:
             command += ["--bucket", self.bucket.bucket.url]
         subprocess.run(command, check=True, capture_output=True)
@@ -234,6 +243,12 @@ class Lab:
         self.starts.chmod(0o666)
         _add_setting(config / "worker.json", "writable", [str(self.starts)])
         _add_setting(config / "worker.json", "limits", LIMITS)
+        for worker in self.workers:
+            (config / worker.name).mkdir()
+            shutil.copy(config / "worker.json", config / worker.name)
+            shutil.copy(
+                config / f"machines/{worker.name}.key", config / worker.name / "machine.key"
+            )
 
 
 def _add_setting(path: Path, key: str, value: object) -> None:

@@ -31,7 +31,8 @@ class Machine:
         self.disk = disk
         self.log = lab / "logs" / f"{name}.log"
         self.replay_lines: set[bytes] = set()
-        config = lab / "config" / f"{role}.json"
+        # A worker has a folder of its own, with its machine's key beside the shared file.
+        config = lab / "config" / (name if role == "worker" else "") / f"{role}.json"
         self._command = [*inside, *WINNOW, role, "--name", name]
         self._command += ["--config", str(config), "--dir", str(disk.folder)]
         self._clock = lab / "clocks" / name

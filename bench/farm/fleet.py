@@ -12,7 +12,7 @@ import uvloop
 from msgspec import Struct
 
 from bench.farm.standin import Planted, StandinPerformer
-from winnow.farm.config import WorkerConfig, load_config
+from winnow.farm.machines.keys import load_worker_config, machine_named_in
 from winnow.farm.messages import Replay, new_session
 from winnow.farm.store.client import connect
 from winnow.farm.worker.node import Worker
@@ -37,11 +37,14 @@ async def serve(config_path: Path, folder: Path, count: int) -> None:
             sighting = Sighting(event, time.time(), worker, job, replay.number)
             log.write(msgspec.json.encode(sighting) + b"\n")
 
-        access = load_config(config_path, WorkerConfig).access
+        access = load_worker_config(config_path).access
+        machine = machine_named_in(access.password)
         async with connect(access, folder) as storage, asyncio.TaskGroup() as tasks:
-            for _ in range(count):
+            for number in range(count):
                 chance = random.Random()
-                worker = Worker(new_session(folder.name), storage.bus, chance)
+                worker = Worker(
+                    new_session(f"{folder.name}-{number}", machine), storage.bus, chance
+                )
                 watcher = partial(watch, worker.session)
                 tasks.create_task(
                     worker.serve(StandinPerformer(storage.blobs, chance, known, watcher))

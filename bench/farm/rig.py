@@ -15,7 +15,7 @@ import msgspec
 
 from bench.farm.fleet import Sighting
 from winnow.farm.client import Client
-from winnow.farm.operate import readiness
+from winnow.farm.operate import configure, readiness
 from winnow.farm.operate.local import LocalFarm, Node
 
 WORKERS_IN_A_FLEET = 250
@@ -36,14 +36,14 @@ class Rig:
 
     @contextmanager
     def standins(self, workers: int, fleets: int = 0) -> Iterator[list[subprocess.Popen[bytes]]]:
-        """Each fleet is one process, whose workers share their connections."""
+        """Each fleet is one process, whose workers share their connections and a machine's key."""
         fleets = fleets or -(-workers // WORKERS_IN_A_FLEET)
         before = self.client.farm().workers
         processes = [
             subprocess.Popen(
                 [
                     *(sys.executable, "-m", "bench.farm.fleet"),
-                    str(self.farm.config_folder / "worker.json"),
+                    str(self._config_of_fleet(number)),
                     str(self.farm.folder / f"fleet{number}"),
                     str(len(range(number, workers, fleets))),
                 ]
@@ -59,6 +59,13 @@ class Rig:
             for process in processes:
                 process.kill()
                 process.wait()
+
+    def _config_of_fleet(self, number: int) -> Path:
+        farm, path = self.farm.config(), self.farm.folder / f"worker-of-fleet{number}.json"
+        if not farm.worker.access.password:
+            farm = configure.with_one_key(farm)
+        configure.write_private(path, msgspec.json.encode(farm.worker))
+        return path
 
     def sightings(self) -> list[Sighting]:
         lines = [
@@ -98,7 +105,10 @@ def farm_or_local(workers: int | None) -> Iterator[None]:
 
 @contextmanager
 def running_farm(config_folder: Path) -> Iterator[Rig]:
-    """One that runs elsewhere, so the rig has no nodes. It should have no workers yet."""
+    """One that runs elsewhere, so the rig has no nodes. It should have no workers yet.
+
+    For fewer than three fleets, it must have been configured with --trust-one-machine.
+    """
     with tempfile.TemporaryDirectory(prefix="winnow-farm-") as folder:
         farm = LocalFarm(Path(folder))
         farm.config_folder.symlink_to(config_folder.resolve())

@@ -1,4 +1,4 @@
-"""Real blob servers on this machine, with no ledger beside them. The tests use it too."""
+"""Real blob servers on this machine, with an empty ledger beside them. The tests use it too."""
 
 import asyncio
 import contextlib
@@ -10,12 +10,16 @@ from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import aiohttp
+import msgspec
+from aiohttp import web
 from msgspec import structs
 
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.config import BucketConfig
+from winnow.farm.blobs.server import tls_context
+from winnow.farm.config import BucketConfig, StoreConfig
 from winnow.farm.operate import configure
 from winnow.farm.operate.ports import claim_block
+from winnow.farm.store.calls import Answer, Head, Reply
 
 STORES = ("store1", "store2", "store3", "store4", "store5")
 
@@ -30,7 +34,7 @@ class BlobRig:
     ) -> None:
         self.folder = folder
         folder.mkdir(parents=True, exist_ok=True)
-        farm = configure.new_farm(first_port=claim_block(folder), tls=tls)
+        farm = configure.with_one_key(configure.new_farm(first_port=claim_block(folder), tls=tls))
         farm = structs.replace(farm, store=structs.replace(farm.store, reserve_bytes=reserve_bytes))
         self.farm = configure.with_bucket(farm, bucket) if bucket else farm
         self._servers: dict[str, subprocess.Popen[bytes]] = {}
@@ -77,8 +81,29 @@ async def blob_servers(
     folder: Path, bucket: BucketConfig | None = None, tls: bool = False
 ) -> AsyncIterator[BlobRig]:
     with contextlib.closing(BlobRig(folder, bucket, tls)) as rig:
-        await rig.start(*STORES)
-        yield rig
+        async with _empty_ledger(rig.farm.store):
+            await rig.start(*STORES)
+            yield rig
+
+
+@contextlib.asynccontextmanager
+async def _empty_ledger(config: StoreConfig) -> AsyncIterator[None]:
+    """A blob server lets no worker in until it has read which machines are revoked."""
+
+    async def answer(_: web.Request) -> web.Response:
+        return web.Response(body=msgspec.msgpack.encode(Reply(Head(), (Answer(),))))
+
+    application = web.Application()
+    application.router.add_post("/call", answer)
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+    await runner.setup()
+    tls = tls_context(config.identity) if config.identity else None
+    try:
+        for store in config.access.voters:
+            await web.TCPSite(runner, store.host, store.ledger_port, ssl_context=tls).start()
+        yield
+    finally:
+        await runner.cleanup()
 
 
 class S3Server:

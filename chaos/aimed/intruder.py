@@ -1,4 +1,4 @@
-"""Someone with a worker's password tries to hide acknowledged traces, which are then read."""
+"""Someone with a worker's key tries to hide acknowledged traces, which are then read."""
 
 import json
 import socket
@@ -17,11 +17,12 @@ _SUBJECTS = ("winnow.blob.{}", "winnow.coordinator.{}", "_INBOX.{}", "proposed",
 
 def try_to_hide_traces(stage: Stage) -> None:
     access = stage.lab.settings("worker")["access"]
+    key = stage.lab.key_for("intruder")
     traces = stage.rng.sample(stage.load.traces, min(_VICTIMS, len(stage.load.traces)))
     for store in access["stores"]:
-        _misuse_http(store, access["password"], traces)
+        _misuse_http(store, key, traces)
     for store in access["stores"][:5]:
-        _misuse_the_bus(store, access["password"], traces)
+        _misuse_the_bus(store, key, traces)
     stage.note("intruder", stage.lab.stores)
     # Long enough for repair to spread whatever harm was done.
     stage.wait(3, 3)
@@ -41,11 +42,12 @@ def _misuse_http(store: dict[str, Any], password: str, traces: list[str]) -> Non
 
 def _misuse_the_bus(store: dict[str, Any], password: str, traces: list[str]) -> None:
     login = {"user": "worker-bus", "pass": password, "headers": True, "verbose": False}
+    subjects = (*_SUBJECTS, f"winnow.coordinator.{{}}.{password.partition('.')[0]}")
     with socket.create_connection((store["host"], store["client_port"]), timeout=20) as server:
         answers = server.makefile("rb")
         answers.readline()
         server.sendall(b"CONNECT %b\r\n" % json.dumps(login).encode())
-        for subject in {each.format(trace).encode() for each in _SUBJECTS for trace in traces}:
+        for subject in {each.format(trace).encode() for each in subjects for trace in traces}:
             for header in _HEADERS:
                 size = len(header)
                 server.sendall(b"HPUB %b %d %d\r\n%b\r\n" % (subject, size, size, header))

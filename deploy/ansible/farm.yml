@@ -57,6 +57,16 @@
       diff: false
       register: secrets
 
+    - name: Give a worker's machine the key that `winnow configure --workers` made for it
+      ansible.builtin.copy:
+        src: "{{ winnow_config }}/machines/{{ inventory_hostname }}.key"
+        dest: /etc/winnow/machine.key
+        owner: winnow-worker
+        mode: "0400"
+      when: "'worker' in roles_here"
+      diff: false
+      register: key
+
     - name: Install the units
       ansible.builtin.copy: { src: ../systemd/, dest: /etc/systemd/system/, mode: "0644" }
       register: units
@@ -73,7 +83,7 @@
     - name: Mark the units that must be restarted
       ansible.builtin.copy: { content: "", dest: "/run/{{ item }}.outdated", mode: "0644" }
       loop: "{{ store_units + coordinator_units + worker_units }}"
-      when: program is changed or secrets is changed or units is changed
+      when: program is changed or secrets is changed or key is changed or units is changed
 
     - name: Stop every node, since old and new passwords do not mix
       ansible.builtin.systemd: { name: "{{ item }}", state: stopped }

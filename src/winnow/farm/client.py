@@ -171,10 +171,17 @@ class Client:
         return _decode(self._request("GET", "/v1/tokens"), TokenListing).tokens
 
     def workers(self) -> list[WorkerState]:
-        return _decode(self._request("GET", "/v1/workers"), WorkerListing).workers
+        return self.worker_listing().workers
 
-    def forget_missing_workers(self) -> list[WorkerState]:
-        return _decode(self._request("POST", "/v1/workers/forget-missing"), WorkerListing).workers
+    def worker_listing(self) -> WorkerListing:
+        return _decode(self._request("GET", "/v1/workers"), WorkerListing)
+
+    def forget_missing_workers(self) -> WorkerListing:
+        return _decode(self._request("POST", "/v1/workers/forget-missing"), WorkerListing)
+
+    def revoke_machine(self, name: str) -> WorkerListing:
+        body = msgspec.json.encode(Named(name))
+        return _decode(self._request("POST", "/v1/workers/revoke", body=body), WorkerListing)
 
     def send_bundle(self, bundle: Bundle | None) -> None:
         """Unless the farm has it."""

@@ -41,7 +41,7 @@ class Access(Section, frozen=True):
     farm_id: str
     stores: tuple[StoreAddress, ...]
     role: Literal["store", "coordinator", "worker"]
-    password: str
+    password: str  # for a worker, its machine's key; if empty, that is in a file of its own
     ledger_secret: str = ""  # workers have none
     authority: str | None = None  # as PEM; turns TLS on
     has_bucket: bool = False  # the stores pass blobs on to it, and keep no copies
@@ -79,7 +79,6 @@ class Token(Section, frozen=True):
 class StoreConfig(Section, frozen=True):
     access: Access
     coordinator_password: str
-    worker_password: str
     listen: str | None = None  # by default, each store's own `host`
     identity: Identity | None = None
     nats_server: str | None = None  # the operator's own binary
@@ -111,6 +110,8 @@ class CoordinatorConfig(Section, frozen=True):
     campaign_share: float = 0.1
     max_trace_bytes: int = 2**30
     webhook: Webhook | None = None
+    # While fewer than three machines have workers, go on with those, and do not wait for more.
+    trust_one_machine: bool = False
 
     def __post_init__(self) -> None:
         if len({token.secret for token in self.tokens}) < len(self.tokens):

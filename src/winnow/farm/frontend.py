@@ -42,6 +42,7 @@ from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.minimize.entries import Ended
 from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
+from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, parse_cover
 from winnow.trace.targets.build import Build, build_of
@@ -91,6 +92,8 @@ class Frontend:
 
     async def take_finding(self, campaign: str, trace: str) -> Receipt:
         await self._storage.require_writable()
+        if await self._storage.blobs.size_bytes(trace) > MAX_FILE_BYTES:
+            raise BadInputError("it is larger than any trace")
         data = await self._storage.blobs.get(trace)
         cover, _, build = await self._examine(data)
         by = f"campaign {campaign}"

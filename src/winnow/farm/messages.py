@@ -33,12 +33,21 @@ NEWS = "winnow.news"  # the ledger's version, once a job's record has changed
 
 # Safe as a word of a subject.
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,100}\Z")]
+# A worker's session: its machine's identity, its own name, and a word for this life of it.
+WorkerSession = Annotated[
+    str, Meta(pattern=r"^[A-Za-z0-9_-]{1,100}(\.[A-Za-z0-9_-]{1,100}){0,2}\Z")
+]
 BlobId = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 
 
-def new_session(name: str) -> str:
-    """A name for one life of a node."""
-    return f"{re.sub('[^A-Za-z0-9_-]', '-', name)[:80]}-{secrets.token_hex(4)}"
+def new_session(name: str, machine: str = "") -> str:
+    """A name for one life of a coordinator, or of a worker on that machine."""
+    word, life = re.sub("[^A-Za-z0-9_-]", "-", name)[:80], secrets.token_hex(4)
+    return f"{machine}.{word}.{life}" if machine else f"{word}-{life}"
+
+
+def machine_of(worker: str) -> str:
+    return worker.partition(".")[0]
 
 
 def coordinator_subject(session: str) -> str:
@@ -195,7 +204,7 @@ Outcome = Surveyed | Assembled | Audited | Replayed | Fuzzed | Failed
 
 
 class Call(_Tagged, frozen=True):
-    worker: Name
+    worker: WorkerSession
     serial: int
     clock_s: float  # the worker's own
     task: str | None = None
@@ -207,12 +216,11 @@ class Call(_Tagged, frozen=True):
     failures: int = 0  # of its latest tasks, in a row
     resting: bool = False  # it takes no task for now
     spent_s: dict[Activity, float] = {}  # since its last call
-    place: Place | None = None
 
     @property
     def where(self) -> Place:
-        """A worker that does not say is taken to have a machine to itself."""
-        return self.place or Place(self.worker, self.worker)
+        """The coordinator has checked the machine. The worker's own name is only its word."""
+        return Place(machine_of(self.worker), self.worker.rpartition(".")[0] or self.worker)
 
 
 class Order(_Tagged, frozen=True):
@@ -227,7 +235,7 @@ class Order(_Tagged, frozen=True):
 class Found(_Tagged, frozen=True):
     """A worker has saved a campaign's failing trace as a blob, and asks for a job for it."""
 
-    worker: Name
+    worker: WorkerSession
     campaign: Name
     trace: BlobId
 

@@ -34,6 +34,13 @@ def test_a_third_settles_a_disagreement_however_many_bad_files_there_are() -> No
     assert audits.disputes_in_a_row < MOST_DISPUTES
 
 
+def test_one_machine_does_not_outvote_an_honest_worker_under_two_names() -> None:
+    alias = Place(FIRST.machine, "alias")
+    audits = audits_of(2, LIAR, FIRST, alias)
+    assert rejects(audits, FIRST) and rejects(audits, alias)
+    assert audits.newly_at_fault == []
+
+
 def test_of_two_that_always_disagree_neither_is_believed() -> None:
     audits = audits_of(MOST_DISPUTES, LIAR, FIRST)
     while audits.waiting:

@@ -12,8 +12,11 @@ import pytest
 from msgspec import structs
 
 from bench.storage.rig import STORES, Rig, running_stores
+from winnow.farm.blobs.client import connect_blobs
 from winnow.farm.launcher import server
-from winnow.farm.operate.configure import new_farm
+from winnow.farm.machines.keys import machine_named_in
+from winnow.farm.operate.configure import new_farm, with_one_key
+from winnow.farm.records.roster import Roster
 from winnow.farm.store import ledger
 from winnow.farm.store.bus import dial
 from winnow.farm.store.calls import Caller
@@ -66,21 +69,57 @@ async def test_a_coordinator_stops_at_a_record_of_a_later_format(
 
 
 async def test_a_worker_has_the_blobs_and_its_own_part_of_the_bus(rig: Rig, tmp_path: Path) -> None:
-    heard: list[bytes] = []
-    async with (
-        rig.client() as coordinator,
-        connect(rig.farm.config().worker.access, tmp_path) as worker,
-    ):
+    heard: list[object] = []
+    access = rig.farm.config().worker.access
+    own = machine_named_in(access.password)
+    async with rig.client() as coordinator, connect(access, tmp_path) as worker:
         assert await coordinator.blobs.get(await worker.blobs.put(b"a log")) == b"a log"
         assert await worker.blobs.get(await coordinator.blobs.put(b"a trace")) == b"a trace"
-        for subject in ("winnow.coordinator.one", "winnow.worker.one"):
-            await coordinator.bus.subscribe(subject, heard.append)
-        await worker.bus.subscribe("winnow.coordinator.one", lambda _: heard.append(b"overheard"))
-        while len(heard) < 5:
-            await worker.bus.publish("winnow.worker.one", b"an order")
-            await worker.bus.publish("winnow.coordinator.one", b"a result")
+        await coordinator.bus.hear_machines(
+            "winnow.coordinator.one", lambda *all: heard.append(all)
+        )
+        await coordinator.bus.subscribe("winnow.worker.other.one", heard.append)
+        for subject in (
+            f"winnow.coordinator.one.{own}",
+            "winnow.worker.other.two",
+            "winnow.worker.>",
+        ):
+            await worker.bus.subscribe(subject, lambda _: heard.append(b"overheard"))
+        await worker.bus.subscribe(f"winnow.worker.{own}.one", heard.append)
+        while min(heard.count(b"its order"), heard.count((own, b"a result"))) < 5:
+            await worker.bus.publish("winnow.worker.other.one", b"an order")
+            for machine in (own, "other"):
+                await worker.bus.publish(f"winnow.coordinator.one.{machine}", b"a result")
+            await coordinator.bus.publish("winnow.worker.other.two", b"another's order")
+            await coordinator.bus.publish(f"winnow.worker.{own}.one", b"its order")
             await asyncio.sleep(0.05)
-    assert set(heard) == {b"a result"}
+    assert set(heard) == {(own, b"a result"), b"its order"}
+
+
+async def test_a_revoked_key_is_thrown_off_the_bus_and_opens_nothing_and_others_still_do(
+    rig: Rig,
+) -> None:
+    stolen, honest = (with_one_key(rig.farm.config()).worker.access for _ in range(2))
+    machine = machine_named_in(stolen.password)
+    renamed = structs.replace(stolen, password=stolen.password.replace("local", "other"))
+    connections = [await dial(stolen, store, "bus") for store in stolen.stores]
+    kept = await dial(honest, honest.stores[0], "bus")
+    async with rig.client() as storage:
+        blob_id = await storage.blobs.put(b"a trace")
+        await Roster(storage.ledger).revoke(machine)
+    while any(each.is_connected for each in connections):
+        await asyncio.sleep(0.1)
+    for access, reason in ((stolen, "has been revoked"), (renamed, "does not allow")):
+        with pytest.raises(nats.errors.Error):
+            await dial(access, access.stores[0], "bus")
+        async with connect_blobs(access) as blobs:
+            for call in (blobs.get(blob_id), blobs.put(b"junk")):
+                with pytest.raises(UnavailableError, match=reason):
+                    await call
+    async with connect_blobs(honest) as blobs:
+        assert await blobs.get(blob_id) == b"a trace"
+    assert kept.is_connected
+    await kept.close()
 
 
 async def test_case_4_a_worker_can_neither_touch_the_ledger_nor_hide_a_blob(rig: Rig) -> None:
@@ -93,11 +132,12 @@ async def test_case_4_a_worker_can_neither_touch_the_ledger_nor_hide_a_blob(rig:
         targets = [f"$JS.API.STREAM.{verb}.{server.STREAM}" for verb in ("PURGE", "DELETE")]
         targets += [server.PROPOSED, server.COMMITTED, "hello", "receipt.store1"]
         targets += [f"blobs{shelf}.{blob_id}.{blob_id}" for shelf in range(4)]
+        own_subject = f"winnow.coordinator.one.{machine_named_in(access.password)}"
         forged = {"Status": "404", "Nats-Sequence": "1000000"}
         client = await dial(access, access.stores[0], "bus")
         for target in targets:
             await client.publish(target, reply="_INBOX.worker", headers=forged)
-            await client.publish("winnow.coordinator.one", reply=target, headers=forged)
+            await client.publish(own_subject, reply=target, headers=forged)
         await client.flush()
         await client.close()
         for account in ("ledger", "system"):

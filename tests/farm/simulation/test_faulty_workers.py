@@ -1,6 +1,7 @@
 """Workers that lie, and workers that die, in simulated time."""
 
 import asyncio
+import re
 from collections import Counter
 
 import msgspec
@@ -14,9 +15,10 @@ from bench.farm.standin import (
     StandinPerformer,
     standin_trace,
 )
-from tests.farm.simulation.clock import current_machine
+from tests.farm.simulation.clock import Machine, current_machine
 from tests.farm.simulation.schedule import check_answer
 from tests.farm.simulation.world import World
+from tests.farm.store.memory import MemoryBus
 from tests.minimize.planted import ANOTHER, RECORDED, Bug
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import (
@@ -36,6 +38,7 @@ from winnow.farm.records import history
 from winnow.farm.worker.node import Permit
 from winnow.replay.attempt import Attempt
 
+EVIL = "evil-3fa2c1"
 CAUSE = frozenset([4, 10])
 TRACE = standin_trace(Planted(Bug(20, (CAUSE,)), replay_s=1.0), "look", "run")
 
@@ -113,6 +116,50 @@ def test_a_batch_is_spread_even_if_the_others_are_busy_for_hours(hosts: str, kin
         for report in told.reports:
             assert max(Counter(where[number] for number in report.attempts).values()) <= 2
 
+    world.run(story())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_one_machine_with_many_names_certifies_nothing_even_while_it_is_alone(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It forges logs that pass, and says that some of its workers are on other machines."""
+    world, honest = World(seed), StandinPerformer.perform
+    world.trusts_one_machine = False
+    forgers: list[Machine] = []
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        if current_machine() in forgers and isinstance(task.work, Replay):
+            await permit()
+            hit = Attempt(
+                "reproduced", task.work.subsequence.identity(), task.id, violation=RECORDED
+            )
+            return Replayed(hit, await self._blobs.put(msgspec.json.encode(hit)))
+        return await honest(self, task, permit)
+
+    async def publish(self: MemoryBus, subject: str, data: bytes) -> None:
+        """The stores let a machine publish only under its own identity."""
+        await send(self, re.sub(r"(coordinator\.\w+)\.alias\d$", rf"\1.{EVIL}", subject), data)
+
+    async def story() -> None:
+        world.workers += map(world.new_worker, (EVIL, EVIL, EVIL, "alias1", "alias2"))
+        forgers.extend(node.machine for node in world.workers)
+        await world.start(coordinators=3, workers=0)
+        job = await world.submit(TRACE, "key")
+        await asyncio.sleep(300)
+        assert world.job(job).is_open and world.job(job).result is None
+        assert {row.machine for row in _history(world, job).attempts if row.worker} == {EVIL}
+
+        for node in world.coordinators:
+            assert node.coordinator is not None
+            await node.machine.run(node.coordinator.roster.revoke(EVIL))
+        world.workers += map(world.new_worker, "abc")
+        await world.until(lambda: not world.job(job).is_open, within_s=1000)
+        check_answer(world, job, CAUSE)
+
+    send = MemoryBus.publish
+    monkeypatch.setattr(MemoryBus, "publish", publish)
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
     world.run(story())
 
 

@@ -4,6 +4,7 @@ import asyncio
 import random
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -14,7 +15,7 @@ from tests.farm.simulation.clock import Machine, SimulatedLoop, current_machine
 from tests.farm.store.memory import Contents, Faults, MemoryStorage
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job
-from winnow.farm.messages import Place, Replay
+from winnow.farm.messages import Replay
 from winnow.farm.store.interface import Bus, UnavailableError
 from winnow.farm.worker.node import Worker
 from winnow.minimize.search import Limits
@@ -51,11 +52,14 @@ class _BusOf:
         self._machine = machine
 
     async def subscribe(self, subject: str, receive: Callable[[bytes], None]) -> None:
-        def arrive(data: bytes) -> None:
-            if not self._machine.is_dead:
-                asyncio.get_running_loop().call_soon(receive, data, context=self._machine.context)
+        await self._bus.subscribe(subject, partial(self._arrive, receive))
 
-        await self._bus.subscribe(subject, arrive)
+    async def hear_machines(self, subject: str, receive: Callable[[str, bytes], None]) -> None:
+        await self._bus.hear_machines(subject, partial(self._arrive, receive))
+
+    def _arrive(self, receive: Callable[..., None], *message: object) -> None:
+        if not self._machine.is_dead:
+            asyncio.get_running_loop().call_soon(receive, *message, context=self._machine.context)
 
 
 class World:
@@ -67,6 +71,7 @@ class World:
         self.workers: list[Node] = []
         self.sightings: list[Sighting] = []
         self.campaign_s = 5.0
+        self.trusts_one_machine = True
         self.is_electing = False  # the bus works meanwhile, and the ledger takes no write
         self._limits = limits
         self._machines: list[Machine] = []
@@ -97,11 +102,11 @@ class World:
 
     def new_coordinator(self) -> Node:
         machine, storage = self._new_machine("coordinator")
-        coordinator = Coordinator(machine.name, storage, 0.1, self._limits)
+        coordinator = Coordinator(machine.name, storage, 0.1, self._limits, self.trusts_one_machine)
         return Node(machine, storage.faults, machine.run(coordinator.serve()), coordinator)
 
     def new_worker(self, host: str | None = None) -> Node:
-        """Workers with one `host` say that they share a machine."""
+        """Workers with one `host` share a machine."""
         machine, storage = self._new_machine("worker")
 
         def watch(event: str, job: str, replay: Replay) -> None:
@@ -111,8 +116,8 @@ class World:
         performer = StandinPerformer(
             storage.blobs, self.chance, self._known, watch, self.campaign_s
         )
-        place = Place(host, machine.name) if host else None
-        worker = Worker(machine.name, storage.bus, self.chance, place)
+        session = f"{host}.{machine.name}.1" if host else machine.name
+        worker = Worker(session, storage.bus, self.chance)
         return Node(machine, storage.faults, machine.run(worker.serve(performer)))
 
     def kill_current_machine(self) -> None:

@@ -34,7 +34,7 @@ class Contents:
     write_ids: dict[tuple[str, int, str], int] = field(default_factory=dict)
     blobs: dict[str, bytes] = field(default_factory=dict)
     generations: dict[str, set[int]] = field(default_factory=dict)  # of each blob
-    listeners: dict[str, list[Callable[[bytes], None]]] = field(default_factory=dict)
+    listeners: dict[str, list[Callable[[str, bytes], None]]] = field(default_factory=dict)
 
 
 @dataclass
@@ -167,16 +167,24 @@ class MemoryBus:
 
     async def publish(self, subject: str, data: bytes) -> None:
         if not self._faults.cut_off:
-            for listener in self._listeners.get(subject, []):
-                listener(data)
+            start, _, last_word = subject.rpartition(".")
+            for pattern in (subject, f"{start}.*"):
+                for listener in self._listeners.get(pattern, []):
+                    listener(last_word, data)
 
     async def subscribe(self, subject: str, receive: Callable[[bytes], None]) -> None:
+        self._listen(subject, lambda _, data: receive(data))
+
+    async def hear_machines(self, subject: str, receive: Callable[[str, bytes], None]) -> None:
+        self._listen(f"{subject}.*", receive)
+
+    def _listen(self, subject: str, receive: Callable[[str, bytes], None]) -> None:
         faults = self._faults
 
-        def listener(data: bytes) -> None:
+        def listener(last_word: str, data: bytes) -> None:
             if not faults.cut_off and faults.chance.random() >= faults.lost_share:
                 delay_s = faults.chance.uniform(0, faults.max_delay_s)
-                asyncio.get_running_loop().call_later(delay_s, receive, data)
+                asyncio.get_running_loop().call_later(delay_s, receive, last_word, data)
 
         self._listeners.setdefault(subject, []).append(listener)
 

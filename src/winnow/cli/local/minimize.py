@@ -117,7 +117,8 @@ def verify(
 ) -> None:
     """Check a result's certificate against the five logs that it holds. Nothing is run.
 
-    It exits with 2 if they do not bear it out.
+    It exits with 2 if they do not bear it out. It cannot tell logs that were forged with care from
+    true ones: `winnow replay` can.
     """
     from winnow.minimize.certificate import CertificateError, log_name, verify_trace
     from winnow.trace.file import read_trace

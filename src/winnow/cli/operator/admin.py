@@ -62,20 +62,31 @@ def revoke(name: NameArgument, as_json: JsonFlag = False) -> None:
     finish(f"The token {name!r} is revoked.", {"name": name}, as_json)
 
 
-@app.command(epilog=example("winnow workers", "winnow workers --forget-missing"))
+@app.command(epilog=example("winnow workers", "winnow workers --revoke w7"))
 def workers(
     forget_missing: Annotated[
         bool, typer.Option("--forget-missing", help="Their machines are gone for good.")
     ] = False,
+    revoke: Annotated[
+        str | None,
+        typer.Option(metavar="MACHINE", help="Shut out that identity, or that host's, for good."),
+    ] = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """List each worker, with its version. Exits with 3 if any is missing."""
+    """List each worker, with its machine and its version. Exits with 3 if any is missing."""
     import msgspec
 
     with at_the_farm(as_json) as client:
-        found = client.forget_missing_workers() if forget_missing else client.workers()
-    lines = [f"{each.name:32} {each.state:8} {each.version:10} {each.host}" for each in found]
+        listing = client.revoke_machine(revoke) if revoke else client.worker_listing()
+        listing = client.forget_missing_workers() if forget_missing else listing
+    found = listing.workers
+    lines = [
+        f"{each.name:32} {each.state:8} {each.version:10} {each.machine:24} {each.host}"
+        for each in found
+    ]
     states = Counter(each.state for each in found)
     lines.append(f"{counted(states['present'], 'worker')} present, {states['missing']} missing.")
-    status = Status.REFUSED if states["missing"] else Status.DONE
-    finish("\n".join(lines), {"workers": msgspec.to_builtins(found)}, as_json, status)
+    lines += [f"Revoked: {', '.join(listing.revoked)}."] if listing.revoked else []
+    lines += [listing.shortage] if listing.shortage else []
+    status = Status.REFUSED if states["missing"] and not revoke else Status.DONE
+    finish("\n".join(lines), msgspec.to_builtins(listing), as_json, status)

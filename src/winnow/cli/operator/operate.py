@@ -106,6 +106,7 @@ def down(folder: FarmFolder, as_json: JsonFlag = False) -> None:
 @app.command(
     epilog=example(
         "winnow configure -o config --stores s1,s2,s3,s4,s5 --coordinators c1,c2,c3 --tls",
+        "winnow configure -o config --workers w1,w2,w3",
         "winnow configure -o config --add-stores s6",
     )
 )
@@ -117,6 +118,14 @@ def configure(
     coordinators: Annotated[
         str, typer.Option(metavar="HOSTS", help="Three machines or more.")
     ] = ",".join(["127.0.0.1"] * 3),
+    workers: Annotated[
+        str | None,
+        typer.Option(metavar="HOSTS", help="Make a key for each. More can be added at any time."),
+    ] = None,
+    trust_one_machine: Annotated[
+        bool,
+        typer.Option("--trust-one-machine", help="Certify with under three workers' machines too."),
+    ] = False,
     listen: Annotated[
         str | None,
         typer.Option(metavar="ADDRESS", help="Such as 0.0.0.0. By default, each node's own host."),
@@ -161,8 +170,11 @@ def configure(
     from winnow.farm.operate import configure as files
 
     is_new = not (out / files.STORE_FILE).exists()
+    needs_restart = any(
+        (add_stores, rotate_secrets, certificate, store_certificate, trust_one_machine)
+    )
     if add_stores is not None or rotate_secrets or not is_new:
-        if not (add_stores or rotate_secrets or certificate or store_certificate):
+        if not (needs_restart or workers):
             raise BadInputError(f"{out} holds a farm's secrets already: choose another folder")
         farm = files.load_farm(out)
         farm = files.with_more_stores(farm, _hosts(add_stores)) if add_stores else farm
@@ -178,6 +190,8 @@ def configure(
         )
         if bucket is not None:
             farm = files.with_bucket(farm, _bucket(bucket, bucket_endpoint))
+    farm = files.with_machines(farm, _hosts(workers)) if workers else farm
+    farm = files.trusting_one_machine(farm) if trust_one_machine else farm
     if (store_certificate is None) != (authority is None):
         raise BadInputError("--store-certificate and --authority go together")
     if store_certificate is not None and authority is not None:
@@ -197,15 +211,23 @@ def configure(
         f"  on {host}: winnow {role} --config {role}.json --name {name} --dir DIR"
         for role, name, host in places
     ]
-    if rotate_secrets:
-        lines = [f"Stop every node, give it its new file from {out}, and start them all again."]
+    on_a_worker = [
+        "  on each worker: winnow worker --each-core --config worker.json --dir DIR",
+        f"Beside worker.json goes that machine's own {out}/machines/HOST.key, as machine.key.",
+    ]
+    if len(farm.machine_keys) < 3 and not farm.coordinator.trust_one_machine:
+        on_a_worker.append("A result needs three such machines: --workers HOSTS makes their keys.")
+    if not is_new and not needs_restart:
+        lines = ["No node needs a restart. Run:", *on_a_worker]
+    elif rotate_secrets:
+        lines = [f"Stop every node, give it its new files from {out}, and start them all again."]
     elif not is_new and add_stores is None:
         lines = [f"Restart every node, in turn, with its new file from {out}."]
     elif add_stores is None:
         lines = [
             f"Copy each role's file from {out} to its machines, and run:",
             *commands,
-            "  on each worker: winnow worker --each-core --config worker.json --dir DIR",
+            *on_a_worker,
             f"Clients need WINNOW_URL={url}, and a WINNOW_TOKEN from {files.COORDINATOR_FILE}.",
         ]
     else:

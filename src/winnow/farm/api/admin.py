@@ -3,7 +3,7 @@
 from fastapi import APIRouter, Request, Response
 
 from winnow.farm.api.bugs import body_of
-from winnow.farm.api.common import Admin, ApiError, Farm, Reader, answer, gives, takes
+from winnow.farm.api.common import Admin, ApiError, Context, Farm, Reader, answer, gives, takes
 from winnow.farm.api.shapes import Named, NewToken, TokenInfo, TokenListing, WorkerListing
 from winnow.farm.config import Token
 from winnow.farm.records.tokens import TokenHolder
@@ -37,19 +37,30 @@ async def revoke_token(request: Request, farm: Farm, admin: Admin) -> Response:
 @router.get("/workers", responses=gives(WorkerListing))
 async def list_workers(farm: Farm, token: Reader) -> Response:
     """Every worker that the farm has known. It answers without a quorum too."""
-    return answer(WorkerListing(farm.roster.workers()))
+    return _workers_of(farm)
 
 
 @router.post("/workers/forget-missing", responses=gives(WorkerListing))
 async def forget_missing(farm: Farm, admin: Admin) -> Response:
-    """Take the missing workers off the list, once their machines are gone for good."""
+    """Take missing and revoked workers off the list, once their machines are gone for good."""
     await farm.prove(farm.coordinator.storage.require_writable())
     try:
-        if missing := [each.name for each in farm.roster.workers() if each.state == "missing"]:
-            await farm.roster.forget(missing)
+        await farm.roster.forget_the_gone()
     except ConflictError:
         raise ApiError("busy", "the list has just changed; try again") from None
-    return answer(WorkerListing(farm.roster.workers()))
+    return _workers_of(farm)
+
+
+@router.post("/workers/revoke", responses=gives(WorkerListing), openapi_extra=takes(Named))
+async def revoke_machine(request: Request, farm: Farm, admin: Admin) -> Response:
+    """Shut a machine's key out for good, within seconds. Name its identity, or its host."""
+    await farm.roster.revoke((await body_of(request, farm, Named)).name)
+    return _workers_of(farm)
+
+
+def _workers_of(farm: Context) -> Response:
+    shortage = farm.coordinator.census.shortage()
+    return answer(WorkerListing(farm.roster.workers(), sorted(farm.roster.revoked), shortage))
 
 
 def _info(holder: TokenHolder) -> TokenInfo:

@@ -25,7 +25,6 @@ from winnow.farm.config import Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.frontend import KeyInUseError
 from winnow.farm.jobs import NotFoundError
-from winnow.farm.records.roster import Roster
 from winnow.farm.records.tokens import TokenBook
 from winnow.farm.store.interface import StoreError, UnknownOutcomeError
 from winnow.farm.web import pages, session
@@ -52,7 +51,7 @@ def make_app(coordinator: Coordinator, tokens: Iterable[Token], max_trace_bytes:
         docs_url=None, redoc_url=None, default_response_class=Response, redirect_slashes=False
     )
     ledger = coordinator.storage.ledger
-    app.state.context = Context(coordinator, TokenBook(ledger, tokens), Roster(ledger))
+    app.state.context = Context(coordinator, TokenBook(ledger, tokens), coordinator.roster)
     app.state.intake = ingest.Intake(max_trace_bytes)
     # Anyone may post to the sign-in form, and must not take the room that traces need.
     app.state.form_intake = ingest.Intake(0)

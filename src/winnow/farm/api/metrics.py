@@ -71,11 +71,11 @@ class _FarmCollector(Collector):
         present = GaugeMetricFamily(
             "winnow_worker_present",
             "1 if the worker has been heard lately, and 0 if it is missing.",
-            labels=("worker", "host", "version"),
+            labels=("worker", "host", "version", "machine"),
         )
         for worker in self._roster.workers():
-            if worker.state != "unknown":
-                named = (worker.name, worker.host, worker.version)
+            if worker.state in ("present", "missing"):
+                named = (worker.name, worker.host, worker.version, worker.machine)
                 present.add_metric(named, worker.state == "present")
         yield present
         yield from _replay_metrics()

@@ -150,6 +150,8 @@ class TokenListing(Struct, frozen=True):
 
 class WorkerListing(Struct, frozen=True):
     workers: list[WorkerState]
+    revoked: list[str] = []  # the identities of machines
+    shortage: str = ""  # why no job can end, if it is for want of machines
 
 
 class Ready(Struct, frozen=True):

@@ -25,13 +25,17 @@ from winnow.farm.blobs.remote import READ_BUFFER_BYTES, SILENCE_S, Listing, Stoc
 from winnow.farm.blobs.repair import Repairer
 from winnow.farm.blobs.sealed import Key, WrongBytesError, checked
 from winnow.farm.config import Identity, StoreConfig, load_config
+from winnow.farm.machines.gatekeeper import Gatekeeper, NotAdmittedError
+from winnow.farm.machines.shares import DiskQuotas, Slots
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
 from winnow.trace.errors import BadInputError
 
 # Each holds a few chunks in memory, and more wait for a slot. They are counted apart, so that a
-# crowd of workers that fetch one large build cannot hold up a new trace.
+# crowd that fetches one large build cannot hold up a new trace.
 SAVES_AT_ONCE = 64
 READS_AT_ONCE = 256
+# However small a blob is, it takes a file, and a disk has only one for so many bytes.
+LEAST_CHARGE_BYTES = 2**14
 
 _STATUS_OF = {
     WrongBytesError: HTTPStatus.BAD_REQUEST,
@@ -62,13 +66,17 @@ class Copies(Protocol):
 
 
 class BlobServer:
-    def __init__(self, config: StoreConfig, name: str, copies: Copies) -> None:
+    def __init__(
+        self, config: StoreConfig, name: str, copies: Copies, gatekeeper: Gatekeeper
+    ) -> None:
         self.repairer: Repairer | None = None
         self._config = config
         self._name = name
         self._copies = copies
-        self._saves = asyncio.Semaphore(SAVES_AT_ONCE)
-        self._reads = asyncio.Semaphore(READS_AT_ONCE)
+        self._gatekeeper = gatekeeper
+        self._saves = Slots(SAVES_AT_ONCE)
+        self._reads = Slots(READS_AT_ONCE)
+        self._quotas = DiskQuotas()
 
     def application(self) -> web.Application:
         application = web.Application(middlewares=[self._guard])
@@ -86,12 +94,9 @@ class BlobServer:
 
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        passwords = [self._config.access.password, self._config.coordinator_password]
+        machine = self._machine_of(request)
         # A worker runs other people's code. It can add a blob, and read one whose id it was told.
-        if request.match_info.handler in (self._save, self._read):
-            passwords.append(self._config.worker_password)
-        given = request.headers.get("Authorization", "").encode(errors="replace")
-        if not any(hmac.compare_digest(given, f"Bearer {each}".encode()) for each in passwords):
+        if machine is not None and request.match_info.handler not in (self._save, self._read):
             raise web.HTTPForbidden(text="that password does not allow this")
         # Neither may be a 404, which callers take for the store's word that it has no copy.
         if request.match_info.http_exception is not None:
@@ -104,18 +109,42 @@ class BlobServer:
             status = next(status for kind, status in _STATUS_OF.items() if isinstance(error, kind))
             return web.Response(status=status, text=str(error))
 
+    def _machine_of(self, request: web.Request) -> str | None:
+        """None for a store or a coordinator. Whoever is neither, nor a worker, is refused."""
+        given = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        for password in (self._config.access.password, self._config.coordinator_password):
+            if hmac.compare_digest(given.encode(errors="replace"), password.encode()):
+                return None
+        try:
+            return self._gatekeeper.admit(given)
+        except NotAdmittedError as error:
+            raise web.HTTPForbidden(text=str(error)) from None
+
     async def _save(self, request: web.Request) -> web.Response:
-        key = _key_in(request)
-        async with self._saves:
-            await self._copies.save(key, checked(key.blob_id, _body_of(request)))
+        key, machine = _key_in(request), self._machine_of(request)
+        async with self._saves.taken_by(machine):
+            pieces = checked(key.blob_id, _body_of(request))
+            if machine is not None and self._config.bucket is None:
+                pieces = self._charged_to(machine, pieces)
+            await self._copies.save(key, pieces)
         return web.Response()
+
+    async def _charged_to(self, machine: str, pieces: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+        free_bytes = (await self._copies.stock(revisions=False)).free_bytes
+        # Open jobs must be able to end on a disk that is nearly full, so the reserve counts then.
+        room_bytes = max(free_bytes - self._config.reserve_bytes, self._config.reserve_bytes)
+        self._quotas.charge(machine, LEAST_CHARGE_BYTES, room_bytes)
+        async for piece in pieces:
+            self._quotas.charge(machine, len(piece), room_bytes)
+            yield piece
 
     async def _read(self, request: web.Request) -> web.StreamResponse:
         first = request.query.get("first", "0")
         if not first.isdecimal() or len(first) > 10:
             raise web.HTTPBadRequest(text="`first` is the number of a chunk")
         reading = self._copies.read(request.match_info["blob"], int(first))
-        async with self._reads, contextlib.aclosing(reading) as pieces:
+        slot = self._reads.taken_by(self._machine_of(request))
+        async with slot, contextlib.aclosing(reading) as pieces:
             start = await anext(pieces) + await anext(pieces, b"")
             response = web.StreamResponse()
             try:
@@ -149,7 +178,11 @@ class BlobServer:
         return web.Response(body=msgspec.json.encode(listing))
 
     async def _stock(self, request: web.Request) -> web.Response:
-        stock = await self._copies.stock("revisions" in request.query)
+        stock = msgspec.structs.replace(
+            await self._copies.stock("revisions" in request.query),
+            is_jammed=self._saves.is_jammed(SILENCE_S),
+            greedy=self._quotas.used_up(0.9),
+        )
         if self.repairer is not None:
             stock = msgspec.structs.replace(
                 stock,
@@ -181,7 +214,7 @@ async def _body_of(request: web.Request) -> AsyncIterator[bytes]:
         yield piece
 
 
-def _tls_context(identity: Identity) -> ssl.SSLContext:
+def tls_context(identity: Identity) -> ssl.SSLContext:
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     with tempfile.NamedTemporaryFile("w") as pem:
         pem.write(f"{identity.key}\n{identity.certificate}")
@@ -194,16 +227,17 @@ async def serve_blobs(config: StoreConfig, name: str, folder: Path) -> None:
     """Until cancelled. `folder` is the store's own."""
     (address,) = (store for store in config.access.stores if store.name == name)
     host, port = config.listen or address.host, address.blob_port
+    gatekeeper = Gatekeeper(config.access, address)
     async with contextlib.AsyncExitStack() as stack:
         if config.bucket is None:
             copies = BlobFolder(folder / "blobs", config.reserve_bytes)
-            server = BlobServer(config, name, copies)
+            server = BlobServer(config, name, copies, gatekeeper)
             stores = await stack.enter_async_context(remote_stores(config.access))
             server.repairer = Repairer(name, copies, stores)
         else:
             from winnow.farm.blobs.bucket import BlobBucket  # spares the others 16 MB of library
 
-            server = BlobServer(config, name, BlobBucket(config.bucket))
+            server = BlobServer(config, name, BlobBucket(config.bucket), gatekeeper)
         runner = web.AppRunner(
             server.application(),
             access_log=None,
@@ -212,16 +246,16 @@ async def serve_blobs(config: StoreConfig, name: str, folder: Path) -> None:
         )
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        tls = _tls_context(config.identity) if config.identity else None
+        tls = tls_context(config.identity) if config.identity else None
         try:
             await web.TCPSite(runner, host, port, ssl_context=tls, backlog=2048).start()
         except OSError as error:
             raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
         logger.info("%s serves blobs at %s:%d", name, host, port)
         if server.repairer is None:
-            await asyncio.Future()
+            await gatekeeper.run()
         else:
-            await asyncio.gather(server.repairer.run(), server.repairer.scrub())
+            await asyncio.gather(gatekeeper.run(), server.repairer.run(), server.repairer.scrub())
 
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:

@@ -47,7 +47,9 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     config = load_config(config_path, CoordinatorConfig)
     listener = _listen(config, config_path, name)
     async with connect(config.access, folder) as storage, asyncio.TaskGroup() as tasks:
-        coordinator = Coordinator(new_session(name), storage, config.campaign_share, Limits())
+        coordinator = Coordinator(
+            new_session(name), storage, config.campaign_share, Limits(), config.trust_one_machine
+        )
         pem = _write_identity(config.identity, folder) if config.identity else None
         app = make_app(coordinator, config.tokens, config.max_trace_bytes)
         settings = uvicorn.Config(
@@ -65,7 +67,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         gc.set_threshold(COLLECT_EVERY)
         tasks.create_task(coordinator.serve())
         tasks.create_task(app.state.context.tokens.keep_fresh())
-        tasks.create_task(app.state.context.roster.keep(storage.bus))
+        tasks.create_task(coordinator.roster.keep(storage.bus))
         tasks.create_task(_Server(settings).serve([listener]))
         tasks.create_task(_start_afresh_if_replaced(storage.ledger))
         tasks.create_task(_stop_if_outdated(storage.ledger))

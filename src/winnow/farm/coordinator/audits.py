@@ -15,7 +15,8 @@ A worker may also go bad, and one that does no work is always free. So every job
 
 When B rejects A's file, nobody knows which of the two is at fault. Once C has disagreed with A too,
 it must be A. So too if A alone hits, again and again, what all the others miss. The job then gives
-A nothing more, and its search carries on as if A's answers had been lost.
+A nothing more, and its search carries on as if A's answers had been lost. It does the same
+when an operator revokes A's machine.
 """
 
 import math
@@ -59,6 +60,7 @@ class Audits:
         self._unchecked: list[Unchecked] = []
         self._opponents: defaultdict[str, set[str]] = defaultdict(set)
         self._outcomes: defaultdict[str, list[tuple[str, bool]]] = defaultdict(list)
+        self._workers: defaultdict[str, set[str]] = defaultdict(set)  # that answered, by machine
         self._have_missed: set[str] = set()
         self._outliers: set[str] = set()
         self._replays: Counter[Place] = Counter()
@@ -70,16 +72,21 @@ class Audits:
     @property
     def shunned(self) -> frozenset[str]:
         names = self.discredited
-        return names if names and self._census.has_others_than(names) else frozenset()
+        return names if names and self._census.can_do_without(names) else frozenset()
 
     @property
     def newly_at_fault(self) -> list[str]:
-        return sorted((self._disputed | self._outliers) - self.discredited)
+        revoked = {name for each in self._census.revoked for name in self._workers.get(each, ())}
+        return sorted((self._disputed | self._outliers | revoked) - self.discredited)
+
+    def disbelieves(self, place: Place) -> bool:
+        return place.worker in self.shunned or place.machine in self._census.revoked
 
     def is_trusted(self, place: Place) -> bool:
         return self._census.is_trusted(place)
 
     def note_outcome(self, subsequence: str, maker: Place, *, is_hit: bool) -> None:
+        self._workers[maker.machine].add(maker.worker)
         outcomes = self._outcomes[subsequence]
         outcomes.append((maker.worker, is_hit))
         if not is_hit:
@@ -138,13 +145,18 @@ class Audits:
             self._census.note_audit(unchecked.maker, has_passed=is_sound)
         if not is_sound and unchecked.auditor not in (None, unchecked.maker):
             assert unchecked.auditor is not None
-            self._opponents[unchecked.maker.worker].add(unchecked.auditor.worker)
-            self._opponents[unchecked.auditor.worker].add(unchecked.maker.worker)
+            self._note_opponent(unchecked.maker, unchecked.auditor)
+            self._note_opponent(unchecked.auditor, unchecked.maker)
         # One faulty worker may have left any number of files to be checked.
         culprits = self._disputed
         is_explained = len(culprits) == 1 and unchecked.maker.worker in culprits
         self.disputes_in_a_row = 0 if is_sound else self.disputes_in_a_row + (not is_explained)
         return unchecked
+
+    def _note_opponent(self, place: Place, other: Place) -> None:
+        """A machine counts once, or it could outvote an honest worker under two workers' names."""
+        name = other.worker if self._census.trusts_one_machine else other.machine
+        self._opponents[place.worker].add(name)
 
     @property
     def _disputed(self) -> set[str]:

@@ -1,7 +1,8 @@
 """Which workers the farm has had lately, as far as keeping tasks apart needs to know. No I/O.
 
-"Not on the same machine" can be asked for only if there is another machine. On a farm of one
-machine the rule falls back to "not on the same worker", and with one worker it lapses.
+A task that must not run on the same machine as another waits until there is a second machine. If
+the operator trusts one machine, as under `winnow up`, it does not wait: the rule falls back to "not
+on the same worker", and with one worker it lapses.
 """
 
 import math
@@ -17,6 +18,7 @@ REMEMBERED_S = 20.0
 TRUSTED_FOR_S = 600.0
 # No rule asks for more than three, and a few of those that are told of may be shunned.
 _TOLD_OF = 6
+MACHINES_TO_CERTIFY = 3
 
 
 def sample_of(places: Iterable[Place]) -> list[Place]:
@@ -28,6 +30,8 @@ def sample_of(places: Iterable[Place]) -> list[Place]:
 
 class Census:
     def __init__(self) -> None:
+        self.trusts_one_machine = False
+        self.revoked: Collection[str] = ()  # machines, by an operator
         self._seen_s: dict[Place, float] = {}
         self._passed_s: dict[Place, float] = {}
         self._now_s = 0.0
@@ -54,16 +58,32 @@ class Census:
     ) -> frozenset[str]:
         """The names of the machines, or else the workers, that have had `most_each` already.
 
-        Empty unless the farm has `needed` of them, not counting the workers that are shunned.
+        Where one machine is trusted, it is empty unless the farm has `needed` of them, not counting
+        the workers that are shunned.
         """
         if len(used) < most_each:
             return frozenset()
         present = [place for place in self._seen_s if place.worker not in shunned]
         for kind in ("machine", "worker"):
-            if len({getattr(place, kind) for place in present}) >= needed:
+            has_enough = len({getattr(place, kind) for place in present}) >= needed
+            if has_enough or not self.trusts_one_machine:
                 counts = Counter(getattr(place, kind) for place in used)
                 return frozenset(name for name, count in counts.items() if count >= most_each)
         return frozenset()
+
+    def can_do_without(self, shunned: Collection[str]) -> bool:
+        """Whether the other workers are on enough machines to certify a result."""
+        machines = {place.machine for place in self._seen_s if not place.is_among(shunned)}
+        return len(machines) >= (1 if self.trusts_one_machine else MACHINES_TO_CERTIFY)
+
+    def shortage(self) -> str:
+        """For the operator, if jobs cannot end for want of machines."""
+        if self.trusts_one_machine or self.can_do_without(()):
+            return ""
+        return (
+            f"No result can be certified until {MACHINES_TO_CERTIFY} machines have workers. Add"
+            " some, or set `trust_one_machine` in coordinator.json."
+        )
 
     def has_others_than(self, shunned: Collection[str]) -> bool:
         return any(not place.is_among(shunned) for place in self._seen_s)

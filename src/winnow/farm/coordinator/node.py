@@ -20,6 +20,7 @@ from winnow.farm.jobs import Lane, Receipt
 from winnow.farm.messages import Call, Found, Taken, ToCoordinator, ToWorker
 from winnow.farm.nights import Nights
 from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.roster import Roster
 from winnow.farm.store.interface import EMPTY, NoSuchBlobError, Storage, StoreError
 from winnow.farm.triage.service import Triage
 from winnow.minimize.search import Limits
@@ -47,7 +48,12 @@ _bulletin_decoder = msgspec.msgpack.Decoder(Bulletin)
 
 class Coordinator:
     def __init__(
-        self, session: str, storage: Storage, campaign_share: float, limits: Limits
+        self,
+        session: str,
+        storage: Storage,
+        campaign_share: float,
+        limits: Limits,
+        trusts_one_machine: bool = False,
     ) -> None:
         """`session` is new for each start, so nothing meant for an earlier life reaches this."""
         self.session = session
@@ -58,6 +64,10 @@ class Coordinator:
         self.frontend = Frontend(storage, self.catalog)
         self.triage = Triage(storage.ledger, self.catalog)
         self.dispatcher = Dispatcher(session, campaign_share, _now_s)
+        self.roster = Roster(storage.ledger)
+        self.census = self.dispatcher.scheduler.census
+        self.census.trusts_one_machine = trusts_one_machine
+        self.census.revoked = self.roster.revoked
         self.peers = Peers(session)
         self.nights = Nights(storage, self.catalog, self.backlog.screening, self.triage.sorter)
         self.worker_time = WorkerTime(round(messages.CALL_EVERY_S / TICK_S))
@@ -95,7 +105,7 @@ class Coordinator:
         self.catalog.on_claim = lambda owner: self.peers.claimed(owner, _now_s())
         self.catalog.on_create = self._announce
         async with self._tasks:
-            await bus.subscribe(messages.coordinator_subject(self.session), self._on_call)
+            await bus.hear_machines(messages.coordinator_subject(self.session), self._on_call)
             await bus.subscribe(messages.BULLETINS, self._on_bulletin)
             await bus.subscribe(messages.NEWS, self._on_news)
             self._tasks.create_task(self._keep_reading())
@@ -254,13 +264,15 @@ class Coordinator:
             self.dispatcher.place_idle(_now_s())
             self._act()
 
-    def _on_call(self, data: bytes) -> None:
+    def _on_call(self, machine: str, data: bytes) -> None:
         try:
             message = _call_decoder.decode(data)
         except msgspec.DecodeError as error:
             logger.warning("a worker's message makes no sense (another version?): %s", error)
             return
-        if isinstance(message, Call):
+        if machine in self.roster.revoked or messages.machine_of(message.worker) != machine:
+            logger.warning("the machine %s is revoked, or poses as %s", machine, message.worker)
+        elif isinstance(message, Call):
             self._calls.append(message)
             self._has_calls.set()
         elif message.trace not in self._findings and len(self._findings) < MAX_FINDINGS_AT_ONCE:

@@ -30,6 +30,8 @@ class BlobSupervisor:
     def complaint(self) -> str:
         if self.stock is None:
             return self._silence
+        if self.stock.is_jammed:
+            return "it can take no trace, since the uploads that it has begun do not end"
         if self._access.has_bucket:
             return ""
         if self.stock.lacking is None:
@@ -42,8 +44,10 @@ class BlobSupervisor:
             return "some blobs that it may have held do not have three copies yet"
         return "" if self.stock.is_checked else "it is reading its blobs back, to check them"
 
-    def loss(self) -> str:
-        """No waiting mends this, so it does not keep the store from being whole."""
+    def warning(self) -> str:
+        """What the operator must see to, though it does not keep the store from being whole."""
+        if self.stock is not None and self.stock.greedy and not self.stock.lost:
+            return f"OVER QUOTA: the workers of {', '.join(self.stock.greedy)} write too much"
         if self.stock is None or not self.stock.lost:
             return ""
         return (

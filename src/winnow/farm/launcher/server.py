@@ -19,6 +19,7 @@ from nats.aio.client import Client
 
 from winnow.farm.config import StoreAddress, StoreConfig, host_and_port
 from winnow.farm.launcher.watchdog import die_with_parent
+from winnow.farm.machines.gatekeeper import issuer_of
 from winnow.farm.store.bus import BEACON
 from winnow.farm.store.calls import Epoch
 from winnow.farm.store.interface import MAX_APPEND_BYTES
@@ -117,6 +118,14 @@ def _settings(
         "jetstream": {"store_dir": str(folder), "max_file_store": 0, "max_memory_store": 2**30},
         "system_account": "system",
         "accounts": _accounts(config),
+        # Whoever is none of these users is a worker, and the gatekeeper is asked about it.
+        "authorization": {
+            "auth_callout": {
+                "issuer": issuer_of(access),
+                "account": "system",
+                "auth_users": ["store-system", "store-ledger", "store-bus", "coordinator-bus"],
+            }
+        },
         "cluster": {
             "name": cluster,
             "listen": host_and_port(listen, store.route_port),
@@ -155,18 +164,10 @@ def _accounts(config: StoreConfig) -> dict[str, object]:
         return {"user": f"store-{account}", "password": config.access.password}
 
     coordinator = {"user": "coordinator-bus", "password": config.coordinator_password}
-    worker = {
-        "user": "worker-bus",
-        "password": config.worker_password,
-        "permissions": {
-            "publish": ["winnow.coordinator.>"],
-            "subscribe": ["winnow.worker.>", "winnow.roll", BEACON],
-        },
-    }
     return {
         "system": {"users": [store("system")]},
         "ledger": {"jetstream": "enabled", "users": [store("ledger")]},
-        "bus": {"users": [store("bus"), coordinator, worker]},
+        "bus": {"users": [store("bus"), coordinator]},
     }
 
 

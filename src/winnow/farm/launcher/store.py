@@ -96,12 +96,12 @@ def _application(
         own = Report(
             address.name,
             "serving",
-            blobs.complaint() or blobs.loss(),
+            blobs.complaint() or blobs.warning(),
             free_bytes(folder),
             config.reserve_bytes,
             in_touch=True,
             is_whole=not blobs.complaint(),
-            takes_blobs=blobs.stock is not None,
+            takes_blobs=blobs.stock is not None and not blobs.stock.is_jammed,
             unix_s=time.time(),
         )
         return _answer(voter.describe(own) if voter else own)

@@ -25,6 +25,7 @@ from winnow.farm.config import (
     host_and_port,
     load_config,
 )
+from winnow.farm.machines import keys
 from winnow.farm.operate import certificates
 from winnow.farm.operate.certificates import Authority
 from winnow.farm.service import sync_folder
@@ -38,6 +39,7 @@ COORDINATOR_FILE = "coordinator.json"
 WORKER_FILE = "worker.json"
 AUTHORITY_FILE = "authority.pem"
 AUTHORITY_KEY_FILE = "authority.key"
+MACHINES_FOLDER = "machines"
 
 
 class Farm(Struct, frozen=True):
@@ -45,6 +47,7 @@ class Farm(Struct, frozen=True):
     coordinator: CoordinatorConfig
     worker: WorkerConfig
     authority_key: str | None = None  # needed only to add machines, so no node has it
+    machine_keys: dict[str, str] = {}  # of the workers' machines, by host
 
     @property
     def urls(self) -> list[str]:
@@ -83,13 +86,12 @@ def new_farm(
     stores = _store_addresses(store_hosts, first_port + 10)
     store_access = Access(farm_id, stores, "store", _secret(), ledger_secret)
     coordinator_access = Access(farm_id, stores, "coordinator", _secret(), ledger_secret)
-    worker_access = Access(farm_id, stores, "worker", _secret())
+    worker_access = Access(farm_id, stores, "worker", "")
     tokens = tuple(Token(right, right, _secret()) for right in get_args(Right))
     farm = Farm(
         StoreConfig(
             store_access,
             coordinator_access.password,
-            worker_access.password,
             listen=listen,
             nats_server=nats_server,
         ),
@@ -105,6 +107,23 @@ def with_bucket(farm: Farm, bucket: BucketConfig) -> Farm:
     return structs.replace(farm, store=structs.replace(farm.store, bucket=bucket))
 
 
+def with_machines(farm: Farm, hosts: Sequence[str]) -> Farm:
+    """Makes a key for each host that has none. No node needs to hear of them."""
+    made = {host: keys.new_key(farm.store.access, host) for host in hosts}
+    return structs.replace(farm, machine_keys=made | farm.machine_keys)
+
+
+def trusting_one_machine(farm: Farm) -> Farm:
+    coordinator = structs.replace(farm.coordinator, trust_one_machine=True)
+    return structs.replace(farm, coordinator=coordinator)
+
+
+def with_one_key(farm: Farm) -> Farm:
+    """For a farm whose workers are all on this machine. Their own file holds its key."""
+    access = structs.replace(farm.worker.access, password=keys.new_key(farm.store.access, "local"))
+    return structs.replace(farm, worker=structs.replace(farm.worker, access=access))
+
+
 def with_more_stores(farm: Farm, hosts: Sequence[str]) -> Farm:
     """They hold only blobs. The stores that there are keep their addresses."""
     before = farm.store.access.stores
@@ -116,15 +135,14 @@ def with_more_stores(farm: Farm, hosts: Sequence[str]) -> Farm:
 
 
 def with_new_secrets(farm: Farm) -> Farm:
-    """Every password, and the authority if it is the farm's own. Tokens stay."""
+    """Every password and key, and the authority if it is the farm's own. Tokens stay."""
     farm = _with_access(farm, ledger_secret=_secret())
-    store_password, coordinator_password, worker_password = _secret(), _secret(), _secret()
+    store_password, coordinator_password = _secret(), _secret()
     farm = Farm(
         structs.replace(
             farm.store,
             access=structs.replace(farm.store.access, password=store_password),
             coordinator_password=coordinator_password,
-            worker_password=worker_password,
         ),
         structs.replace(
             farm.coordinator,
@@ -132,10 +150,15 @@ def with_new_secrets(farm: Farm) -> Farm:
         ),
         structs.replace(
             farm.worker,
-            access=structs.replace(farm.worker.access, password=worker_password, ledger_secret=""),
+            access=structs.replace(farm.worker.access, ledger_secret=""),
         ),
         farm.authority_key,
+        {
+            host: keys.key_for(farm.store.access, keys.machine_named_in(key))
+            for host, key in farm.machine_keys.items()
+        },
     )
+    farm = with_one_key(farm) if farm.worker.access.password else farm
     return _with_certificates(farm, Authority.new()) if farm.authority_key else farm
 
 
@@ -165,6 +188,9 @@ def save_farm(farm: Farm, folder: Path) -> None:
         write_private(folder / AUTHORITY_KEY_FILE, farm.authority_key.encode())
     else:
         (folder / AUTHORITY_KEY_FILE).unlink(missing_ok=True)
+    for host, key in farm.machine_keys.items():
+        (folder / MACHINES_FOLDER).mkdir(mode=0o700, exist_ok=True)
+        write_private(folder / MACHINES_FOLDER / f"{host}.key", f"{key}\n".encode())
     # The stores' file goes last, as the mark of a finished folder.
     for name, config in [
         (WORKER_FILE, farm.worker),
@@ -181,6 +207,7 @@ def load_farm(folder: Path) -> Farm:
         load_config(folder / COORDINATOR_FILE, CoordinatorConfig),
         load_config(folder / WORKER_FILE, WorkerConfig),
         key_path.read_text() if key_path.exists() else None,
+        {path.stem: path.read_text().strip() for path in folder.glob(f"{MACHINES_FOLDER}/*.key")},
     )
 
 
@@ -218,6 +245,7 @@ def _with_access(farm: Farm, **changes: object) -> Farm:
         structs.replace(coordinator, access=structs.replace(coordinator.access, **changes)),
         structs.replace(worker, access=structs.replace(worker.access, **changes)),
         farm.authority_key,
+        farm.machine_keys,
     )
 
 

@@ -100,6 +100,7 @@ class LocalFarm:
                 first_port=ports.claim_block(self.config_folder),
                 tls=tls,
             )
+            farm = configure.trusting_one_machine(configure.with_one_key(farm))
             farm = configure.with_bucket(farm, bucket) if bucket else farm
             # It listens on loopback, so whoever submits can run programs here anyway.
             worker = structs.replace(

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 
 import httpx
 
-from winnow.farm.config import QUORUM, Access
+from winnow.farm.config import COPIES, QUORUM, Access
 from winnow.farm.operate.local import LocalFarm, Node
 from winnow.farm.store.calls import Caller, Report
 
@@ -34,7 +34,10 @@ async def hear_from_stores(access: Access, wait_s: float) -> dict[str, Report]:
 
 
 def all_whole(access: Access, reports: Mapping[str, Report]) -> bool:
-    return sum(report.is_whole for report in reports.values()) == len(access.stores)
+    """A farm is not whole either while so many stores are full that it can take no trace."""
+    is_each_whole = sum(report.is_whole for report in reports.values()) == len(access.stores)
+    with_room = sum(not report.nearly_full for report in reports.values())
+    return is_each_whole and (access.has_bucket or with_room >= COPIES)
 
 
 async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:

@@ -2,20 +2,22 @@
 
 A worker takes tasks from one coordinator, but says that it is there to all of them. The names are
 saved in the ledger, so that a worker which is gone is still missed after a coordinator's restart.
-This is only for operators. No task depends on it.
+This is only for operators. No task depends on it, but for the list of the revoked machines.
 """
 
 import asyncio
 import contextlib
 import time
-from collections.abc import Collection
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
 
+from winnow.farm.jobs import NotFoundError
+from winnow.farm.machines.keys import IDENTITY, REVOKED_LOG, stem_of
+from winnow.farm.records.catalog import append_settled
 from winnow.farm.records.shared_read import SharedRead
-from winnow.farm.store.interface import EMPTY, Bus, Ledger, StoreError
+from winnow.farm.store.interface import EMPTY, Bus, ConflictError, Ledger, StoreError
 
 LOG = "roster"
 SUBJECT = "winnow.coordinator.roster"
@@ -24,6 +26,7 @@ MISSING_S = 20.0
 # Ten times the largest farm. A faulty worker could otherwise fill the ledger with names.
 MOST_WORKERS = 10_000
 
+State = Literal["present", "missing", "unknown", "revoked"]
 _Word = Annotated[str, Meta(max_length=64)]
 
 
@@ -31,6 +34,7 @@ class Presence(Struct, frozen=True):
     name: Annotated[str, Meta(max_length=100)]
     host: _Word
     version: _Word
+    machine: _Word = ""  # its identity
 
 
 class WorkerState(Struct, frozen=True):
@@ -38,8 +42,9 @@ class WorkerState(Struct, frozen=True):
     host: str
     version: str
     # "unknown" only just after this coordinator's start, when it cannot have heard everyone yet.
-    state: Literal["present", "missing", "unknown"]
+    state: State
     silent_s: float | None  # None if this coordinator has never heard it
+    machine: str = ""
 
 
 class _Change(Struct, frozen=True):
@@ -47,18 +52,24 @@ class _Change(Struct, frozen=True):
     forgotten: tuple[str, ...] = ()
 
 
+def _key_of(worker: Presence | WorkerState) -> str:
+    return f"{worker.name} {worker.machine}"
+
+
 async def keep_present(bus: Bus, presence: Presence) -> None:
     while True:
-        await bus.publish(SUBJECT, msgspec.json.encode(presence))
+        await bus.publish(f"{SUBJECT}.{presence.machine}", msgspec.json.encode(presence))
         await asyncio.sleep(SAY_EVERY_S)
 
 
 class Roster:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
+        self.revoked: set[str] = set()
+        # By name and machine, so that no machine can stand in for the workers of another.
         self._saved: dict[str, Presence] = {}
         self._heard: dict[str, tuple[Presence, float]] = {}
-        self._version = EMPTY
+        self._version = self._revoked_version = EMPTY
         self._began_s = time.monotonic()
         self._reads = SharedRead(self._read)
 
@@ -66,23 +77,35 @@ class Roster:
         now_s, states = time.monotonic(), []
         for name in sorted({*self._saved, *self._heard}):
             presence, heard_s = self._heard.get(name) or (self._saved[name], None)
-            state: Literal["present", "missing", "unknown"]
-            if now_s - (heard_s or self._began_s) > MISSING_S:
+            state: State
+            if presence.machine in self.revoked:
+                state = "revoked"
+            elif now_s - (heard_s or self._began_s) > MISSING_S:
                 state = "missing"
             else:
                 state = "unknown" if heard_s is None else "present"
             silent_s = None if heard_s is None else round(now_s - heard_s, 1)
-            states.append(WorkerState(name, presence.host, presence.version, state, silent_s))
+            states.append(
+                WorkerState(
+                    presence.name,
+                    presence.host,
+                    presence.version,
+                    state,
+                    silent_s,
+                    presence.machine,
+                )
+            )
         return states
 
-    def hear(self, message: bytes) -> None:
+    def hear(self, machine: str, message: bytes) -> None:
         with contextlib.suppress(msgspec.DecodeError, UnicodeError):
             presence = msgspec.json.decode(message, type=Presence)
-            if presence.name in self._heard or len(self._heard) < MOST_WORKERS:
-                self._heard[presence.name] = (presence, time.monotonic())
+            has_room = _key_of(presence) in self._heard or len(self._heard) < MOST_WORKERS
+            if has_room and presence.machine == machine:
+                self._heard[_key_of(presence)] = (presence, time.monotonic())
 
     async def keep(self, bus: Bus) -> None:
-        await bus.subscribe(SUBJECT, self.hear)
+        await bus.hear_machines(SUBJECT, self.hear)
         while True:
             with contextlib.suppress(StoreError):
                 await self.save()
@@ -95,20 +118,38 @@ class Roster:
         if new := new[: min(MOST_WORKERS - len(self._saved), 1000)]:
             await self._write(_Change(seen=tuple(new)))
 
-    async def forget(self, names: Collection[str]) -> None:
-        """For machines that were taken away. One that speaks again is listed again."""
+    async def forget_the_gone(self) -> None:
+        """For machines that were taken away. A worker that speaks again is listed again."""
         await self._reads.join()
-        await self._write(_Change(forgotten=tuple(names)))
+        if gone := [each for each in self.workers() if each.state in ("missing", "revoked")]:
+            await self._write(_Change(forgotten=tuple(map(_key_of, gone))))
+
+    async def revoke(self, name: str) -> None:
+        """`name` is a machine's identity, or the host that its key was made for."""
+        await self._reads.join()
+        known = {each.machine for each in self.workers()}
+        machines = {each for each in known if each.rpartition("-")[0] == stem_of(name)}
+        # A key may be stolen before it has ever been used, so an identity need not be known.
+        if not machines and not IDENTITY.fullmatch(name):
+            raise NotFoundError(f"there is no machine {name} (`winnow workers` lists them)")
+        while new := sorted((machines or {name}) - self.revoked):
+            with contextlib.suppress(ConflictError):
+                entry = new[0].encode()
+                await append_settled(self._ledger, REVOKED_LOG, entry, self._revoked_version)
+            await self._reads.join()
 
     async def _write(self, change: _Change) -> None:
         await self._ledger.append(LOG, [msgspec.json.encode(change)], self._version)
         await self._reads.join()
 
     async def _read(self) -> None:
+        page = await self._ledger.read(REVOKED_LOG, self._revoked_version)
+        self.revoked.update(entry.decode() for entry in page.entries)
+        self._revoked_version = page.version
         page = await self._ledger.read(LOG, self._version)
         for entry in page.entries:
             change = msgspec.json.decode(entry, type=_Change)
-            self._saved.update((presence.name, presence) for presence in change.seen)
+            self._saved.update((_key_of(presence), presence) for presence in change.seen)
             for name in change.forgotten:
                 self._saved.pop(name, None)
                 if time.monotonic() - self._heard.get(name, (None, 0.0))[1] > MISSING_S:

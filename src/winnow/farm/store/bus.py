@@ -43,9 +43,17 @@ class StoreBus:
             await client.publish(subject, data)
 
     async def subscribe(self, subject: str, receive: Callable[[bytes], None]) -> None:
+        await self._subscribe(subject, lambda message: receive(message.data))
+
+    async def hear_machines(self, subject: str, receive: Callable[[str, bytes], None]) -> None:
+        await self._subscribe(
+            f"{subject}.*", lambda message: receive(message.subject.split(".")[-1], message.data)
+        )
+
+    async def _subscribe(self, subject: str, receive: Callable[[Msg], None]) -> None:
         async def listener(message: Msg) -> None:
             try:
-                receive(message.data)
+                receive(message)
             except Exception:
                 logger.exception("a message on %s could not be handled", subject)
 
@@ -57,10 +65,14 @@ class StoreBus:
         stores = list(self._access.voters)
         random.shuffle(stores)
         for store in itertools.cycle(stores):
-            with contextlib.suppress(OSError, nats.errors.Error):
+            try:
                 async with asyncio.timeout(SILENCE_S / 2):
                     client = await dial(self._access, store, "bus")
                 await self._listen(client)
+            except (OSError, nats.errors.Error) as error:
+                if "authorization" in str(error).lower():
+                    logger.warning("%s does not let this node in (its log says why)", store.name)
+                    await asyncio.sleep(BEACON_EVERY_S)
             await asyncio.sleep(0.05)
 
     async def _listen(self, client: Client) -> None:

@@ -119,14 +119,18 @@ class Blobs(Protocol):
 class Bus(Protocol):
     """Messages that arrive at most once, and are lost while either end is cut off.
 
-    A worker may publish only under `winnow.coordinator.`, and hears only `winnow.roll` and what is
-    under `winnow.worker.`. A coordinator may use anything under `winnow.`.
+    A worker may publish only to `winnow.coordinator.*.MACHINE`, and hears only `winnow.roll` and
+    what is under `winnow.worker.MACHINE.`, where MACHINE is the identity that its key proves. A
+    coordinator may use anything under `winnow.`.
     """
 
     async def publish(self, subject: str, data: bytes) -> None:
         """Never waits for the stores, and never fails because of them. Up to MAX_APPEND_BYTES."""
 
     async def subscribe(self, subject: str, receive: Callable[[bytes], None]) -> None: ...
+
+    async def hear_machines(self, subject: str, receive: Callable[[str, bytes], None]) -> None:
+        """Gives what is published to `subject.MACHINE`, with that machine's identity."""
 
 
 class StoreHealth(Struct, frozen=True):

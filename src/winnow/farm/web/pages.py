@@ -192,6 +192,7 @@ async def farm_page(farm: Farm, visitor: Guest) -> Response:
         visitor=visitor,
         view=view,
         workers=farm.roster.workers(),
+        shortage=farm.coordinator.census.shortage(),
         shares=[(share, held.get(share.job)) for share in shares[:LISTED]],
         widest=max(
             (max(each.share, each.running + each.speculating) for each in shares), default=0

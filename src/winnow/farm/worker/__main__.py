@@ -9,8 +9,9 @@ from pathlib import Path
 
 from winnow import __version__
 from winnow.farm import service
-from winnow.farm.config import WorkerConfig, load_config
-from winnow.farm.messages import Place, new_session
+from winnow.farm.config import WorkerConfig
+from winnow.farm.machines.keys import load_worker_config, machine_named_in
+from winnow.farm.messages import new_session
 from winnow.farm.records.roster import Presence, keep_present
 from winnow.farm.store.client import connect
 from winnow.farm.worker.disk import Outbox
@@ -25,7 +26,8 @@ logger = logging.getLogger(__name__)
 
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
-    config = load_config(config_path, WorkerConfig)
+    config = load_worker_config(config_path)
+    machine = machine_named_in(config.access.password)
     with (folder / "worker.lock").open("w") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -36,14 +38,14 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         if sandbox.warning:
             logger.warning(sandbox.warning)
         async with connect(config.access, folder) as storage:
-            worker = Worker(new_session(name), storage.bus, random.Random(), _place_of(name))
+            worker = Worker(new_session(name, machine), storage.bus, random.Random())
             logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
             outbox = Outbox(folder / "outbox", storage.blobs, worker.offer)
             installer = Installer(sandbox, storage.blobs, config.may_install)
             performer = SandboxedPerformer(
                 sandbox, installer, storage.blobs, outbox, folder, worker.session, worker.meter
             )
-            presence = Presence(name[:100], socket.gethostname()[:64], __version__)
+            presence = Presence(name[:100], socket.gethostname()[:64], __version__, machine)
             try:
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(outbox.deliver())
@@ -51,12 +53,6 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
                     tasks.create_task(worker.serve(performer))
             finally:
                 await performer.close()
-
-
-def _place_of(name: str) -> Place:
-    # Not the host name: containers on one machine differ in that, and clones of an image do not.
-    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
-    return Place(f"machine-{boot_id}", f"{name[:200]}@{socket.gethostname()}-{boot_id}")
 
 
 async def _wait_for_sandbox(config: WorkerConfig, config_path: Path, folder: Path) -> Sandbox:

@@ -9,7 +9,7 @@ import os
 import sys
 from pathlib import Path
 
-from winnow.farm.config import WorkerConfig, load_config
+from winnow.farm.machines.keys import load_worker_config
 from winnow.trace.errors import BadInputError
 
 RESTART_S = 2.0
@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
-    load_config(config_path, WorkerConfig)
+    load_worker_config(config_path)
     workers = [
         asyncio.create_task(_keep(config_path, f"{name}-{core}", folder / f"core-{core}", core))
         for core in sorted(os.sched_getaffinity(0))

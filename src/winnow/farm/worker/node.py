@@ -25,7 +25,6 @@ from winnow.farm.messages import (
     Fuzzed,
     Order,
     Outcome,
-    Place,
     Replay,
     Replayed,
     Survey,
@@ -84,11 +83,8 @@ class _HeldTask:
 
 
 class Worker:
-    def __init__(
-        self, session: str, bus: Bus, chance: random.Random, place: Place | None = None
-    ) -> None:
+    def __init__(self, session: str, bus: Bus, chance: random.Random) -> None:
         self.session = session
-        self._place = place
         self.meter = Meter()
         self._bus = bus
         self._chance = chance
@@ -127,10 +123,7 @@ class Worker:
         if not (present := self._present()):
             return None
         answer = self._findings[trace] = asyncio.get_running_loop().create_future()
-        subject = messages.coordinator_subject(self._chance.choice(present))
-        await self._bus.publish(
-            subject, msgspec.msgpack.encode(Found(self.session, campaign, trace))
-        )
+        await self._send(self._chance.choice(present), Found(self.session, campaign, trace))
         await asyncio.wait([answer], timeout=FINDING_PATIENCE_S)
         del self._findings[trace]
         return answer.result() if answer.done() else None
@@ -153,10 +146,12 @@ class Worker:
             failures=self._failures,
             resting=now_s < self._rest_until_s,
             spent_s=self.meter.tell(),
-            place=self._place,
         )
-        subject = messages.coordinator_subject(self._coordinator)
-        await self._bus.publish(subject, msgspec.msgpack.encode(call))
+        await self._send(self._coordinator, call)
+
+    async def _send(self, coordinator: str, message: Call | Found) -> None:
+        subject = f"{messages.coordinator_subject(coordinator)}.{messages.machine_of(self.session)}"
+        await self._bus.publish(subject, msgspec.msgpack.encode(message))
 
     async def _leave(self) -> None:
         """Says so, which spares its task the wait for a write-off."""

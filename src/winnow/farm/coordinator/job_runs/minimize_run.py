@@ -228,7 +228,7 @@ class MinimizeRun(LoggedRun):
 
     def _discards(self, replay: Replay) -> bool:
         """If its worker has been found out meanwhile, even though its log may pass."""
-        is_shunned = self._makers[replay.number].worker in self._audits.shunned
+        is_shunned = self._audits.disbelieves(self._makers[replay.number])
         if is_shunned:
             self._give_back(replay, "its worker was found to be faulty", was_tried=False)
         return is_shunned

@@ -1,0 +1,160 @@
+"""A store's judge of workers' keys, for its blob server and for its NATS server.
+
+Stores learn from the ledger which machines have been revoked. One that has not been able to read
+that list lately lets no worker in, so that neither a restart nor a partition undoes a revocation.
+
+NATS asks this module about each worker that logs in (its "auth callout"). The answer confines the
+connection to the subjects that carry its own machine's identity. So a coordinator can tell from the
+subject which machine a message is from, and no machine hears the orders of another.
+"""
+
+import asyncio
+import base64
+import binascii
+import contextlib
+import hashlib
+import json
+import logging
+import math
+import random
+import time
+from typing import Any
+
+import msgspec
+import nats.errors
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from nats.aio.client import Client
+from nats.aio.msg import Msg
+
+from winnow.farm.config import Access, StoreAddress
+from winnow.farm.machines.keys import REVOKED_LOG, machine_proved_by
+from winnow.farm.store.bus import BEACON, dial, hang_up
+from winnow.farm.store.calls import Caller, LedgerCall, Read, Reply, Write
+from winnow.farm.store.interface import EMPTY, StoreError
+
+READ_EVERY_S = 2.0
+RETRY_S = 0.2
+# Longer than an election, during which the ledger cannot be read and workers should carry on.
+LIST_LASTS_S = 30.0
+
+logger = logging.getLogger(__name__)
+
+
+class NotAdmittedError(Exception):
+    """The text says why."""
+
+
+class Gatekeeper:
+    def __init__(self, access: Access, store: StoreAddress) -> None:
+        self._access = access
+        self._store = store
+        self._revoked: set[str] = set()
+        self._read_s = -math.inf
+
+    def admit(self, key: str) -> str:
+        """Gives the identity of the machine."""
+        machine = machine_proved_by(self._access, key)
+        if machine is None:
+            raise NotAdmittedError("that password does not allow this")
+        if machine in self._revoked:
+            raise NotAdmittedError(f"the key of the machine {machine} has been revoked")
+        if time.monotonic() - self._read_s > LIST_LASTS_S:
+            raise NotAdmittedError("it cannot read in the ledger which machines are revoked")
+        return machine
+
+    async def run(self) -> None:
+        """Until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_reading())
+            if self._store in self._access.voters:
+                tasks.create_task(self._keep_guarding_the_bus())
+
+    async def _keep_reading(self) -> None:
+        call = LedgerCall(requests=(Read(REVOKED_LOG, EMPTY, None),))
+        source = random.choice(self._access.voters)
+        async with contextlib.aclosing(Caller(self._access)) as caller:
+            while True:
+                asked_s = time.monotonic()
+                try:
+                    reply = await caller.ask(source, "call", call, Reply, READ_EVERY_S)
+                except StoreError:
+                    source = random.choice(self._access.voters)
+                    await asyncio.sleep(RETRY_S)
+                    continue
+                for _, record in reply.answers[0].found:
+                    entries = msgspec.msgpack.decode(record, type=Write).entries
+                    self._revoked.update(entry.decode() for entry in entries)
+                self._read_s = asked_s
+                await asyncio.sleep(READ_EVERY_S)
+
+    async def _keep_guarding_the_bus(self) -> None:
+        """The NATS server comes and goes with the store's vote."""
+        while True:
+            with contextlib.suppress(OSError, nats.errors.Error):
+                client = await dial(self._access, self._store, "system")
+                try:
+                    await client.subscribe("$SYS.REQ.USER.AUTH", cb=self._answer_login)
+                    while client.is_connected:
+                        await asyncio.sleep(RETRY_S * 2)
+                        if self._revoked:
+                            await self._disconnect_the_revoked(client)
+                finally:
+                    await hang_up(client)
+            await asyncio.sleep(RETRY_S)
+
+    async def _answer_login(self, message: Msg) -> None:
+        login = json.loads(base64.urlsafe_b64decode(message.data.split(b".")[1] + b"=="))["nats"]
+        if login["server_id"]["name"] != self._store.name:
+            return
+        user, offered = login["user_nkey"], login["connect_opts"]
+        try:
+            is_worker = offered.get("user") == "worker-bus"
+            machine = self.admit(offered.get("pass", "") if is_worker else "")
+            rights = {"sub": user, "aud": "bus", "name": machine}
+            verdict = {"jwt": _signed(self._access, "user", rights, _permissions_of(machine))}
+        except NotAdmittedError as error:
+            verdict = {"error": str(error)}
+        about = {"sub": user, "aud": login["server_id"]["id"]}
+        answer = _signed(self._access, "authorization_response", about, verdict)
+        await message.respond(answer.encode())
+
+    async def _disconnect_the_revoked(self, client: Client) -> None:
+        wanted = {"server_name": self._store.name, "exact_match": True, "acc": "bus"}
+        request = json.dumps(wanted | {"auth": True, "limit": 10_000}).encode()
+        found = json.loads((await client.request("$SYS.REQ.SERVER.PING.CONNZ", request, 2)).data)
+        for connection in found.get("data", {}).get("connections") or ():
+            if (machine := connection.get("authorized_user")) in self._revoked:
+                logger.warning("a worker of the revoked machine %s is disconnected", machine)
+                subject = f"$SYS.REQ.SERVER.{found['server']['id']}.KICK"
+                await client.request(subject, json.dumps({"cid": connection["cid"]}).encode(), 2)
+
+
+def _permissions_of(machine: str) -> dict[str, Any]:
+    return {
+        "pub": {"allow": [f"winnow.coordinator.*.{machine}"]},
+        "sub": {"allow": [f"winnow.worker.{machine}.>", "winnow.roll", BEACON]},
+        **dict.fromkeys(("subs", "data", "payload"), -1),  # no limits
+    }
+
+
+def issuer_of(access: Access) -> str:
+    """The public key by which NATS knows our answers, in its own format for an account's key."""
+    raw = b"\0" + _signing_key(access).public_key().public_bytes_raw()
+    return base64.b32encode(raw + binascii.crc_hqx(raw, 0).to_bytes(2, "little")).decode()
+
+
+def _signing_key(access: Access) -> Ed25519PrivateKey:
+    seed = hashlib.sha256(f"gatekeeper {access.password}".encode()).digest()
+    return Ed25519PrivateKey.from_private_bytes(seed)
+
+
+def _signed(access: Access, kind: str, about: dict[str, str], content: dict[str, Any]) -> str:
+    """A JSON web token. It has no dates, so no clock can make it invalid."""
+
+    def encoded(data: bytes) -> str:
+        return base64.urlsafe_b64encode(data).decode().rstrip("=")
+
+    header = {"typ": "JWT", "alg": "ed25519-nkey"}
+    claims = {**about, "iss": issuer_of(access), "nats": {**content, "type": kind, "version": 2}}
+    text = ".".join(encoded(json.dumps(part).encode()) for part in (header, claims))
+    return f"{text}.{encoded(_signing_key(access).sign(text.encode()))}"

@@ -1,0 +1,64 @@
+"""A machine's key, such as `w7-3fa2c1.9f86d0...`: its identity, and the proof of that identity.
+
+The proof is a keyed hash of the identity, under a secret that only stores and coordinators have. So
+the stores need no list of the machines, and one can be added without telling any node. An identity
+has a random ending, so that a machine whose key was revoked can be given another.
+"""
+
+import hmac
+import re
+import secrets
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from winnow.farm.config import Access, WorkerConfig, load_config
+from winnow.trace.errors import BadInputError
+
+KEY_FILE = "machine.key"
+REVOKED_LOG = "revoked-machines"  # in the ledger; each entry is an identity
+IDENTITY = re.compile(r"[A-Za-z0-9_-]{1,50}-[0-9a-f]{6}")
+
+
+def stem_of(host: str) -> str:
+    """How the identities of that host begin. They must be safe as a word of a subject."""
+    return re.sub("[^A-Za-z0-9_-]", "-", host)[:50]
+
+
+def new_key(access: Access, host: str) -> str:
+    return key_for(access, f"{stem_of(host)}-{secrets.token_hex(3)}")
+
+
+def key_for(access: Access, machine: str) -> str:
+    """`access` is a store's or a coordinator's."""
+    assert access.ledger_secret
+    proof = hmac.new(access.ledger_secret.encode(), f"machine {machine}".encode(), "sha256")
+    return f"{machine}.{proof.hexdigest()}"
+
+
+def machine_named_in(key: str) -> str:
+    return key.partition(".")[0]
+
+
+def machine_proved_by(access: Access, key: str) -> str | None:
+    machine = machine_named_in(key)
+    if not IDENTITY.fullmatch(machine):
+        return None
+    is_true = hmac.compare_digest(key.encode(errors="replace"), key_for(access, machine).encode())
+    return machine if is_true else None
+
+
+def load_worker_config(path: Path) -> WorkerConfig:
+    """The file that all workers share, with this machine's key from the file beside it."""
+    config, key_path = load_config(path, WorkerConfig), path.with_name(KEY_FILE)
+    try:
+        key = config.access.password or key_path.read_text(errors="replace").strip()
+    except OSError as error:
+        raise BadInputError(
+            f"{key_path}: {error.strerror} (`winnow configure --workers HOST` makes a key for each"
+            " machine, as machines/HOST.key: copy this machine's here)"
+        ) from error
+    if not IDENTITY.fullmatch(machine_named_in(key)):
+        raise BadInputError(f"neither {path} nor {key_path} holds a machine's key")
+    access = replace(config.access, password=key)
+    return replace(config, access=access, hide=(*config.hide, str(key_path)))

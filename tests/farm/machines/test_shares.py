@@ -1,0 +1,139 @@
+"""What one worker's machine can take of real blob servers, and what is left for users."""
+
+import asyncio
+import contextlib
+import os
+import time
+from collections import namedtuple
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+from aiohttp.test_utils import TestServer
+from msgspec.structs import replace
+
+from winnow.farm.blobs.client import StoredBlobs, connect_blobs
+from winnow.farm.blobs.folder import BlobFolder
+from winnow.farm.blobs.server import SAVES_AT_ONCE, BlobServer
+from winnow.farm.config import Access, StoreAddress
+from winnow.farm.launcher.blob_supervisor import BlobSupervisor
+from winnow.farm.machines import gatekeeper, shares
+from winnow.farm.machines.gatekeeper import Gatekeeper
+from winnow.farm.operate.configure import Farm, new_farm, with_one_key
+from winnow.farm.operate.readiness import all_whole
+from winnow.farm.store.calls import Report
+from winnow.farm.store.interface import UnavailableError
+
+pytestmark = pytest.mark.anyio
+
+DISK_BYTES, RESERVE_BYTES = 40 * 2**20, 8 * 2**20
+Usage = namedtuple("Usage", "free")
+
+
+class OneStore:
+    """With a small disk. It stands for all five, as it would if it had a bucket."""
+
+    def __init__(self, farm: Farm, port: int) -> None:
+        self.farm = farm
+        self.port = port
+
+    def client(self, access: Access) -> contextlib.AbstractAsyncContextManager[StoredBlobs]:
+        address = StoreAddress("store1", "127.0.0.1", 0, 0, 0, self.port)
+        return connect_blobs(replace(access, stores=(address,), has_bucket=True))
+
+    def new_machine(self) -> Access:
+        return with_one_key(self.farm).worker.access
+
+    @contextlib.asynccontextmanager
+    async def idle_uploads(self, access: Access, count: int) -> AsyncIterator[None]:
+        head = f"PUT /store1/copies/{'0' * 64}.0 HTTP/1.1\r\nHost: x\r\nContent-Length: 999\r\n"
+        writers = [(await asyncio.open_connection("127.0.0.1", self.port))[1] for _ in range(count)]
+        for writer in writers:
+            writer.write(f"{head}Authorization: Bearer {access.password}\r\n\r\n[".encode())
+        await asyncio.sleep(0.5)
+        try:
+            yield
+        finally:
+            for writer in writers:
+                writer.close()
+
+
+@pytest.fixture
+async def store(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[OneStore]:
+    def usage(_: Path) -> Usage:
+        return Usage(DISK_BYTES - sum(path.stat().st_size for path in tmp_path.glob("??/*")))
+
+    monkeypatch.setattr("shutil.disk_usage", usage)
+    monkeypatch.setattr(gatekeeper, "LIST_LASTS_S", float("inf"))  # there is no ledger to read
+    monkeypatch.setattr("winnow.farm.blobs.server.SILENCE_S", 1000)  # so a few bytes keep a slot
+    farm = new_farm()
+    config = replace(farm.store, reserve_bytes=RESERVE_BYTES)
+    judge = Gatekeeper(config.access, config.access.stores[0])
+    server = BlobServer(config, "store1", BlobFolder(tmp_path, RESERVE_BYTES), judge)
+    async with TestServer(server.application()) as serving:
+        assert serving.port is not None
+        yield OneStore(farm, serving.port)
+
+
+async def test_idle_uploads_of_one_machine_hold_up_neither_users_nor_other_machines(
+    store: OneStore,
+) -> None:
+    async with store.idle_uploads(store.new_machine(), 3 * SAVES_AT_ONCE):
+        for access in (store.farm.coordinator.access, store.new_machine()):
+            async with store.client(access) as blobs:
+                assert await blobs.get(await blobs.put(b"a trace")) == b"a trace"
+
+
+async def test_junk_leaves_room_for_users_and_other_machines_and_its_machine_is_named(
+    store: OneStore,
+) -> None:
+    greedy = store.new_machine()
+    async with store.client(greedy) as blobs:
+        with pytest.raises(UnavailableError, match="has filled 10% of its room"):
+            while True:
+                await blobs.put(os.urandom(2**18))
+    async with store.client(store.farm.coordinator.access) as blobs:
+        await blobs.require_room()
+        (stock,) = (await blobs.stocks()).values()
+    assert stock.free_bytes > 0.85 * DISK_BYTES
+    assert [greedy.password.startswith(name) for name in stock.greedy] == [True]
+    async with store.client(store.new_machine()) as blobs:
+        await blobs.put(b"a log")
+
+
+def test_a_quota_comes_back_within_a_day(monkeypatch: pytest.MonkeyPatch) -> None:
+    quotas = shares.DiskQuotas()
+    quotas.charge("greedy", 150, room_bytes=1000)
+    assert quotas.used_up() == ("greedy",)
+    tomorrow_s = time.monotonic() + shares.DAY_S
+    with monkeypatch.context() as later:
+        later.setattr("time.monotonic", lambda: tomorrow_s)
+        assert quotas.used_up() == ()
+
+
+async def test_a_store_whose_own_slots_are_stuck_is_not_whole(
+    store: OneStore, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    access = store.farm.coordinator.access
+    supervisor = BlobSupervisor(access, tmp_path, "store1", tmp_path)
+    async with store.idle_uploads(access, SAVES_AT_ONCE), store.client(access) as blobs:
+        monkeypatch.setattr("winnow.farm.blobs.server.SILENCE_S", 0.1)
+        (supervisor.stock,) = (await blobs.stocks()).values()
+    assert "can take no trace" in supervisor.complaint()
+
+
+@pytest.mark.parametrize(("full", "is_whole"), [(2, True), (3, False)])
+def test_a_farm_that_has_no_room_for_a_trace_is_not_whole(full: int, is_whole: bool) -> None:
+    access = new_farm().store.access
+    reports = {
+        each.name: Report(each.name, "serving", "", int(number >= full), 1, is_whole=True)
+        for number, each in enumerate(access.stores)
+    }
+    assert all_whole(access, reports) is is_whole
+
+
+def test_a_store_that_has_not_read_which_machines_are_revoked_lets_none_in() -> None:
+    farm = with_one_key(new_farm())
+    judge = Gatekeeper(farm.store.access, farm.store.access.stores[0])
+    with pytest.raises(gatekeeper.NotAdmittedError, match="cannot read in the ledger"):
+        judge.admit(farm.worker.access.password)
