@@ -41,6 +41,8 @@ NOTES = ("title", "ticket", "muted", "check")
 # Clocks are only ever skewed by whole hours, so that the true time can be worked out afterwards.
 SKEW_STEP_S = 3600
 
+# In "one-machine" all workers have one key. In "hogged", a worker takes all that it can of stores.
+SpellKind = Literal["no-quorum", "no-room", "two-lost", "one-machine", "hogged"]
 Outcome = Literal["ok", "refused", "unknown", "not-found", "rejected", "broken"]
 
 
@@ -216,7 +218,7 @@ class Struck(_Event, frozen=True):
 class Spell(_Event, frozen=True):
     """A stretch of time, through all of which something was certainly so."""
 
-    kind: Literal["no-quorum", "no-room", "two-lost"]
+    kind: SpellKind
     began_s: float
     ended_s: float
     machines: tuple[str, ...] = ()
@@ -235,6 +237,14 @@ class Stuck(_Event, frozen=True):
 
     what: str
     at_s: float
+
+
+class Trespassed(_Event, frozen=True):
+    """A token or a key was tried, well after it had been revoked."""
+
+    what: str
+    at_s: float
+    was_let_in: bool
 
 
 class LedgerHead(Struct, frozen=True):
@@ -272,7 +282,7 @@ _AboutJobs = (
 _AboutBugs = Regrouped | Followed | SplitOff | BugsListed | Edited | BuildStored | BuildsListed
 Request = _AboutJobs | _AboutBugs
 _Note = Planted | ReplayStarted | ControllerStarts | Struck | Spell | Exited | Stuck | Announced
-Event = Request | _Note | Counted | BackedUp | Restored
+Event = Request | _Note | Counted | BackedUp | Restored | Trespassed
 
 Kind = TypeVar("Kind", bound=_Event)
 

@@ -44,6 +44,8 @@ _LEADER = re.compile(rb"\] (\S+ \S+) \[INF\] JetStream cluster new stream leader
 _LOG_TAIL_BYTES = 2**19
 _PORTS = 50
 _COPIES = 3
+# So that a wrong clock has something to delete. Only `one-wrong-clock` skews any by as much.
+_RETENTION_DAYS = 30
 _HEALING_S = 180
 # What a coordinator says of the stores may be two seconds old.
 _STALENESS_S = 2.5
@@ -190,8 +192,13 @@ class Lab:
         """Adds a workers' machine as an operator would, unless it has been, and gives its key."""
         config = self.folder / "config"
         command = [*WINNOW, "configure", "-o", str(config), "--workers", host]
-        subprocess.run(command, check=True, capture_output=True)
-        return (config / f"machines/{host}.key").read_text().strip()
+        path = config / f"machines/{host}.key"
+        if not path.exists():
+            subprocess.run(command, check=True, capture_output=True)
+        return path.read_text().strip()
+
+    def give_key(self, worker: Machine, key: str) -> None:
+        (self.folder / "config" / worker.name / "machine.key").write_text(key)
 
     def store_port(self, kind: str) -> int:
         """With a machine each, the stores all have the same."""
@@ -239,6 +246,7 @@ class Lab:
             "secret": secrets.token_hex(),
         }
         _add_setting(config / "coordinator.json", "webhook", webhook)
+        _add_setting(config / "coordinator.json", "retention_days", _RETENTION_DAYS)
         self.starts.touch()
         self.starts.chmod(0o666)
         _add_setting(config / "worker.json", "writable", [str(self.starts)])
@@ -246,9 +254,7 @@ class Lab:
         for worker in self.workers:
             (config / worker.name).mkdir()
             shutil.copy(config / "worker.json", config / worker.name)
-            shutil.copy(
-                config / f"machines/{worker.name}.key", config / worker.name / "machine.key"
-            )
+            self.give_key(worker, self.key_for(worker.name))
 
 
 def _add_setting(path: Path, key: str, value: object) -> None:

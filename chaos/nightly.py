@@ -1,7 +1,7 @@
 """The clients that do a night's work: they run nights, and replay traces against stored builds.
 
-No night here ends by the clock, since the coordinators' clocks may be days apart. Half of them make
-a given number of runs, and the others are cancelled.
+No night here ends by the clock, since most of the stores' clocks may be days wrong. Half of them
+make a given number of runs, and the others are cancelled.
 """
 
 import time

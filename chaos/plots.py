@@ -5,7 +5,18 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from typing import NamedTuple
 
-from chaos.aimed import backups, catch_ups, epochs, greedy, hangs, intruder, reverts
+from chaos.aimed import (
+    backups,
+    catch_ups,
+    clocks,
+    credentials,
+    epochs,
+    greedy,
+    hangs,
+    intruder,
+    reports,
+    reverts,
+)
 from chaos.lab import RESERVE_BYTES
 from chaos.stage import REFUSING_S, TWO_LOST_S, Stage, image_of
 
@@ -203,5 +214,11 @@ PLOTS = {
     "revert-a-store": Plot(reverts.revert_beside_two_laggards, needs_root=True),
     "misuse-a-workers-password": Plot(intruder.try_to_hide_traces),
     "run-greedy-controllers": Plot(greedy.run_greedy_controllers),
+    "one-wrong-clock": Plot(clocks.be_a_year_wrong),
+    "pass-for-several-machines": Plot(credentials.pass_for_several_machines),
+    "revoke-and-restart": Plot(credentials.revoke_and_restart),
+    "hold-uploads-open": Plot(credentials.hold_uploads_open),
+    "upload-junk": Plot(credentials.upload_junk, needs_root=True, has_bucket=False),
+    "take-over-between-two-results": Plot(reports.take_over_between_two_results),
     "back-up-among-faults": Plot(backups.back_up_among_faults),
 }

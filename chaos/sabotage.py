@@ -41,6 +41,8 @@ _ANSWER_BEFORE_SAVING = (
     ),
 )
 
+_OWN_CLOCK = (Edit("farm/store/clock.py", "if not self.is_set.is_set():", "if True:"),)
+
 SABOTAGES = {
     "a-controller-may-take-all": Sabotage(
         "jobs-end-right",
@@ -244,6 +246,58 @@ SABOTAGES = {
         "answers-are-documented",
         _CALM * 2,
         (Edit("farm/api/reading.py", "if len(found) == limit", "if 1 / (limit - 60) == 0"),),
+    ),
+    "a-coordinator-trusts-its-clock": Sabotage("traces-survive", ("one-wrong-clock",), _OWN_CLOCK),
+    "a-night-ends-by-one-clock": Sabotage(
+        "nights-last-their-time", ("one-wrong-clock",), _OWN_CLOCK
+    ),
+    "one-machine-is-trusted": Sabotage(
+        "one-machine-certifies-nothing",
+        ("pass-for-several-machines",),
+        (
+            Edit(
+                "farm/coordinator/census.py",
+                "if has_enough or not self.trusts_one_machine:",
+                "if has_enough:",
+            ),
+        ),
+    ),
+    "workers-take-the-users-slots": Sabotage(
+        "users-keep-their-room",
+        ("hold-uploads-open",),
+        (Edit("farm/machines/shares.py", "if machine is None:", "if True:"),),
+    ),
+    "junk-has-no-quota": Sabotage(
+        "users-keep-their-room",
+        ("upload-junk",),
+        (Edit("farm/machines/shares.py", "if machine in self.used_up():", "if False:"),),
+    ),
+    "a-restart-forgets-a-revoked-token": Sabotage(
+        "revoked-stays-revoked",
+        ("revoke-and-restart",),
+        (Edit("farm/api/common.py", "if not tokens.was_ever_read or (", "if ("),),
+    ),
+    "a-restart-forgets-a-revoked-key": Sabotage(
+        "revoked-stays-revoked",
+        ("revoke-and-restart",),
+        (
+            Edit(
+                "farm/machines/gatekeeper.py", "self._read_s = -math.inf", "self._read_s = math.inf"
+            ),
+        ),
+    ),
+    "a-later-result-counts-the-earlier-too": Sabotage(
+        "results-never-grow",
+        ("take-over-between-two-results",),
+        (
+            Edit(
+                "farm/coordinator/tenure.py",
+                "    job = replace(job, **known,",
+                "    if job.inputs and progress.result not in (None, job.result):\n"
+                "        known['inputs'] += job.inputs\n"
+                "    job = replace(job, **known,",
+            ),
+        ),
     ),
     "a-refusal-takes-its-time": Sabotage(
         "refusal-within-5-s",

@@ -5,11 +5,10 @@ import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
-from typing import Literal
 
 from chaos import network
 from chaos.disks import ImageDisk
-from chaos.history import Recorder, Spell, Struck
+from chaos.history import Recorder, Spell, SpellKind, Struck
 from chaos.lab import Lab
 from chaos.load import Load
 from chaos.machine import PARTS, Machine, Part, send_signal
@@ -69,9 +68,7 @@ class Stage:
     def wait(self, shortest_s: float, longest_s: float) -> None:
         time.sleep(self.rng.uniform(shortest_s, longest_s))
 
-    def hold_a_spell(
-        self, kind: Literal["no-quorum", "no-room", "two-lost"], machines: Machines, seconds: float
-    ) -> None:
+    def hold_a_spell(self, kind: SpellKind, machines: Machines, seconds: float) -> None:
         began_s = time.time()
         time.sleep(seconds)
         self.recorder.add(Spell(kind, began_s, time.time(), names(machines)))

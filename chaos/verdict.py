@@ -24,9 +24,11 @@ from chaos.history import (
     Regrouped,
     ReplayStarted,
     Restored,
+    Spell,
     SplitOff,
     Struck,
     Submitted,
+    Trespassed,
 )
 
 _EXAMPLES = 4
@@ -58,6 +60,8 @@ def figures(history: History) -> dict[str, object]:
             Counter(row.outcome for each in audited for row in each.attempts)
         ),
         "results examined": len(results),
+        "jobs that reported twice": _reported_twice(history),
+        "tries of what was revoked": len(history.of(Trespassed)),
         "attempts recorded": sum(len(log.attempts) for log in logs),
         "  by probes": sum(row.is_probe for log in logs for row in log.attempts),
         "replays started": len(history.of(ReplayStarted)),
@@ -76,6 +80,22 @@ def figures(history: History) -> dict[str, object]:
         "refusals": _spread(refusals_s),
         "standstills with two lost": _spread([each.seconds for each in standstills(history)]),
     }
+
+
+def _reported_twice(history: History) -> int:
+    return sum(len(log.reports) > 1 for log in history.final_logs().values())
+
+
+def untried_checks(history: History) -> dict[str, str]:
+    """Those that had nothing at stake in this run, and why."""
+    spells = {each.kind for each in history.of(Spell)}
+    stakes = {
+        "results-never-grow": (_reported_twice(history), "no job reported twice"),
+        "one-machine-certifies-nothing": ("one-machine" in spells, "no machine was alone"),
+        "users-keep-their-room": ("hogged" in spells, "no worker hogged the stores"),
+        "revoked-stays-revoked": (history.of(Trespassed), "nothing was revoked"),
+    }
+    return {name: why for name, (stake, why) in stakes.items() if not stake}
 
 
 def _places(history: History) -> dict[str, int]:
@@ -101,10 +121,12 @@ def judge(history: History, with_deadlines: bool) -> bool:
         print(f"{name:28}{value}")
     applied = checks.PROMISES | (checks.DEADLINES if with_deadlines else {})
     findings = checks.broken(history, applied)
+    untried = untried_checks(history)
     print()
     for name in applied:
         sentences = findings.get(name, [])
-        print(f"BROKEN  {name}, {len(sentences)} times" if sentences else f"kept    {name}")
+        verdict = f"UNTRIED {name}: {untried[name]}" if name in untried else f"kept    {name}"
+        print(f"BROKEN  {name}, {len(sentences)} times" if sentences else verdict)
         for sentence in sentences[:_EXAMPLES]:
             print(f"          {sentence}")
     return not findings

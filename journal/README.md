@@ -70,6 +70,8 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [Sharing workers among jobs](sharing-workers.md)
 - [How a replay is kept from starting after its verdict](fencing-replays.md)
 - [Not taking a worker at its word](not-trusting-workers.md)
+- [An identity for each machine](an-identity-for-each-machine.md)
+- [One time for the farm](one-time-for-the-farm.md)
 - [What one controller may take of a worker](limits-of-a-job.md)
 - [Breaking the farm](breaking-the-farm.md)
 - [The baseline](baseline.md)

@@ -16,6 +16,7 @@ from chaos.checks import (
     status,
     storage,
     traces,
+    trust,
 )
 from chaos.history import History
 
@@ -45,6 +46,10 @@ PROMISES: dict[str, Check] = {
     "jobs-end-right": endings.every_job_ends_with_the_right_answer,
     "nights-add-up": nights.a_night_books_everything_once,
     "replays-add-up": nights.replays_are_counted_truly,
+    "nights-last-their-time": trust.a_night_lasts_its_time,
+    "one-machine-certifies-nothing": trust.one_machine_certifies_nothing,
+    "users-keep-their-room": trust.users_can_submit_whatever_a_worker_uploads,
+    "revoked-stays-revoked": trust.what_was_revoked_opens_nothing,
     "farm-recovers": endings.the_farm_recovers,
     "answers-are-documented": endings.every_answer_is_a_documented_one,
 }

@@ -21,6 +21,7 @@ from chaos.answers import (
 )
 from chaos.history import (
     AUDITOR,
+    ENDLESS,
     FLOOD_TARGET,
     PROBER,
     SKEW_STEP_S,
@@ -54,7 +55,9 @@ from chaos.history import (
     Struck,
     Stuck,
     Submitted,
+    Trespassed,
 )
+from chaos.verdict import untried_checks
 
 Events = dict[str, Event]
 
@@ -163,6 +166,11 @@ def found_fixed(state: str = "fixed", is_told: bool = True) -> Events:
     }
 
 
+def alone_for(replays: int) -> Events:
+    starts: Events = {f"start{each}": replace(START, attempt=each) for each in range(1, replays)}
+    return starts | {"alone": Spell("one-machine", 10, 12)}
+
+
 STORED = BuildStored(call(5), "builder", "blob")
 HEADS = {"store1": LedgerHead(1, 7, "a"), "store2": LedgerHead(1, 8, "b")}
 
@@ -198,6 +206,12 @@ DOCTORED: dict[str, list[Events]] = {
         found_fixed("came-back") | {"skew": Struck("clock-skew", ("coordinator1",), 3)},
         found_fixed("came-back") | {"skew": Struck("clock-skew", ("worker1",), 3)},
     ],
+    "nights-last-their-time": [
+        {"listed": Listed(AUDIT, (replace(DONE, target=ENDLESS, night=NIGHT),), is_complete=True)}
+    ],
+    "one-machine-certifies-nothing": [alone_for(3)],
+    "users-keep-their-room": [{"hogged": Spell("hogged", 60, 70)}],
+    "revoked-stays-revoked": [{"tried": Trespassed("a revoked token read", 60, was_let_in=True)}],
     "builds-are-kept": [
         {"stored": STORED},
         {"stored": STORED, "builds": BuildsListed(AUDIT)},
@@ -337,6 +351,9 @@ HARMLESS: list[Events] = [
     found_fixed("came-back")
     | {name: Struck("clock-skew", (name,), 3) for name in ("store1", "store2")},
     night_at(NIGHT, SHIFT),
+    alone_for(2),
+    {"hogged": Spell("hogged", 0, 10)},
+    {"tried": Trespassed("a revoked token read", 60, was_let_in=False)},
     replayed(HIT, replace(HIT, run_id="second"), hits=2),
     replayed(MISS, Replayed("inconclusive", ""), hits=0, cause=()),
     {"fault": Struck("kill", ("store1",), 3)},
@@ -367,6 +384,12 @@ def test_what_the_promises_allow_is_not_held_against_the_farm(changes: Events) -
 def test_each_way_of_breaking_a_promise_is_caught(promise: str) -> None:
     for changes in DOCTORED[promise]:
         assert promise in broken_by(changes), changes
+
+
+def test_a_run_in_which_no_job_reported_twice_says_that_it_shows_nothing_about_growth() -> None:
+    assert "results-never-grow" in untried_checks(History(GOOD.values()))
+    twice = Inspected(AUDIT, "job", replace(LOG, reports=(REPORT, replace(REPORT, position=20))))
+    assert "results-never-grow" not in untried_checks(History([*GOOD.values(), twice]))
 
 
 @pytest.mark.parametrize(("owner", "is_late"), [(None, False), ("coordinator", True)])

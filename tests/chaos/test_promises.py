@@ -12,6 +12,13 @@ from chaos.verdict import figures
 ROUNDS = {
     "aimed": ("blackout", "destroy-the-holders", "lose-the-quorum"),
     "catching-up": ("kill-a-catch-up", "power-cut-a-catch-up", "kill-the-sources"),
+    "one-clock": ("one-wrong-clock",),
+    "one-key": (
+        "pass-for-several-machines",
+        "hold-uploads-open",
+        "upload-junk",
+        "revoke-and-restart",
+    ),
     "overlapping": (
         "flipped-bit:store+clock-skew:coordinator+full-disk:worker",
         "mute:store+pause:coordinator+power-loss:worker",
@@ -28,3 +35,5 @@ def test_a_farm_under_load_keeps_its_promises_through_faults(name: str, tmp_path
     counts = figures(History(read_events(tmp_path / FILE_NAME)))
     for what in ("faults", "traces acknowledged", "results examined", "replays started"):
         assert counts[what], f"the run had no {what}, so it shows nothing"
+    if "take-over-between-two-results" in ROUNDS[name]:
+        assert counts["jobs that reported twice"], "no result could have grown"

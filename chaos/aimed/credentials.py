@@ -1,0 +1,179 @@
+"""Someone who has the key of one workers' machine, or a token that was revoked, tries it."""
+
+import json
+import socket
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from typing import Any
+
+import httpx
+
+from chaos.history import Stuck, Trespassed
+from chaos.lab import RESERVE_BYTES
+from chaos.stage import Stage, image_of, until
+from winnow.trace.hashing import digest, manifest_of
+
+# The documents give a revocation five seconds.
+_REVOKING_S = 6
+# Longer than the farm goes on counting on a machine that has fallen silent, and a batch beside.
+_ALONE_S = 40
+_HOGGING_S = 12
+_IDLE_UPLOADS = 100  # on each store
+_ROOM_BYTES = 300 * 2**20
+_JUNK_BYTES = 8 * 2**20
+
+
+def pass_for_several_machines(stage: Stage) -> None:
+    """All the workers that run have one key, under their several names. Then it is revoked."""
+    lab, (host, key) = stage.lab, _new_machine(stage)
+    with stage.killed(lab.workers):
+        for worker in lab.workers:
+            lab.give_key(worker, key)
+    stage.hold_a_spell("one-machine", lab.workers, _ALONE_S)
+    _revoke(stage, "workers", host)
+    time.sleep(_REVOKING_S)
+    _try_the_key(stage, key)
+    with stage.killed(lab.workers):
+        for worker in lab.workers:
+            lab.give_key(worker, lab.key_for(worker.name))
+
+
+def revoke_and_restart(stage: Stage) -> None:
+    """After the restart one store stays away, so nobody can read in the ledger what was revoked."""
+    lab, (_, key) = stage.lab, _new_machine(stage)
+    token = _token(stage, "read")
+    _revoke(stage, "tokens", "read")
+    _revoke(stage, "workers", key.partition(".")[0])
+    time.sleep(_REVOKING_S)
+
+    def try_both() -> None:
+        _try_the_key(stage, key)
+        for url in lab.access.urls:
+            _try(stage, f"a revoked token read at {url}", token, f"{url}/v1/traces/{{}}")
+
+    try_both()
+    absent = stage.rng.sample(stage.stores, 1)
+    with stage.killed(absent):
+        with stage.killed([each for each in stage.stores + lab.coordinators if each not in absent]):
+            have_started = [each.watch_for(b" listens at ") for each in lab.coordinators]
+        until(lambda: all(has_started() for has_started in have_started), patience_s=60)
+        for _ in range(3):
+            stage.wait(1, 1)
+            try_both()
+    if stage.await_health():
+        try_both()
+
+
+def hold_uploads_open(stage: Stage) -> None:
+    """Each gets a byte now and then, so that no store takes its sender for dead."""
+    (_, key), is_over = _new_machine(stage), threading.Event()
+    uploads: list[socket.socket] = []
+
+    def trickle() -> None:
+        while not is_over.wait(2):
+            for upload in uploads:
+                with suppress(OSError):
+                    upload.send(b"[")
+
+    with ExitStack() as opened, ThreadPoolExecutor() as pool:
+        for store in _stores(stage) * _IDLE_UPLOADS:
+            upload = socket.create_connection((store["host"], store["blob_port"]))
+            head = f"PUT /{store['name']}/copies/{'0' * 64}.0 HTTP/1.1\r\nHost: store\r\n"
+            upload.sendall(f"{head}Authorization: Bearer {key}\r\n".encode())
+            upload.sendall(b"Content-Length: 1000000\r\n\r\n[")
+            uploads.append(opened.enter_context(upload))
+        pool.submit(trickle)
+        stage.note("idle-uploads", stage.lab.stores)
+        stage.wait(1, 1)
+        stage.hold_a_spell("hogged", stage.lab.stores, _HOGGING_S)
+        is_over.set()
+
+
+def upload_junk(stage: Stage) -> None:
+    """Until it is refused, on disks that have little room above their reserve."""
+    _, key = _new_machine(stage)
+    for machine in stage.lab.stores:
+        image_of(machine).fill(leaving_bytes=RESERVE_BYTES + _ROOM_BYTES)
+    with _client(key) as http:
+        for store in _stores(stage):
+            for _ in range(2 * _ROOM_BYTES // _JUNK_BYTES):
+                junk = stage.rng.randbytes(_JUNK_BYTES)
+                line = manifest_of(junk).encode()
+                url = f"{_blobs_url(store)}/copies/{digest(line)}.0"
+                with suppress(httpx.TransportError):
+                    if http.put(url, content=b"%b\n%b" % (line, junk)).is_success:
+                        continue
+                break
+    stage.note("junk", stage.lab.stores)
+    stage.wait(5, 5)  # for repair to make three copies of it
+    stage.hold_a_spell("hogged", stage.lab.stores, _HOGGING_S)
+    for machine in stage.lab.stores:
+        image_of(machine).make_room()
+
+
+def _new_machine(stage: Stage) -> tuple[str, str]:
+    """Its host and its key. It must get in, or no refusal later would show anything."""
+    host = f"intruder{stage.rng.getrandbits(32)}"
+    key = stage.lab.key_for(host)
+    if not until(lambda: _logs_in(_stores(stage)[0], key), patience_s=30):
+        stage.recorder.add(Stuck("a machine that was added is not let in", time.time()))
+    return host, key
+
+
+def _revoke(stage: Stage, what: str, name: str) -> None:
+    """A token that an earlier round has revoked is not found."""
+    url = f"{stage.lab.access.urls[0]}/v1/{what}/revoke"
+    with _client(_token(stage, "admin")) as http:
+        until(lambda: http.post(url, json={"name": name}).status_code in (200, 404), patience_s=60)
+    stage.note("revoke", [], name)
+
+
+def _try_the_key(stage: Stage, key: str) -> None:
+    for store in _stores(stage):
+        _try(
+            stage, f"a revoked key read at {store['name']}", key, f"{_blobs_url(store)}/blobs/{{}}"
+        )
+        what = f"a revoked key logged in at {store['name']}"
+        stage.recorder.add(Trespassed(what, time.time(), _logs_in(store, key)))
+
+
+def _try(stage: Stage, what: str, secret: str, url: str) -> None:
+    """With several traces, since no store has them all."""
+    with _client(secret) as http, suppress(httpx.TransportError):
+        traces = stage.load.traces[:4]
+        was_let_in = any(http.get(url.format(trace)).is_success for trace in traces)
+        stage.recorder.add(Trespassed(what, time.time(), was_let_in))
+
+
+def _logs_in(store: dict[str, Any], key: str) -> bool:
+    login = json.dumps({"user": "worker-bus", "pass": key, "verbose": False}).encode()
+    address = (store["host"], store["client_port"])
+    with suppress(OSError), socket.create_connection(address, timeout=5) as server:
+        answers = server.makefile("rb")
+        answers.readline()
+        server.sendall(b"CONNECT %b\r\nPING\r\n" % login)
+        return answers.readline() == b"PONG\r\n"
+    return False
+
+
+def _token(stage: Stage, name: str) -> str:
+    tokens = stage.lab.settings("coordinator")["tokens"]
+    return str(next(each["secret"] for each in tokens if each["name"] == name))
+
+
+def _stores(stage: Stage) -> list[dict[str, Any]]:
+    return list(stage.lab.settings("worker")["access"]["stores"])
+
+
+def _blobs_url(store: dict[str, Any]) -> str:
+    return f"http://{store['host']}:{store['blob_port']}/{store['name']}"
+
+
+@contextmanager
+def _client(secret: str) -> Iterator[httpx.Client]:
+    headers = {"Authorization": f"Bearer {secret}"}
+    with httpx.Client(headers=headers, trust_env=False, verify=False, timeout=25) as http:
+        yield http
