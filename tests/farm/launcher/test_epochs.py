@@ -297,3 +297,13 @@ async def test_a_source_that_loses_its_disk_during_a_start_takes_nothing_with_it
 
 async def test_a_disk_from_a_word_that_failed_never_outranks_the_epoch_that_ran(rig: Rig) -> None:
     await _outlive_a_failed_start(rig, Epoch(int(time.time()), 2, "zzzzzzzz"))
+
+
+async def test_an_operators_word_is_not_dated_by_the_operators_clock(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    next_year_s = time.time() + 365 * 86_400
+    with monkeypatch.context() as wrong:
+        wrong.setattr(time, "time", lambda: next_year_s)
+        started = await decree(rig.farm.config().coordinator.access)
+    assert started.epoch.decree == pytest.approx(time.time(), abs=3600)

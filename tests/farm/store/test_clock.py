@@ -25,7 +25,7 @@ YEAR_S = 365 * 86_400
 OWN_CLOCKS = {
     "store/clock.py": "it stands in until the stores have been heard",
     "launcher/store.py": "a store tells its time",
-    "launcher/epochs.py": "an operator's word is given a number",
+    "launcher/voter.py": "so does one that is fenced for an operator's word",
     "blobs/folder.py": "it compares with the times of its own files, and forgets only tombstones",
     "operate/certificates.py": "a certificate lasts ten years",
     "solo_night.py": "there is only one machine",

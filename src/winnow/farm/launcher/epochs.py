@@ -26,7 +26,7 @@ import collections
 import contextlib
 import itertools
 import secrets
-import time
+import statistics
 from collections.abc import AsyncIterator, Awaitable, Iterable, Mapping, Sequence
 from functools import partial
 from typing import TypeVar
@@ -56,6 +56,7 @@ class Fenced(Struct, frozen=True):
     head: Head | None
     reserved: Epoch
     hears: tuple[str, ...] = ()  # the stores that answer it. Only asked for an operator's word
+    unix_s: float = 0.0  # by its own clock
 
 
 class Start(Struct, frozen=True):
@@ -148,8 +149,10 @@ async def start_epoch(
 
     taken = [each.reserved for each in fenced] + [head.epoch for head in heads.values() if head]
     latest = max(each.decree for each in taken)
-    # The clock, since an absent disk may have had a decree that those present know nothing of.
-    in_force = max(latest + 1, int(time.time())) if is_decreed else latest
+    # The time, since an absent disk may have had a decree that those present know nothing of. It is
+    # the stores' median: a word that one clock had dated a year ahead would outrank later ones.
+    farm_time = int(statistics.median_low(each.unix_s for each in fenced))
+    in_force = max(latest + 1, farm_time) if is_decreed else latest
     epoch = Epoch(in_force, max(each.number for each in taken) + 1, token)
     best = None if backup else most_advanced(heads)
     source: Snapshots

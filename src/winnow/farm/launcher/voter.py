@@ -107,7 +107,7 @@ class Voter:
             self._fence = fence
             await self.copy.open()
             heard = await self._caller.reports(self._voters) if fence.is_decreed else {}
-            return Fenced(self.copy.head, self.copy.reserved(), tuple(heard))
+            return Fenced(self.copy.head, self.copy.reserved(), tuple(heard), time.time())
 
     async def reserve(self, epoch: Epoch) -> None:
         async with self._between_lives(epoch):
