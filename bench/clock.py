@@ -122,6 +122,11 @@ def _print_searches(rows: list[tuple[str, Row, Row]]) -> None:
     keys = ("until_batch_s", "real_s", "cpu_s", "replays", "inputs", "passed", "failed")
     for seed, old, new in rows:
         print(seed, *(f"{key} {old.get(key) or 0:.0f} > {new.get(key) or 0:.0f};" for key in keys))
+    for side, label in ((1, "old"), (2, "new")):
+        runs: list[Any] = [row[side] for row in rows]
+        hits = [run["certificate"]["reproduced"] for run in runs if run.get("certificate")]
+        failed = sum(run["failed"] for run in runs)
+        print(f"{label}: {len(hits)} results, with {sum(hits)} hits; {failed} batches failed")
     both = [(old, new) for _, old, new in rows if old["passed"] and new["passed"]]
     for key in keys[:2] if both else ():
         ratio = statistics.geometric_mean(old[key] / new[key] for old, new in both)

@@ -18,6 +18,7 @@ from winnow.minimize.evidence.agenda import Ask
 from winnow.minimize.ledger import LedgerError
 from winnow.minimize.local.crowding import Crowding
 from winnow.minimize.local.pool import Pool, Replay
+from winnow.minimize.local.sleepers import Sleepers
 from winnow.minimize.local.work_folder import WorkFolder, write_whole
 from winnow.minimize.search import Search
 from winnow.replay.attempt import for_a_batch
@@ -43,6 +44,7 @@ class Driver:
         self._pool = Pool(replay)
         self._out = out
         self._crowding = Crowding()
+        self._sleepers = Sleepers(search.outline.grace_s)
         # False if a budget ended the search. The same command then carries on with it.
         self.ran_to_its_end = True
 
@@ -55,6 +57,7 @@ class Driver:
                 slots = self._crowding.slots(jobs)
                 if budget_s is not None:
                     self._mind_the_time(budget_s, time.monotonic() - began_s, slots)
+                slots += self._sleepers.spare_slots(self._ledger.running, time.monotonic())
                 plan = self._search.plan(slots)
                 self._record(plan.entries)
                 self._stop(plan.stop)
@@ -107,11 +110,11 @@ class Driver:
         numbered = list(enumerate(asks, self._ledger.next_number))
         self._record([ask.started(number) for number, ask in numbered])
         for number, ask in numbered:
-            log, real_time = (
-                self._folder.log_path(number),
-                self._ledger.needs_real_time(ask.in_batch),
-            )
+            log = self._folder.log_path(number)
+            real_time = self._ledger.needs_real_time(ask.in_batch)
             self._pool.start(number, ask.subsequence, log, ask.limit_s, real_time)
+            if real_time:
+                self._sleepers.note_start(number, ask.subsequence, time.monotonic())
 
     def _stop(self, numbers: list[int]) -> None:
         self._record([Lost(number, "no longer wanted") for number in numbers])
@@ -122,6 +125,7 @@ class Driver:
         for number, answer in self._pool.collect(_TICK_S).items():
             started = self._ledger.running[number].running[number]
             self._crowding.learn(answer.was_starved, len(self._ledger.running))
+            self._sleepers.learn(answer)
             if self._crowding.is_hopeless:
                 # A farm would wait. A command must end, and can be run again.
                 self._search.wrap_up("this machine is too busy to judge a replay", left_s=0)
