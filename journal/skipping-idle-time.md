@@ -40,6 +40,10 @@ We had hoped that the timekeeper would know this from its stops, and that `/proc
 that has been woken makes its next stop only once it has had a core, which is just the case that matters. So the scheduler is still asked about each thread. But that is done in C,
 begins with the thread that was last found at work, and is done once for each skip and not every 2 ms. The Python version stays, for real time and for a replica that spins.
 
+Reading one thread's state takes 1.4 µs, so a look at six JVMs with 177 threads takes a quarter of a millisecond. That does not scale without end. Three toy replicas of 400 threads each, all ticking ten
+times a second, took 26 to 32 s for a scenario that takes 7 s in real time: some thread was always due before a look had ended. Now the timekeeper gives up once its looks have cost 2 s more than it has skipped, and the scenario takes 15 s.
+With one tick a second it takes 9 s. **Such a controller is slower than it was,** unless it is given `--real-time`.
+
 ## How far to skip
 
 Winnow has timers of its own: an ordering's patience, a settle's quiet, a switch's redial, a log file to read. To make each of them declare its deadline would have touched every

@@ -19,6 +19,8 @@
 
 /* How long to wait before looking again whether all are asleep. It doubles each time. */
 #define FIRST_LOOK_NS 20000
+/* How much more time it may spend on those looks than it has skipped, before it gives up. */
+#define MOST_LOST_NS (2 * SECOND_NS)
 
 /* skipping.py has the same two layouts. */
 struct request {
@@ -59,11 +61,23 @@ static bool serve_threads(int descriptor, int64_t until_ns)
     return watched[1].revents;
 }
 
+/* With thousands of threads that each tick, to look at them all takes longer than any skip. */
+static void count_the_cost(int64_t look_ns)
+{
+    static int64_t looking_ns;
+    looking_ns += look_ns;
+    if (looking_ns > *lead_ns + MOST_LOST_NS)
+        stop_skipping(0, "wakes so many threads so often that skipping loses time");
+}
+
 /* A thread that has stopped for us looks asleep, and so does one that has just written to Winnow. */
 static bool is_still(void)
 {
     struct pollfd watched[] = {{stops, POLLIN}, {winnows, POLLIN}};
-    return !has_more_stops && are_all_asleep() && !poll(watched, COUNT_OF(watched), 0);
+    int64_t began_ns = real_ns(CLOCK_THREAD_CPUTIME_ID);
+    bool are_asleep = !has_more_stops && are_all_asleep();
+    count_the_cost(real_ns(CLOCK_THREAD_CPUTIME_ID) - began_ns);
+    return are_asleep && !poll(watched, COUNT_OF(watched), 0);
 }
 
 /* All is still. Moves the clock to the next deadline, or to `until_ns`. True if somebody woke. */
@@ -127,6 +141,7 @@ static bool is_filter_allowed(void)
 /* Why this machine cannot skip time, or NULL. */
 static const char *prepare(void)
 {
+    signal(SIGCHLD, SIG_DFL); /* if it were ignored, no stop would be announced */
     sigset_t child_signal;
     sigemptyset(&child_signal);
     sigaddset(&child_signal, SIGCHLD);

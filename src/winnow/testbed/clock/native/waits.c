@@ -89,6 +89,8 @@ static int64_t deadline_of(struct thread *thread, const struct waiting_call *kin
     bool is_a_time = is_absolute(kind, call, &clock);
     if (timeout_ns <= 0 || !is_skipping_clock(clock))
         return NEVER;
+    if (*why_not_skipping && !(is_a_time && *lead_ns))
+        return NEVER; /* the kernel's count is now the same as ours */
     return is_a_time ? deadline_at(clock, timeout_ns) : now_ns() + timeout_ns;
 }
 
@@ -110,6 +112,7 @@ bool begin_wait(struct thread *thread, registers *call)
     } else {
         const struct waiting_call *kind = look_up(call);
         int64_t deadline_ns = kind ? deadline_of(thread, kind, call) : NEVER;
+        thread->wait = NOT_WAITING;
         if (deadline_ns == NEVER)
             return false;
         thread->call = kind;
