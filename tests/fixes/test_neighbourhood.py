@@ -1,21 +1,24 @@
 """Changes that move a bug out of its result's way, on a real controller, are not called fixes."""
 
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from bench.second_controller.cases import Case
 from tests.testbed.toys import toy
 from winnow import api
-from winnow.fixes.checking import Assurance, FixReport
+from winnow.fixes.checking import Assurance, BugCheck, FixReport, PairedReplays
 from winnow.fixes.clearing import check_build
 from winnow.fixes.neighbourhood import neighbours_of
-from winnow.fixes.replaying import FailingTrace, LocalReplays
+from winnow.fixes.replaying import FailingTrace, LocalReplays, ReplayOrder
 from winnow.replay.history import Habits
 from winnow.replay.plan import ReplayPlan
 from winnow.testbed.gate.player import Cue
 from winnow.trace.file import encode_trace
 from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
+from winnow.trace.targets.target import TargetFile
 
 DOWN, UP = ({"do": do, "a": 1, "b": 2} for do in ("link-down", "link-up"))
 REST = {"do": "settle"}
@@ -62,6 +65,34 @@ def test_another_bug_in_the_neighbourhood_is_told_of_and_not_taken_for_this_one(
 def test_nor_does_it_hide_this_one() -> None:
     found = _check([DOWN], {"MODE": "crash"}, {"MODE": "resign", "DELAY": "2", "THEN_CRASH": "3"})
     assert (found.verdict, "more at its end" in found.reason) == ("still-there", True)
+
+
+def test_nor_does_one_that_breaks_an_invariant_which_is_reported_first() -> None:
+    rule = b"def bare(network): return 'It has an entry.' if network.entries(1) else None"
+    old = toy(grace_s=0.4)
+    check = replace(old.check, invariants=("one-master", "rules.py:bare"))
+    old = replace(old, check=check, files=(*old.files, TargetFile("rules.py", rule)))
+    trace = FailingTrace("trace", encode_trace(api.record(old, "ring:4", [DOWN])))
+    new = replace(old, env={"MODE": "resign", "DELAY": "2"})
+    assert check_build([trace], new, LocalReplays(2), Assurance(0.9)).verdict == "still-there"
+
+
+def test_a_build_in_which_the_dropped_message_has_another_name_is_not_fixed(tmp_path: Path) -> None:
+    old = api.load_target(
+        Case("thin-digest", "fat-tree:16", 0, 2).write_target(tmp_path, ["thin-digest"])
+    )
+    recorded = api.record(old, "fat-tree:16", Case("thin-digest", "fat-tree:16", 0, 2).scenario())
+    renamed = (
+        replace(each, content=each.content.replace(b'"host"', b'"node"')) for each in old.files
+    )
+    trace, new = FailingTrace("trace", encode_trace(recorded)), replace(old, files=tuple(renamed))
+    assert recorded.summary.violation is not None
+    check = BugCheck([pair := PairedReplays("trace", recorded.summary.violation)], Assurance(0.75))
+    while wanted := check.wanted():
+        for _, is_old in wanted:
+            made = LocalReplays(1).run([ReplayOrder(trace, None if is_old else new)])
+            (pair.old if is_old else pair.new).extend(made)
+    assert "its race was not set up" in check.report().reason
 
 
 def test_each_ordering_is_reversed_in_a_neighbour_of_its_own() -> None:

@@ -92,3 +92,5 @@ def test_a_folder_of_results_needs_no_farm(tmp_path: Path) -> None:
     (failure,) = ElementTree.parse(junit).findall(".//failure")
     assert "no port 1" in failure.attrib["message"]
     as_json("regress", toy_build(tmp_path / "broken", "broken"), folder, status=4)
+    (folder / "other.trace").write_text("version https://git-lfs.github.com/spec/v1")
+    assert "other.trace" in as_json("regress", good, folder, status=2)["error"]

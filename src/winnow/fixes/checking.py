@@ -36,6 +36,8 @@ DEFAULT_CONFIDENCE = 0.99
 _PATIENCE = 6
 # After two replays that could not even start, a third tells no more.
 _MOST_FALSE_STARTS = 2
+# A result must meet all of its few messages. A long trace has hundreds, and some come by chance.
+_LEAST_SHARE_MET = 0.85
 
 
 class Assurance(Struct, frozen=True):
@@ -88,6 +90,19 @@ class PairedReplays:
     @property
     def on_new(self) -> Counts:
         return count([*map(self._less_known_bugs, self.new)])
+
+    @property
+    def was_set_up(self) -> bool:
+        """Whether a replay on the new build met the messages that every hit on the old one met.
+
+        It does not if one has been renamed, and then its misses say nothing about the bug.
+        """
+        hits = [each for each in self.old if each.outcome == "reproduced"]
+        of_old, of_new = (
+            [each.tally.matched + each.tally.caught for each in attempts]
+            for attempts in (hits, self.new)
+        )
+        return max(of_new) >= _LEAST_SHARE_MET * min(of_old)
 
     def _less_known_bugs(self, attempt: Attempt) -> Attempt:
         """Another violation may be this bug in a new guise, but not if the old build has it too."""
@@ -219,8 +234,8 @@ class BugCheck:
                 f"the old build reproduced it in only {old.reproduced} of {old.replays} replays"
                 f"{why}, so {new.clean} clean ones on the new build may be luck"
             )
-        if 2 * old.followed > old.replays and not new.followed:
-            return "the new build never sends what the trace waits for, so its race was not set up"
+        if not self._result.was_set_up:
+            return "the new build never sends a message that the trace needs, so its race was not set up"
         return ""
 
     def _doubt_about_other(self, trial: PairedReplays) -> str:

@@ -14,8 +14,6 @@ class Counts(Struct, frozen=True):
     clean: int = 0  # it ran to its end, and every invariant held
     other_violations: int = 0  # which end a run early, and so may hide the bug
     inconclusive: int = 0
-    # In how many of them any of the events that the trace waits for came again.
-    followed: int = 0
     complaint: str = ""  # of the last one that was neither reproduced nor clean
 
     @property
@@ -37,6 +35,5 @@ def count(attempts: Sequence[Attempt]) -> Counts:
         clean=len(missed) - len(others),
         other_violations=len(others),
         inconclusive=len(doubts),
-        followed=sum(each.tally.matched > 0 for each in attempts),
         complaint=complaints[-1] if complaints else "",
     )

@@ -79,6 +79,7 @@ class Tally(Struct, frozen=True):
 
     matched: int = 0  # a line waited for it, and it came
     given_up: int = 0
+    caught: int = 0  # drops and holds that met a message
 
 
 class Phases(Struct, frozen=True):

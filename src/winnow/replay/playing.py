@@ -92,6 +92,8 @@ class ReplayPlayer(Player):
         self._passed.append(seen)
         self._disturbed_s = self._testbed.now_s if self._testbed.crash else self._disturbed_s
         self._run.carry_on(seen)
+        if self._plan.is_neighbour:
+            self._testbed.checker.keep_only(sought.invariant)
         return True
 
     def _write_out(self) -> None:
@@ -114,7 +116,8 @@ class ReplayPlayer(Player):
 
     def judge(self, attempt: Attempt, strain: Strain) -> Attempt:
         recorded, seen, gate = self._plan.violation, self._run.violation, self._gate
-        attempt = replace(attempt, violation=seen, tally=Tally(gate.matched, len(gate.lapsed)))
+        tally = Tally(gate.matched, len(gate.lapsed), gate.catches)
+        attempt = replace(attempt, violation=seen, tally=tally)
         is_unprovoked = seen is not None and seen.after_input is None
         if doubt := strain.doubt(was_odd=bool(self._drift) or is_unprovoked):
             return replace(attempt, violation=None, reason=doubt)

@@ -267,6 +267,8 @@ def _describe_bisection(found: Bisection, builds: list[str]) -> str:
     probes = sorted(found.probes, key=lambda probe: probe.build)
     table = _table([(f"{probe.verdict:8}{builds[probe.build]}", probe.counts) for probe in probes])
     match found.suspects:
+        case [] if probes[-1].verdict == "unknown":
+            answer = "So no build can be named."
         case []:
             answer = "The newest build does not show the bug."
         case [0]:

@@ -120,7 +120,11 @@ def _traces_in(paths: list[Path]) -> dict[str, list["FailingTrace"]]:
 
     files = []
     for path in paths:
-        within = sorted(filter(is_trace_file, path.rglob("*"))) if path.is_dir() else [path]
+        # One that has only the name of a trace, such as a pointer of Git LFS, must not be skipped.
+        traces = (
+            each for each in path.rglob("*") if each.suffix == ".trace" or is_trace_file(each)
+        )
+        within = sorted(traces) if path.is_dir() else [path]
         if not within:
             raise BadInputError(f"{path}: it holds no trace (`winnow fetch BUG` gives a bug's)")
         files += within

@@ -63,6 +63,12 @@ class Checker:
             self._judged_revision = self._network.revision
         return self._violation
 
+    def keep_only(self, name: str) -> None:
+        """From now on no other invariant is judged, and so none can stand in front of this one."""
+        self._built_in = {each: self._built_in[each] for each in self._built_in.keys() & {name}}
+        self._custom = {each: self._custom[each] for each in self._custom.keys() & {name}}
+        self._judged_revision = -1
+
     def _judge(self) -> Violation | None:
         for name, find_witnesses in self._built_in.items():
             if witnesses := find_witnesses():

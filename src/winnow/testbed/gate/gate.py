@@ -333,6 +333,11 @@ class Gate:
         return self._lapsed + self._barriers.lapsed
 
     @property
+    def catches(self) -> int:
+        """How many drops and holds have met a message."""
+        return self._traps.catches
+
+    @property
     def empty_traps(self) -> list[int]:
         """The numbers of the drops and holds that met no message."""
         return self._traps.missed
