@@ -57,6 +57,16 @@ def test_a_window_that_has_moved_shows_at_other_waits(
     assert (found.verdict, words in found.reason) == ("still-there", True), found.reason
 
 
+def test_a_bug_that_has_moved_to_other_seeds_shows_with_fresh_ones() -> None:
+    old, new = (toy(grace_s=0.2, MODE="lottery", PARITY=parity) for parity in "01")
+    runs = (api.record(old, "ring:4", [DOWN]) for _ in range(30))
+    failing = FailingTrace(
+        "trace", encode_trace(next(run for run in runs if run.summary.violation))
+    )
+    found = check_build([failing], new, LocalReplays(2), Assurance(0.9999))
+    assert (found.verdict, "other random seeds" in found.reason) == ("still-there", True)
+
+
 def test_another_bug_in_the_neighbourhood_is_told_of_and_not_taken_for_this_one() -> None:
     found = _check([DOWN], {"MODE": "crash"}, {"MODE": "resign", "DELAY": "2"})
     assert (found.verdict, "another bug (one-master" in found.reason) == ("fixed", True)
@@ -68,7 +78,7 @@ def test_nor_does_it_hide_this_one() -> None:
 
 
 def test_nor_does_one_that_breaks_an_invariant_which_is_reported_first() -> None:
-    rule = b"def bare(network): return 'It has an entry.' if network.entries(1) else None"
+    rule = b"def bare(net): return 'No.' if net.tables(1) or net.master_of(1) is None else None"
     old = toy(grace_s=0.4)
     check = replace(old.check, invariants=("one-master", "rules.py:bare"))
     old = replace(old, check=check, files=(*old.files, TargetFile("rules.py", rule)))

@@ -76,6 +76,8 @@ async def react(writer: asyncio.StreamWriter, changes: int) -> None:
         first_change_s.append(time.monotonic())
         if changes == 2 and least_s <= time.monotonic() - first_change_s[0] <= most_s:
             crash(changes)
+    if mode == "lottery" and hash("ticket") % 2 == int(os.environ["PARITY"]):
+        crash(changes)
     if then_s := os.environ.get("THEN_CRASH"):
         asyncio.get_running_loop().call_later(float(then_s), crash, changes)
     if mode == "hang":

@@ -79,6 +79,8 @@ class PairedReplays:
     name: str
     violation: Violation
     is_neighbour: bool = False  # so its replays carry on past the violations of other bugs
+    # It lacks the seeds that make the result dependable, so the result's rate says nothing of it.
+    has_other_seeds: bool = False
     old: list[Attempt] = field(default_factory=list)
     new: list[Attempt] = field(default_factory=list)
 
@@ -193,10 +195,12 @@ class BugCheck:
 
     def _times(self, trial: PairedReplays) -> int:
         """By the result's rate on the old build, or by the trial's own there if that is lower."""
-        own = trial.on_old
-        measured = [self._result.on_old, *([own] if own.reproduced < own.conclusive else [])]
+        result, own = self._result.on_old, trial.on_old
+        measured = [result] if result.reproduced else []
+        if own.reproduced < own.conclusive and (own.reproduced or trial.has_other_seeds):
+            measured.append(own)
         # Half a miss is added, since a few hits in a row do not show that it never misses.
-        rates = [(on.reproduced + 0.5) / (on.conclusive + 1) for on in measured if on.reproduced]
+        rates = [(each.reproduced + 0.5) / (each.conclusive + 1) for each in measured]
         return self._assurance.replays_to_see(max(min(rates), 1 / _PATIENCE)) if rates else 1
 
     def _judge(self) -> tuple[Verdict, str]:
@@ -235,7 +239,7 @@ class BugCheck:
                 f"{why}, so {new.clean} clean ones on the new build may be luck"
             )
         if not self._result.was_set_up:
-            return "the new build never sends a message that the trace needs, so its race was not set up"
+            return "the new build never sends what the trace needs, so its race was not set up"
         return ""
 
     def _doubt_about_other(self, trial: PairedReplays) -> str:

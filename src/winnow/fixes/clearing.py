@@ -41,9 +41,7 @@ def check_bugs(
     orders: dict[tuple[PairedReplays, bool], ReplayOrder] = {}
 
     def trials_of(traces: Iterable[FailingTrace]) -> Iterator[PairedReplays]:
-        for trace, is_neighbour in _with_neighbours(iter(traces)):
-            assert trace.cover.summary.violation is not None
-            trial = PairedReplays(trace.name, trace.cover.summary.violation, is_neighbour)
+        for trace, trial in _with_neighbours(iter(traces)):
             control = control_for(trace.cover.header.target, build)
             orders[trial, True] = ReplayOrder(trace, control, is_control=True)
             orders[trial, False] = ReplayOrder(trace, build)
@@ -67,12 +65,19 @@ def check_build(
     return check_bugs({"bug": traces}, build, site, assurance)["bug"]
 
 
-def _with_neighbours(traces: Iterator[FailingTrace]) -> Iterator[tuple[FailingTrace, bool]]:
+def _with_neighbours(
+    traces: Iterator[FailingTrace],
+) -> Iterator[tuple[FailingTrace, PairedReplays]]:
     """A neighbour is the result with another plan, so a farm replays it like any trace."""
     result = next(traces)
-    yield result, False
+    yield result, PairedReplays(result.name, result.violation)
     trace = parse_trace(result.data, result.name)
-    for words, plan in neighbours_of(Replayer(trace).whole_plan()).items():
-        neighbour = replace(trace, attachments={PLAN: msgpack.encode(plan)})
-        yield FailingTrace(f"{result.name} {words}", encode_trace(neighbour)), True
-    yield from ((each, False) for each in traces)
+    own_plan = Replayer(trace).whole_plan()
+    for words, plan in neighbours_of(own_plan).items():
+        name = f"{result.name} {words}"
+        data = encode_trace(replace(trace, attachments={PLAN: msgpack.encode(plan)}))
+        replays = PairedReplays(
+            name, result.violation, is_neighbour=True, has_other_seeds=plan.seeds != own_plan.seeds
+        )
+        yield FailingTrace(name, data), replays
+    yield from ((each, PairedReplays(each.name, each.violation)) for each in traces)

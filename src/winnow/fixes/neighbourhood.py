@@ -7,6 +7,7 @@ A result is fitted to the timers of the build that it was found in. Say that it 
 A build whose timer has gone from 2 s to 5 s replays that cleanly, and has the same bug. It fails
 once the run has a longer ending. In the same way a longer timer between two inputs shows under
 stretched waits, and a race whose window has moved or narrowed shows under a nearby order.
+If the result names a random seed, a build may only have moved the bug to other seeds.
 
 A neighbour has the same inputs in the same order, with the same settles between them. That keeps
 it away from the races of other bugs, which may end in the very same violation.
@@ -43,7 +44,10 @@ def neighbours_of(plan: ReplayPlan) -> dict[str, ReplayPlan]:
             is_new = scenario != lines and scenario not in scenarios.values()
             if is_new and sum(map(_wait_of, scenario)) <= _MOST_WAITING_S:
                 scenarios[words] = scenario
-    return {words: _playing(plan, scenario) for words, scenario in scenarios.items()}
+    neighbours = {words: _playing(plan, scenario) for words, scenario in scenarios.items()}
+    if plan.seeds:  # the others are drawn afresh in every replay anyway
+        neighbours["with other random seeds"] = replace(_playing(plan, lines), seeds=())
+    return neighbours
 
 
 def _other_waits(plan: ReplayPlan) -> Iterator[tuple[str, list[Line]]]:

@@ -18,6 +18,7 @@ from winnow.replay.driver import Replayer
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
 from winnow.trace.targets.target import Target
+from winnow.trace.violation import Violation
 
 _WHOLE = Subsequence(())
 # A build's first replay may have to install it.
@@ -37,6 +38,11 @@ class FailingTrace:
     @cached_property
     def cover(self) -> Cover:
         return parse_cover(self.data, self.name)
+
+    @property
+    def violation(self) -> Violation:
+        assert self.cover.summary.violation is not None
+        return self.cover.summary.violation
 
 
 class ReplayOrder(NamedTuple):
