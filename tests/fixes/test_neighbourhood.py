@@ -112,6 +112,6 @@ def test_each_ordering_is_reversed_in_a_neighbour_of_its_own() -> None:
     plan = ReplayPlan(cues, (), Habits(0.01, 2.0, True, False), None)
     found = neighbours_of(plan)
     assert [found[f"with ordering {at} reversed"].cues[1].line.orderings for at in (1, 2)] == [
-        (Ordering(then=update), Ordering(then=ack)),
+        (Ordering(first=update), Ordering(then=ack), Ordering(then=update)),
         (Ordering(first=update), Ordering(first=ack)),
     ]

@@ -104,7 +104,7 @@ class PairedReplays:
             [each.tally.matched + each.tally.caught for each in attempts]
             for attempts in (hits, self.new)
         )
-        return max(of_new) >= _LEAST_SHARE_MET * min(of_old)
+        return bool(hits) and max(of_new, default=-1) >= _LEAST_SHARE_MET * min(of_old)
 
     def _less_known_bugs(self, attempt: Attempt) -> Attempt:
         """Another violation may be this bug in a new guise, but not if the old build has it too."""
@@ -238,7 +238,10 @@ class BugCheck:
                 f"the old build reproduced it in only {old.reproduced} of {old.replays} replays"
                 f"{why}, so {new.clean} clean ones on the new build may be luck"
             )
-        if not self._result.was_set_up:
+        # A slower build may be set up only where it is given longer, and that is as good.
+        if not any(
+            each.was_set_up for each in self._trials if each is self._result or each.is_neighbour
+        ):
             return "the new build never sends what the trace needs, so its race was not set up"
         return ""
 

@@ -53,8 +53,7 @@ def neighbours_of(plan: ReplayPlan) -> dict[str, ReplayPlan]:
 def _other_waits(plan: ReplayPlan) -> Iterator[tuple[str, list[Line]]]:
     for factor in _STRETCHES:
         stretched = [_stretched(cue.line, factor) for cue in plan.cues]
-        if any(_wait_of(cue.line) for cue in plan.cues):
-            yield f"with its waits {factor:g} times as long", stretched
+        yield f"with its waits {factor:g} times as long", stretched
     # A short timer needs no wait of its own, since it fires while the network settles.
     grace_s = plan.habits.grace_s
     paused = _with_inputs_after(plan.cues, partial(_delayed, delay_s=grace_s), settles=True)
@@ -111,21 +110,22 @@ def _delayed(line: Line, delay_s: float) -> Line:
 
 
 def _reversals_of(line: Line) -> Iterator[Line]:
-    """The line, with one of the events that it is ordered against on the other side."""
-    orderings = list(line.orderings)
-    if line.after:
-        held = _reversed(Ordering(first=line.after, within_s=line.within_s))
-        yield replace(line, after=None, within_s=None, orderings=(*orderings, held))
-    for at, ordering in enumerate(orderings):
-        if ordering.first or ordering.then:
-            others = (*orderings[:at], _reversed(ordering), *orderings[at + 1 :])
-            yield replace(line, orderings=others)
+    """The line, with one of the messages that it is ordered against just on the other side.
 
-
-def _reversed(ordering: Ordering) -> Ordering:
-    if ordering.first and ordering.first.state:
-        return Ordering()  # a change of state cannot be held back, so it is only not waited for
-    return replace(ordering, first=ordering.then, then=ordering.first)
+    A message that the line waits for is still waited for, but is then held until the line is in.
+    Not to wait at all could put two moves of a host in at one instant, which no controller can
+    tell the order of.
+    """
+    orderings = line.orderings
+    awaited = [Ordering(first=line.after, within_s=line.within_s)] if line.after else []
+    for at, each in enumerate((*orderings, *awaited)):
+        flipped = replace(each, first=each.then, then=each.first)
+        if each.first and each.first.state:
+            continue  # a change of state cannot be held back
+        if each.then:
+            yield replace(line, orderings=(*orderings[:at], flipped, *orderings[at + 1 :]))
+        elif each.first:
+            yield replace(line, orderings=(*orderings, flipped))
 
 
 def _playing(plan: ReplayPlan, scenario: list[Line]) -> ReplayPlan:
