@@ -57,6 +57,9 @@ def test_a_bug_is_bisected_found_gone_kept_out_and_found_back(
     assert as_json("regress", builds["v4"])["back"] == 0
     assert as_json("regress", builds["v5"], status=1)["back"] == 1
     assert as_json("regress", builds["v5"], "--here", status=1)["back"] == 1
+    put_off = toy_build(tmp_path / "put-off") / "target.toml"
+    put_off.write_text(f'{put_off.read_text()}THEN_CRASH = "4"\n')
+    assert "more at its end" in as_json("regress", put_off, status=1)["bugs"][0]["reason"]
     renamed = toy_build(tmp_path / "renamed", "crash") / "target.toml"
     renamed.write_text(renamed.read_text().replace('"toy"\nreplicas = 1', '"toy-2"\nreplicas = 2'))
     assert as_json("regress", renamed, status=4)["bugs"][0]["verdict"] == "inconclusive"

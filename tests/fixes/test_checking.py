@@ -3,8 +3,10 @@ from collections import Counter
 
 import pytest
 
-from tests.fixes.builds import FakeBuild, checked
-from winnow.fixes.checking import Assurance, FixReport
+from tests.fixes.builds import RECORDED, FakeBuild, checked
+from winnow.diagnosis.record import Course, Diagnosis
+from winnow.fixes.checking import Assurance, BugCheck, FixReport, PairedReplays
+from winnow.replay.attempt import Attempt
 
 BAD, GOOD = FakeBuild(1.0), FakeBuild()
 
@@ -83,3 +85,33 @@ def test_more_confidence_takes_more_replays_and_fewer_cannot_be_asked_for() -> N
 def test_a_bug_that_is_still_there_costs_one_replay() -> None:
     (compared,) = check((BAD, BAD), (BAD, BAD)).comparisons
     assert (compared.old.replays, compared.new.replays) == (0, 1)
+
+
+@pytest.mark.parametrize(
+    ("on_old", "on_new", "verdict"),
+    [("race", "race", "fixed"), ("timer", "race", "still-there"), ("race", "timer", "still-there")],
+)
+def test_a_neighbours_hit_is_another_bug_only_if_it_is_unlike_the_result_and_the_old_build_has_it(
+    on_old: str, on_new: str, verdict: str
+) -> None:
+    courses: dict[str, Course] = {"timer": "undone", "race": "never-mended"}
+    hits = {
+        name: Attempt(
+            "reproduced",
+            "",
+            violation=RECORDED,
+            diagnosis=Diagnosis("loop", "loop", course=course, is_course_certain=True),
+        )
+        for name, course in courses.items()
+    }
+    result = PairedReplays("result", RECORDED)
+    neighbour = PairedReplays("neighbour", RECORDED, result)
+    outcomes = {
+        result: (hits["timer"], Attempt("missed", "")),
+        neighbour: (hits[on_old], hits[on_new]),
+    }
+    check = BugCheck(outcomes, Assurance())
+    while wanted := check.wanted():
+        for trial, is_old in wanted:
+            (trial.old if is_old else trial.new).append(outcomes[trial][not is_old])
+    assert check.report().verdict == verdict

@@ -10,7 +10,9 @@ in a hundred checks, whatever the bug's rate is. That takes 7 pairs of a result 
 back, and about 21 of one that comes back a third of the time.
 
 Then come its neighbours, its original and its other shapes. Each is replayed so often that a bug
-with the rate that was just measured would show in it, with the same confidence.
+with the rate that was just measured would show in it, with the same confidence. A neighbour may
+meet another bug with the very same violation. Its hit is put down to that only if its diagnosis is
+unlike the result's, and the old build fails in that other way there too.
 """
 
 import math
@@ -22,6 +24,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from winnow.diagnosis.record import difference
 from winnow.fixes.counts import Counts, count
 from winnow.replay.attempt import Attempt, for_a_batch
 from winnow.trace.errors import BadInputError
@@ -78,7 +81,7 @@ class PairedReplays:
 
     name: str
     violation: Violation
-    is_neighbour: bool = False  # so its replays carry on past the violations of other bugs
+    result: "PairedReplays | None" = None  # of a neighbour: the replays of the result itself
     # It lacks the seeds that make the result dependable, so the result's rate says nothing of it.
     has_other_seeds: bool = False
     old: list[Attempt] = field(default_factory=list)
@@ -94,6 +97,13 @@ class PairedReplays:
         return count([*map(self._less_known_bugs, self.new)])
 
     @property
+    def hits(self) -> list[Attempt]:
+        """On the new build."""
+        return [
+            each for each in map(self._less_known_bugs, self.new) if each.outcome == "reproduced"
+        ]
+
+    @property
     def was_set_up(self) -> bool:
         """Whether a replay on the new build met the messages that every hit on the old one met.
 
@@ -106,10 +116,18 @@ class PairedReplays:
         )
         return bool(hits) and max(of_new, default=-1) >= _LEAST_SHARE_MET * min(of_old)
 
+    def is_unlike_the_result(self, attempt: Attempt) -> bool:
+        """Whether it is a neighbour's hit with another diagnosis than any hit of the result has."""
+        return self.result is not None and _is_unlike(self.result.old, attempt)
+
     def _less_known_bugs(self, attempt: Attempt) -> Attempt:
-        """Another violation may be this bug in a new guise, but not if the old build has it too."""
+        """What looks like another bug may be this one in disguise, unless the old build has it."""
+        if self.is_unlike_the_result(attempt):
+            others = [*filter(self.is_unlike_the_result, self.old)]
+            is_known = others and not _is_unlike(others, attempt)
+            return replace(attempt, outcome="missed") if is_known else attempt
         seen = attempt.violation
-        if attempt.outcome != "missed" or seen is None or self.is_neighbour:
+        if attempt.outcome != "missed" or seen is None or self.result:
             return attempt
         known = (each.violation for each in self.old if each.outcome == "missed")
         if any(each and same_violation(each, seen) for each in known):
@@ -127,6 +145,11 @@ class PairedReplays:
                 return []
             lacking[is_old] = times - counts.conclusive
         return [(self, side) for turn in range(times) for side in lacking if turn < lacking[side]]
+
+
+def _is_unlike(hits: list[Attempt], hit: Attempt) -> bool:
+    usual, seen = [each.diagnosis for each in hits if each.diagnosis], hit.diagnosis
+    return seen is not None and bool(usual) and all(difference(each, seen) for each in usual)
 
 
 def _is_futile(replays: int, telling: int) -> bool:
@@ -160,7 +183,8 @@ class BugCheck:
 
     def wanted(self) -> list[tuple[PairedReplays, bool]]:
         """Each replay as its trial and whether it is on the old build, the most urgent first."""
-        if not self._trials or self._hit():
+        hits = ((trial, each) for trial in self._trials for each in trial.hits)
+        if not self._trials or any(not trial.is_unlike_the_result(each) for trial, each in hits):
             return []
         result, old = self._result, self._result.on_old
         if not result.new:
@@ -187,7 +211,7 @@ class BugCheck:
 
     def _hit(self) -> str:
         for trial in self._trials:
-            if hits := [each for each in trial.new if each.outcome == "reproduced"]:
+            if hits := trial.hits:
                 seen = (hits[0].violation or trial.violation).witnesses[0].text.rstrip(".")
                 replays = counted(len(trial.new), "replay")
                 return f"the {trial.name} reproduced in {len(hits)} of {replays} ({seen})"
@@ -195,6 +219,8 @@ class BugCheck:
 
     def _times(self, trial: PairedReplays) -> int:
         """By the result's rate on the old build, or by the trial's own there if that is lower."""
+        if trial.hits:  # they are unlike the result's, so see whether the old build has such too
+            return 2 * _PATIENCE
         result, own = self._result.on_old, trial.on_old
         measured = [result] if result.reproduced else []
         if own.reproduced < own.conclusive and (own.reproduced or trial.has_other_seeds):
@@ -239,9 +265,7 @@ class BugCheck:
                 f"{why}, so {new.clean} clean ones on the new build may be luck"
             )
         # A slower build may be set up only where it is given longer, and that is as good.
-        if not any(
-            each.was_set_up for each in self._trials if each is self._result or each.is_neighbour
-        ):
+        if not any(each.was_set_up for each in self._trials if each is self._result or each.result):
             return "the new build never sends what the trace needs, so its race was not set up"
         return ""
 
@@ -252,6 +276,6 @@ class BugCheck:
         if new.conclusive < times:
             why = new.complaint or old.complaint
             return f"only {new.conclusive} replays of the {trial.name} were conclusive ({why})"
-        if not (new.clean or trial.is_neighbour):
+        if not (new.clean or trial.result):
             return f"the {trial.name} never ran clean on the new build ({new.complaint})"
         return ""

@@ -70,14 +70,12 @@ def _with_neighbours(
 ) -> Iterator[tuple[FailingTrace, PairedReplays]]:
     """A neighbour is the result with another plan, so a farm replays it like any trace."""
     result = next(traces)
-    yield result, PairedReplays(result.name, result.violation)
+    yield result, (of_result := PairedReplays(result.name, result.violation))
     trace = parse_trace(result.data, result.name)
     own_plan = Replayer(trace).whole_plan()
     for words, plan in neighbours_of(own_plan).items():
         name = f"{result.name} {words}"
         data = encode_trace(replace(trace, attachments={PLAN: msgpack.encode(plan)}))
-        replays = PairedReplays(
-            name, result.violation, is_neighbour=True, has_other_seeds=plan.seeds != own_plan.seeds
-        )
+        replays = PairedReplays(name, result.violation, of_result, plan.seeds != own_plan.seeds)
         yield FailingTrace(name, data), replays
     yield from ((each, PairedReplays(each.name, each.violation)) for each in traces)

@@ -10,7 +10,7 @@ stretched waits, and a race whose window has moved or narrowed shows under a nea
 If the result names a random seed, a build may only have moved the bug to other seeds.
 
 A neighbour has the same inputs in the same order, with the same settles between them. That keeps
-it away from the races of other bugs, which may end in the very same violation.
+it away from most races of other bugs, which may end in the very same violation.
 """
 
 from collections.abc import Callable, Iterator
@@ -53,6 +53,8 @@ def neighbours_of(plan: ReplayPlan) -> dict[str, ReplayPlan]:
 def _other_waits(plan: ReplayPlan) -> Iterator[tuple[str, list[Line]]]:
     for factor in _STRETCHES:
         stretched = [_stretched(cue.line, factor) for cue in plan.cues]
+        if factor < 1:  # the time that a settle lets pass is a wait too
+            stretched = [*map(partial(_hurried, quiet_s=factor * plan.habits.quiet_s), stretched)]
         yield f"with its waits {factor:g} times as long", stretched
     # A short timer needs no wait of its own, since it fires while the network settles.
     grace_s = plan.habits.grace_s
@@ -99,6 +101,11 @@ def _stretched(line: Line, factor: float) -> Line:
     return replace(
         line, wait_s=line.wait_s * factor, within_s=patient(line.within_s), orderings=orderings
     )
+
+
+def _hurried(line: Line, quiet_s: float) -> Line:
+    """A settle still lasts until the invariants hold."""
+    return replace(line, quiet_s=quiet_s) if line.do == "settle" else line
 
 
 def _delayed(line: Line, delay_s: float) -> Line:
