@@ -26,7 +26,7 @@ from msgspec.structs import replace
 
 from winnow.diagnosis.record import difference
 from winnow.fixes.counts import Counts, count
-from winnow.replay.attempt import Attempt, for_a_batch
+from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.sameness import has_only_other_causes, same_violation
 from winnow.trace.violation import Violation
@@ -90,7 +90,8 @@ class PairedReplays:
     @property
     def on_old(self) -> Counts:
         """A starved hit is left out as a starved miss is, or the rate would be too high."""
-        return count([*map(for_a_batch, self.old)])
+        starved = Attempt("inconclusive", "", reason="the machine is overloaded")
+        return count([starved if each.was_starved else each for each in self.old])
 
     @property
     def on_new(self) -> Counts:
