@@ -174,7 +174,7 @@ def keep_for_audit(client: Client, found: Found, row: Row, label: str) -> None:
         replays=row.replays,
         seconds=row.wait_s or 0.0,
         core_s=row.worker_s,
-        form=job.form,
+        form=job.pattern,
     )
     save(folder / f"{found.failure.name}.search.json", searched)
     if job.result:

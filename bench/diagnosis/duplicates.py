@@ -22,6 +22,8 @@ from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.driver import Replayer
 from winnow.trace.file import read_trace
 
+_NOVEL = ("another-mistake", "fails-with-less", "fails-without")
+
 
 class Known(NamedTuple):
     group: str
@@ -66,7 +68,7 @@ def _probe(known: list[Known], is_mute: bool, failure: Failure) -> list[str]:
             filed = offered[step.cause].bug
             findings.append("rightly filed" if filed == failure.bug else f"FILED AS {filed}")
         else:
-            findings.append("not filed")
+            findings.append("novel" if step.finding in _NOVEL else "waits")
     print(failure.path.stem, failure.bug, findings, len(attempts), flush=True)
     return findings
 

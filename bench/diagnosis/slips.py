@@ -61,12 +61,14 @@ def main() -> None:
     parser = parser_for(__doc__)
     parser.add_argument("--max-seconds", type=float, default=240, help="for each search")
     parser.add_argument("--each", type=int, default=1000, help="failures of one bug, at most")
+    parser.add_argument("--bugs", nargs="+", help="only the failures of these")
     arguments = parser.parse_args()
     counts: Counter[str] = Counter()
     failures = []
     for failure in failures_in(arguments.folder, arguments.seeds):
         counts[failure.bug] += 1
-        failures += [failure] if counts[failure.bug] <= arguments.each else []
+        if counts[failure.bug] <= arguments.each and failure.bug in (arguments.bugs or counts):
+            failures.append(failure)
     searches: dict[str, list[dict[str, Any]]] = defaultdict(list)
     with ProcessPoolExecutor(arguments.jobs) as pool:
         for fields in pool.map(partial(_minimize, arguments), failures):

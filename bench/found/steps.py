@@ -95,7 +95,7 @@ class Bench:
             replays=fields["replays"],
             seconds=answer.seconds,
             core_s=answer.core_s,
-            form=fields.get("form"),
+            form=fields.get("pattern") or fields.get("form"),
         )
         save(record, searched)
         return searched

@@ -9,10 +9,10 @@ from collections.abc import Callable
 from pathlib import Path
 
 from bench.alternatives import other_groupings
+from bench.alternatives.forms import form_of
 from bench.found.records import Audited, load
 from bench.found.subjects import UNKNOWN
 from winnow.farm.jobs import group_of
-from winnow.report.form import form_of
 from winnow.report.shape import shape_of
 from winnow.trace.events import Trace
 from winnow.trace.file import read_trace

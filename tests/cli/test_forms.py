@@ -47,6 +47,7 @@ def test_two_roads_to_one_harm_end_in_one_form_and_so_in_one_bug(tmp_path: Path)
 
     (bug,) = as_json("bugs")["bugs"]
     assert (bug["failures"], bug["shapes"]) == (2, 1)
+    assert bug["mistake"].endswith("because a lost role request is not repeated")
     assert bug["shape"].startswith("channel of switch A to master down")
 
 

@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from tests.diagnosis.runs import (
     DOWN,
@@ -80,6 +81,11 @@ def test_but_the_controllers_own_state_changes_do() -> None:
     assert seen.said == ("link damped", "link up")
     assert compare(hidden("damped", "up"), seen) == "same"
     assert compare(hidden("down", "up"), seen) == "different"
+
+
+def test_what_was_said_of_a_host_is_not_held_against_a_replay_in_which_it_never_moves() -> None:
+    seen = Diagnosis("blackhole", "no-entry", "host h2", "link-up", course="answered-wrongly")
+    assert compare(replace(seen, history=(7,), said=("host", "host")), seen) == "same"
 
 
 def test_a_reboot_at_either_end_is_a_change_to_the_link() -> None:

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.report.test_form import crash, traceback_through
+from tests.diagnosis.test_pattern import crash, traceback_through
 from winnow.diagnosis.stack import stack_of
 
 

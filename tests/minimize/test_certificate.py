@@ -25,8 +25,10 @@ BUG = Bug(10, (frozenset([2, 5]),))
 KEPT = Subsequence((2, 5), orderings=())
 
 
-def batch(outcomes: str) -> tuple[Certificate, dict[int, bytes]]:
-    hit = Attempt("reproduced", KEPT.identity(), violation=RECORDED)
+def batch(
+    outcomes: str, diagnosis: Diagnosis | None = None
+) -> tuple[Certificate, dict[int, bytes]]:
+    hit = Attempt("reproduced", KEPT.identity(), violation=RECORDED, diagnosis=diagnosis)
     miss = Attempt("missed", KEPT.identity())
     attempts = tuple(
         NumberedAttempt(number, replace(hit if outcome == "h" else miss, run_id=f"run-{number}"))

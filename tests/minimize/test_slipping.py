@@ -114,7 +114,7 @@ def _probed(recorded: Diagnosis, of_five: Diagnosis | None, *causes: Cause) -> C
 
 @pytest.mark.parametrize("recorded", [BY_A_TIMER, HIDDEN])
 def test_a_timers_bug_is_no_duplicate_of_a_race_among_its_inputs(recorded: Diagnosis) -> None:
-    assert _probed(recorded, BY_A_TIMER, RACES_CAUSE).finding == "unexplained"
+    assert _probed(recorded, BY_A_TIMER, RACES_CAUSE).finding == "another-mistake"
     assert _probed(recorded, BY_A_TIMER, RACES_CAUSE, TIMERS_CAUSE) == Conclusion("duplicate", 1)
 
 
@@ -130,3 +130,8 @@ def test_a_race_is_no_duplicate_of_a_timers_bug_whose_inputs_it_has(of_five: Dia
 
 def test_a_failure_that_may_be_either_bug_is_a_duplicate_of_neither() -> None:
     assert _probed(HIDDEN, None, RACES_CAUSE, TIMERS_CAUSE).finding != "duplicate"
+
+
+def test_a_failure_with_a_new_mistake_is_known_to_be_novel_with_no_replay() -> None:
+    probe = Probe(replace(outline_with(*STEPS), diagnosis=BY_A_TIMER))
+    assert probe.next_step([RACES_CAUSE]) == Conclusion("another-mistake")

@@ -12,6 +12,7 @@ from winnow.diagnosis.record import Circumstance
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of
 from winnow.trace.scenarios.openflow_types import type_of
 
+_BREAKS_A_CONNECTION = ("switch-down", "switch-up", "channel-down", "channel-reset")
 _LOSSES: dict[str, Circumstance] = {
     "PORT_STATUS": "report-lost",
     "PACKET_IN": "report-lost",
@@ -37,6 +38,12 @@ def circumstances_of(
     return frozenset(found)
 
 
+def all_effects_in(chronicle: Chronicle) -> frozenset[Circumstance]:
+    """Of the faults of a whole trace."""
+    found = set(_effects_in(chronicle, range(len(chronicle.records))))
+    return frozenset(found | {"takeover"} if chronicle.takeovers else found)
+
+
 def _effects_in(chronicle: Chronicle, burst: range) -> Iterator[Circumstance]:
     """Of the faults that came in it, and of those that were still in force from before."""
     in_force: dict[Hashable, Step] = {}
@@ -57,7 +64,7 @@ def _effects_of(step: Step) -> Iterator[Circumstance]:
         yield "replica-restart"
     if line.do == "drop" and caught and max(caught.source, caught.dest) >= 0:
         yield _LOSSES.get(type_of(caught.data), "message-lost")
-    elif line.do in ("switch-up", "channel-down", "channel-reset") and line.switch is not None:
+    elif line.do in _BREAKS_A_CONNECTION and line.switch is not None:
         yield "reconnection"
     elif KINDS[FAILURE_OF.get(line.do, line.do)].cuts_off or line.do in ("drop", "channel-reset"):
         yield "replicas-apart"

@@ -15,12 +15,12 @@ network was judged sound before the violation came. The news and the circumstanc
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import groupby
 from typing import NamedTuple, get_args
 
 from winnow.diagnosis.chronicle import Chronicle, Step
-from winnow.diagnosis.circumstances import circumstances_of
+from winnow.diagnosis.circumstances import all_effects_in, circumstances_of
 from winnow.diagnosis.record import Circumstance, Course, Diagnosis
 from winnow.diagnosis.route import onset_of
 from winnow.diagnosis.stack import stack_of
@@ -60,22 +60,44 @@ def diagnose(trace: Trace) -> Diagnosis | None:
     news = harm.news
     moments = [step.position for step in (news, *history[-1:]) if step]
     moments.append(len(trace.records) - 1 if harm.onset is None else harm.onset)
-    found = circumstances_of(chronicle, moments, news, history)
+    is_crash = violation.invariant == "crash"  # nothing shows which news it came of
+    found = circumstances_of(chronicle, moments, None if is_crash else news, history)
     # A write may be a timer's that fell into the answer by chance, unless a race explains it.
     is_race = harm.course == "answered-wrongly" and "same-thing-changing" in found
     last_own = news if news in history else next(reversed(history), None)
     return Diagnosis(
         invariant=violation.invariant,
-        harm=manner_of(witness) if subject else witness.place,
+        harm=manner_of(witness) if subject else witness.place or witness.kind,
         subject=subject,
         news=exact_kind_of(news.line, is_at_master=False) if news else "",
         history=tuple(step.number for step in history[-_MOST_HISTORY:]),
         course=harm.course,
         is_course_certain=harm.is_certain or is_race,
-        circumstances=tuple(each for each in get_args(Circumstance) if each in found),
+        circumstances=_in_order(found),
+        earlier=_in_order(all_effects_in(chronicle) - found),
+        repeats=_repeats_of(news, history, chronicle),
+        inputs=() if subject else _kinds_in(chronicle),
         said=_said_of(chronicle, subject, last_own.position) if last_own and subject else None,
         stack=tuple(stack_of(trace)),
     )
+
+
+def _in_order(found: Collection[Circumstance]) -> tuple[Circumstance, ...]:
+    return tuple(each for each in get_args(Circumstance) if each in found)
+
+
+def _repeats_of(news: Step | None, history: Sequence[Step], chronicle: Chronicle) -> int:
+    if news is None or news in history:
+        return len(history)
+    thing = touched_by(news.line)[:1]
+    return sum(touched_by(step.line)[:1] == thing for step in chronicle.changes)
+
+
+def _kinds_in(chronicle: Chronicle) -> tuple[str, ...]:
+    """A killed database is another cause than a killed agent, whatever their effects."""
+    kinds = {exact_kind_of(step.line, is_at_master=False) for step in chronicle.changes}
+    kinds.update(step.line.process for step in chronicle.steps if step.line.process)
+    return tuple(sorted(kinds)[:_MOST_HISTORY])
 
 
 def _subject_of(witness: Witness) -> str:

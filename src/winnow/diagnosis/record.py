@@ -6,6 +6,7 @@ diagnoses are not compared for equality. They *differ* only where both are certa
 where the shorter run had a race that the recording did not.
 """
 
+import hashlib
 from collections import Counter
 from collections.abc import Iterable
 from typing import Literal
@@ -37,6 +38,7 @@ Likeness = Literal["same", "different", "unsure"]
 
 # Leaving inputs out can bring these about, since it moves the others closer together.
 _RACES: frozenset[Circumstance] = frozenset(("same-thing-changing", "takeover"))
+_MANY_REPEATS = 3
 
 
 class Diagnosis(Struct, frozen=True, omit_defaults=True):
@@ -52,6 +54,10 @@ class Diagnosis(Struct, frozen=True, omit_defaults=True):
     # The last two state changes that name the subject, without their numbers: "link damped", "link
     # up". Empty if none came after the news, and None if none came at all.
     said: tuple[str, ...] | None = None
+    # These three mean something only in a minimal trace, where the bug needs every input.
+    earlier: tuple[Circumstance, ...] = ()  # what had happened in other bursts, and was over
+    repeats: int = 0  # how many times the thing in the news had changed
+    inputs: tuple[str, ...] = ()  # with no subject: the kinds of change, and the processes at fault
     stack: tuple[str, ...] = ()  # of a crash, the innermost frame last
 
     @property
@@ -63,6 +69,32 @@ class Diagnosis(Struct, frozen=True, omit_defaults=True):
     def races(self) -> frozenset[Circumstance]:
         """A timer fires whatever else goes on, so its work is no race."""
         return _RACES.intersection(() if self.course == "undone" else self.circumstances)
+
+    def pattern(self) -> str:
+        """Of a result's diagnosis: a digest that all roads to one bug should share.
+
+        It leaves out which link or host it was, which kind of fault had each effect, and the inputs
+        that only steered a route. It keeps every circumstance: two bugs that lose the same news
+        differ only in those, and to list them as one would hide one of them.
+        """
+        around = self.circumstances, self.earlier
+        if self.stack:
+            essence: object = self.harm, self.stack
+        elif self.invariant == "crash":
+            essence = self.harm, around if any(around) else self.inputs
+        elif not self.subject:
+            essence = self.inputs, around
+        elif "role-lost" in self.circumstances:
+            essence = "role-lost"  # a switch that nobody claims gets every later change wrong
+        elif self.course == "undone":
+            essence = self.harm, self.news, min(self.repeats, _MANY_REPEATS), self.course, self.said
+        elif self.repeats >= _MANY_REPEATS:
+            # Many bugs need a link to fail, or to fail and come back. Few need the same run of it.
+            essence = self.harm, self.news, self.repeats, self.said
+        else:
+            essence = self.harm, self.news, self.repeats, around
+        digest = hashlib.sha256(ascii((self.invariant, essence)).encode())
+        return digest.hexdigest()[:12]
 
 
 def usual_diagnosis(diagnoses: Iterable[Diagnosis | None]) -> Diagnosis | None:
@@ -76,7 +108,7 @@ def compare(recorded: Diagnosis, seen: Diagnosis) -> Likeness:
     if difference(recorded, seen):
         return "different"
     # State changes show when a controller went wrong even where its tables do not.
-    words_agree = recorded.said is not None and len(set(recorded.said)) != 1
+    words_agree = seen.history and recorded.said is not None and len(set(recorded.said)) != 1
     return "same" if words_agree or recorded.timing == seen.timing else "unsure"
 
 
@@ -88,7 +120,7 @@ def difference(recorded: Diagnosis, seen: Diagnosis) -> str:
         return f"in the recording {TIMINGS[recorded.timing]}, and here {TIMINGS[seen.timing]}"
     then, now = recorded.said or (), seen.said or ()
     shared = min(len(then), len(now)) or 1  # a short run may not have had the earlier one
-    if then[-shared:] != now[-shared:]:
+    if seen.history and then[-shared:] != now[-shared:]:
         return (
             f"after the last change to {seen.subject} the controller's state went to "
             f"{_in_words(then)} in the recording, and to {_in_words(now)} here"

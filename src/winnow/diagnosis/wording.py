@@ -20,7 +20,7 @@ _CIRCUMSTANCES: dict[Circumstance, str] = {
     "replica-restart": "while a replica restarts",
     "takeover": "during a takeover",
     "replicas-apart": "while replicas are out of touch",
-    "reconnection": "while a switch reconnects",
+    "reconnection": "while a switch's connection breaks",
     "other-thing-changing": "together with another change",
 }
 _HARMS = {
@@ -59,9 +59,11 @@ def sentence_of(diagnosis: Diagnosis) -> str:
     It names the most telling circumstance. In a minimal trace the bug needs that one, but in a long
     trace it may have been there by chance.
     """
-    when = _CIRCUMSTANCES[diagnosis.circumstances[0]] if diagnosis.circumstances else ""
+    is_implied = diagnosis.news.startswith("switch") and diagnosis.invariant != "crash"
+    telling = (each for each in diagnosis.circumstances if each != "reconnection" or not is_implied)
+    when = next((_CIRCUMSTANCES[each] for each in telling), "")
     if diagnosis.invariant == "crash":
-        sentence = _of_a_crash(diagnosis)
+        sentence = _of_a_crash(diagnosis, when)
     elif diagnosis.harm == "no-master":
         sentence = _OF_MASTERSHIP.get(diagnosis.course, "A switch is never claimed {when}")
         sentence = sentence.format(when=when)
@@ -71,9 +73,9 @@ def sentence_of(diagnosis: Diagnosis) -> str:
     return " ".join(sentence.split()).replace(" ,", ",")[:MAX_SENTENCE_LENGTH]
 
 
-def _of_a_crash(diagnosis: Diagnosis) -> str:
+def _of_a_crash(diagnosis: Diagnosis, when: str) -> str:
     if not diagnosis.stack:
-        return f"A replica crashes: {diagnosis.harm}"
+        return f"A replica crashes {when} ({diagnosis.harm})"
     # A Python frame is a file, a function and a line's text. Other stacks begin with the innermost.
     words = diagnosis.stack[-1].split()
     where = words[1] if len(words) > 1 else diagnosis.stack[0]

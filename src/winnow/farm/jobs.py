@@ -119,7 +119,7 @@ class Job(Struct, frozen=True, kw_only=True):
     orderings: int | None = None
     result: str | None = None
     shape: str | None = None  # of that result: what was done, whichever switches it was done to
-    form: str | None = None  # of that result, by which failures are grouped
+    pattern: str | None = None  # of that result's diagnosis, by which failures are grouped
     mistake: str | None = None  # of that result: its diagnosis, as a sentence
     doubt: str | None = None  # why that result may show another bug than its trace, if it may
     cause: Cause | None = None  # of the final result, for probing the group's other jobs

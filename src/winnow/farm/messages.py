@@ -121,7 +121,6 @@ class Audit(_Tagged, frozen=True):
     is_whole: bool = False  # these two are as in the Replay that made a log
     build: str | None = None
     clean: CleanRun | None = None
-    form: str | None = None  # that a result is said to have, and by which it joins a bug
 
 
 class Fuzz(_Tagged, frozen=True):
@@ -167,7 +166,6 @@ class Assembled(_Tagged, frozen=True):
     shape: str = ""  # these two are empty if the result could not be explained
     explanation: str = ""
     timing: Timing | None = None
-    form: str | None = None
 
 
 class Audited(_Tagged, frozen=True):

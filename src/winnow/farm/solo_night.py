@@ -46,7 +46,6 @@ from winnow.night.book import Book, pack, unpack
 from winnow.night.pace import fuzzers_allowed, fuzzing_seconds, shift_length_s
 from winnow.night.shift import Briefing, Lesson, Shift
 from winnow.replay.driver import Replayer
-from winnow.report.form import form_of
 from winnow.report.page.explanation import explain_result
 from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
@@ -398,7 +397,7 @@ def _search(job: Job, path: Path, result: Path, slots: int) -> Job:
         inputs=certificate.inputs,
         orderings=certificate.orderings,
         shape=explain_result(checked).shape,
-        form=form_of(checked.result),
+        pattern=certificate.pattern,
         mistake=certificate.mistake,
         doubt=certificate.doubt,
         cause=cause_of(search.outline, certificate.subsequence, certificate.diagnosis),

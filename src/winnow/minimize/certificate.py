@@ -137,9 +137,7 @@ def audit_log(
     target = build or original.header.target
     _require(log.header.target == target, "its log is of another controller")
     _require(log.header.run_id != original.header.run_id, "its log is not of a fresh run")
-    # A failure may become a duplicate on the strength of this.
-    is_borne_out = attempt.diagnosis is None or attempt.diagnosis == diagnose(log)
-    _require(is_borne_out, "its log has another diagnosis")
+    _audit_diagnosis(attempt, log)
 
 
 def audit_whole_log(original: bytes, build: Target | None, attempt: Attempt, data: bytes) -> None:
@@ -158,6 +156,15 @@ def audit_result(original: Cover, certificate: Certificate | None, data: bytes) 
         == (header.run_id, original.summary.violation, header.target),
         "it is the result of another trace",
     )
+    for each in checked.certificate.attempts:
+        _audit_diagnosis(each.attempt, checked.logs[each.number])
+
+
+def _audit_diagnosis(attempt: Attempt, log: Trace) -> None:
+    """By it a result joins a bug, and a failure becomes a duplicate. `winnow verify` leaves it
+    alone, since a later version of Winnow may diagnose better."""
+    is_borne_out = attempt.diagnosis is None or attempt.diagnosis == diagnose(log)
+    _require(is_borne_out, "its log has another diagnosis")
 
 
 def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt) -> Trace:

@@ -89,6 +89,11 @@ class Certificate(Struct, frozen=True):
         return sentence_of(self.diagnosis) if self.diagnosis else ""
 
     @property
+    def pattern(self) -> str:
+        """What results are grouped by. Empty if it has no diagnosis."""
+        return self.diagnosis.pattern() if self.diagnosis else ""
+
+    @property
     def logged(self) -> list[int]:
         """The attempts whose logs belong in its result, if they left one."""
         return [*(each.number for each in (*self.attempts, *self.replaced)), *self.passing]

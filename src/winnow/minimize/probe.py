@@ -5,7 +5,8 @@ two inputs of this trace that are most like those, and replays them alone. If th
 own violation, it replays the trace's suspects without the reboot, and again without the link
 failure. If neither fails, the trace is a duplicate: it fails with that cause, and not without it.
 
-It is novel if it fails without a part of each known cause. Many a race that was won by luck shows
+It is novel, with no replay at all, if its diagnosis differs from that of each known cause.
+It is novel too if it fails without a part of each. Many a race that was won by luck shows
 neither. Such a trace is alike if it ends as a known cause does, and otherwise unexplained. Only a
 duplicate may go without a search of its own. The other findings say which to minimize first.
 
@@ -45,7 +46,13 @@ _MOST_INCONCLUSIVE = 3
 
 class Conclusion(Struct, frozen=True):
     finding: Literal[
-        "duplicate", "fails-with-less", "fails-without", "alike", "unexplained", "unread"
+        "duplicate",
+        "another-mistake",
+        "fails-with-less",
+        "fails-without",
+        "alike",
+        "unexplained",
+        "unread",
     ]
     cause: int | None = None  # the position of the one that hit, or that it is like
 
@@ -71,7 +78,10 @@ class Probe:
 
     def next_step(self, causes: Sequence[Cause]) -> Subsequence | Conclusion:
         """One replay at a time: a second worker would have to load the trace first."""
-        positions = self._likeliest(causes)
+        allowed = [at for at, cause in enumerate(causes) if self._guard.allows(cause.diagnosis)]
+        if causes and not allowed:
+            return Conclusion("another-mistake")
+        positions = self._likeliest(causes, allowed)
         matches = {at: self._matches_of(causes[at]) for at in positions}
         staged = {at: self._matcher.with_host_moves(found[0]) for at, found in matches.items()}
         for at, found in list(matches.items()):
@@ -88,7 +98,7 @@ class Probe:
             if self._is_due(found[0], 1):
                 return found[0]
         for candidate in self._without_any_of(
-            [causes[at] for at in positions] or causes[:_MOST_CAUSES_TRIED]
+            [causes[at] for at in positions or allowed[:_MOST_CAUSES_TRIED]]
         ):
             if self._has_hit(candidate):
                 return Conclusion("fails-without")
@@ -99,16 +109,16 @@ class Probe:
                 found = [matches[at][0], staged[at], *matches[at][1:]]
                 if rank < len(found) and self._is_due(found[rank], times):
                     return found[rank]
-        for position, cause in enumerate(causes):
-            if self._matcher.ends_like(cause) and self._guard.allows(cause.diagnosis):
+        for position in allowed:
+            if self._matcher.ends_like(causes[position]):
                 return Conclusion("alike", position)
         return Conclusion("unexplained")
 
-    def _likeliest(self, causes: Sequence[Cause]) -> list[int]:
-        for cause in causes:
+    def _likeliest(self, causes: Sequence[Cause], allowed: list[int]) -> list[int]:
+        for cause in (causes[at] for at in allowed):
             if cause not in self._likelihoods:
                 self._likelihoods[cause] = self._matcher.likelihood(cause)
-        positions = [at for at, cause in enumerate(causes) if self._matches_of(cause)]
+        positions = [at for at in allowed if self._matches_of(causes[at])]
         positions.sort(key=lambda at: -self._likelihoods[causes[at]])
         return positions[:_MOST_CAUSES_TRIED]
 

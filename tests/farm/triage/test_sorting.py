@@ -4,7 +4,16 @@ from msgspec.structs import replace
 
 from tests.farm.triage.failures import failure
 from winnow.farm.jobs import Job
-from winnow.farm.triage.records import Checked, Decision, Entry, FixCheck, Merged, Split, Unmerged
+from winnow.farm.triage.records import (
+    Checked,
+    Decision,
+    Entry,
+    FixCheck,
+    Merged,
+    Road,
+    Split,
+    Unmerged,
+)
 from winnow.farm.triage.sorting import Sorter, pile_of
 
 FLAP, CRASH = pile_of("dead-link", "flap"), pile_of("dead-link", "crash")
@@ -98,10 +107,20 @@ def test_the_order_in_which_jobs_and_decisions_are_read_makes_no_difference() ->
         assert sorted_from(*steps).bugs(0) == expected
 
 
-def test_results_of_one_form_are_one_bug_whatever_their_shapes_and_recorded_witnesses() -> None:
+def test_results_of_one_pattern_are_one_bug_whatever_their_shapes_and_recorded_witnesses() -> None:
     jobs = [
-        failure("a", "flap", form="same"),
-        replace(failure("b", "flap, helped", form="same"), group="dead-switch"),
-        failure("c", "flap", form="other"),
+        failure("a", "flap", pattern="same"),
+        replace(failure("b", "flap, helped", pattern="same"), group="dead-switch"),
+        failure("c", "flap", pattern="other"),
     ]
     assert sorted(members(sorted_from(*jobs)).values()) == ["ab", "c"]
+
+
+def test_a_bug_is_named_by_its_mistake_and_lists_its_roads() -> None:
+    mistake = "A link that fails during a takeover is never routed round"
+    shapes = {"a": "master paused", "b": "master killed", "c": "master killed"}
+    jobs = [failure(job, shapes[job], pattern="same", mistake=mistake) for job in shapes]
+    sorter = sorted_from(*jobs, failure("d", "master cut off", pattern="same", doubt="It may be"))
+    (bug,) = sorter.bugs(0)
+    assert (bug.name, bug.shapes, bug.roads[0]) == (mistake, 3, Road("master killed", 2))
+    assert [each.job for each in sorter.failures(bug.bug) if each.is_in_doubt] == ["d"]

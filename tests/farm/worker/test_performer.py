@@ -10,7 +10,9 @@ from msgspec.structs import replace
 
 from bench.corpus import make_case
 from tests.farm.store.memory import MemoryStorage
-from tests.minimize.test_certificate import CLAIM, LOGS
+from tests.minimize.test_certificate import CLAIM, LOGS, batch
+from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.record import Diagnosis
 from winnow.farm.jobs import Campaign, CampaignPlan, Receipt
 from winnow.farm.messages import (
     Audit,
@@ -33,7 +35,6 @@ from winnow.farm.worker.performer import SandboxedPerformer
 from winnow.farm.worker.sandbox import Sandbox
 from winnow.minimize.certificate import build_result
 from winnow.replay.attempt import Subsequence
-from winnow.report.form import form_of
 from winnow.trace.file import encode_trace, parse_trace
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
@@ -142,14 +143,14 @@ def test_a_disk_that_was_full_for_a_while_is_not_blamed_on_the_job(
 
 
 def test_a_sound_result_is_rejected_if_it_would_join_the_wrong_bug(tmp_path: Path) -> None:
-    result = build_result(CLAIM, LOGS)
-    shown = parse_trace(result)
+    shown = parse_trace(build_result(CLAIM, LOGS))
     original = replace(shown, header=replace(shown.header, run_id=CLAIM.original.run_id))
 
-    async def objection_to(form: str) -> str:
+    async def objection_to(diagnosis: Diagnosis | None) -> str:
+        claim, logs = batch("mhhmh", diagnosis)
         blobs = MemoryStorage().blobs
         performer, trace = _performer(blobs, tmp_path), await blobs.put(encode_trace(original))
-        audit = Audit(trace, await blobs.put(result), certificate=CLAIM, form=form)
+        audit = Audit(trace, await blobs.put(build_result(claim, logs)), certificate=claim)
         try:
             outcome = await performer.perform(Task("task", "job", audit, 120), _permit)
         finally:
@@ -157,5 +158,5 @@ def test_a_sound_result_is_rejected_if_it_would_join_the_wrong_bug(tmp_path: Pat
         assert isinstance(outcome, Audited)
         return outcome.objection
 
-    assert not asyncio.run(objection_to(form_of(shown)))
-    assert "another form" in asyncio.run(objection_to("0" * 12))
+    assert not asyncio.run(objection_to(diagnose(shown)))
+    assert "another diagnosis" in asyncio.run(objection_to(Diagnosis("loop", "another")))

@@ -44,8 +44,8 @@ def bugs(
 ) -> None:
     """List the farm's distinct bugs, or one bug's failures.
 
-    Two failures are one bug if they break the same invariant in the same way, and their minimal
-    traces have the same shape, or one is the other with some inputs more.
+    Two failures are one bug if they show the same mistake of the controller, in the same
+    circumstances. Each different set of inputs that leads to it is a road.
     """
     with at_the_farm(as_json) as client:
         if bug is not None:
@@ -79,7 +79,7 @@ def rename(
     key: KeyOption = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Give a bug a title, which lists and pages show in place of its shape."""
+    """Give a bug a title, which lists and pages show in place of its mistake."""
     _edit(bug, BugEdit(title=title.strip()), key, as_json)
 
 
@@ -162,7 +162,7 @@ def describe_bug(bug: Bug) -> str:
     if bug.state == "unsorted":
         what = f"no minimal trace, {counted(bug.open_jobs, 'job')} at work"
     elif bug.shapes > 1:
-        what += f" (and {counted(bug.shapes - 1, 'other shape')})"
+        what += f" ({bug.shapes} roads)"
     failures = counted(bug.failures, "failure")
     return f"{bug.bug}  {bug.state:<9}  {failures:>14}  {bug.invariant} in {bug.target}: {what}"
 
@@ -180,7 +180,8 @@ def _describe_record(bug: Bug) -> list[str]:
         "Last checked in": check and f"{check.checked_build}: {check.verdict}: {check.reason}",
     }
     told = [f"  {name:<16} {value}" for name, value in facts.items() if value]
-    return [describe_bug(bug), f"  {bug.symptom}", *told]
+    roads = [f"  {counted(each.results, 'result')} by: {each.shape}" for each in bug.roads]
+    return [describe_bug(bug), f"  {bug.symptom}", *told, *roads]
 
 
 def _describe_failures(detail: BugDetail) -> str:
@@ -190,6 +191,7 @@ def _describe_failures(detail: BugDetail) -> str:
         lines.append(f"  Its smallest trace: winnow fetch {bug.bug} -o {bug.bug}.trace")
     lines += [
         f"{each.job}  {each.state:<13}  {each.build or ''}  {each.shape or ''}"
+        + (" (in doubt: see `winnow status`)" if each.is_in_doubt else "")
         for each in detail.failures[:LISTED]
     ]
     if bug.failures > LISTED:

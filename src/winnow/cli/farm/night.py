@@ -253,7 +253,7 @@ def _write_junit(path: Path, target: str, outcome: _Night, seconds: float) -> No
     # A bug's case has the same name every night, so that a CI server can show its history.
     cases = [
         Case(
-            f"{bug.bug} {bug.invariant}: {bug.shape or 'not sorted'}",
+            f"{bug.bug} {bug.invariant}: {bug.mistake or bug.shape or 'not sorted'}",
             "failure" if bug.bug in outcome.alarms else "passed",
             bug.symptom,
             f"{bug.state}; {times:,} tonight, {bug.failures:,} in all\n{_page_of(bug)}",

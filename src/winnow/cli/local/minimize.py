@@ -170,7 +170,6 @@ def _finish_search(
     ledger: "SearchLedger", out: Path, seconds: float, is_complete: bool, as_json: bool
 ) -> NoReturn:
     from winnow.minimize.local.driver import finding_path, uncertified_path
-    from winnow.report.form import form_of
     from winnow.report.shape import shape_of
     from winnow.report.story import story_of
     from winnow.trace.file import read_trace
@@ -193,7 +192,7 @@ def _finish_search(
         result = read_trace(out)
         lines = [f"Certified, {spent}", "", *story_of(result, best, str(out))]
         fields["switches"] = len(result.header.topology.switches)
-        fields |= {"shape": shape_of(result), "form": form_of(result)}
+        fields["shape"] = shape_of(result)
     if (trace := finished.uncertified) is not None:
         path = uncertified_path(out)
         lines.append(
@@ -222,6 +221,7 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
         "is_random": certificate.is_random,
         "mistake": certificate.mistake,
         "diagnosis": certificate.diagnosis,
+        "pattern": certificate.pattern,
         "doubt": certificate.doubt,
         "certificate": {
             "replays": len(certificate.attempts),

@@ -24,6 +24,7 @@ _RANKINGS: dict[str, tuple[Line, str]] = {
         "duplicate",
         "found that it fails with just the inputs that make job {like} fail",
     ),
+    "another-mistake": ("novel", "found that its mistake differs from that of each known cause"),
     "fails-with-less": ("novel", "found that it fails without a part of the cause of job {like}"),
     "fails-without": ("novel", "found that it fails without any known cause"),
     "alike": ("alike", "could not make it fail by a known cause, but it ends as job {like} does"),

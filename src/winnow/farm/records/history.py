@@ -67,7 +67,6 @@ class Published(_FarmEntry, frozen=True):
     shape: str = ""
     explanation: str = ""
     timing: Timing | None = None
-    form: str | None = None
 
 
 class Archived(_FarmEntry, frozen=True):

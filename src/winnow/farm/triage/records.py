@@ -35,6 +35,14 @@ class Failure(Struct, frozen=True, gc=False):
     shape: str | None  # once the job is done
     build: Build | None = None
     recorded_unix_s: float = 0.0
+    is_in_doubt: bool = False  # its result may be of another bug than its trace
+
+
+class Road(Struct, frozen=True):
+    """One way to a bug."""
+
+    shape: str
+    results: int
 
 
 class FixCheck(Struct, frozen=True, forbid_unknown_fields=True):
@@ -70,6 +78,8 @@ class Bug(Struct, frozen=True, kw_only=True):
     group: str  # bugs with the same one break the same invariant in the same way
     failures: int
     shapes: int = 1  # how many different ones its results have
+    roads: tuple[Road, ...] = ()  # the commonest of those
+    mistake: str = ""  # of its best job: what the controller does wrong
     recent_failures: int
     open_jobs: int
     first_unix_s: float
@@ -91,7 +101,7 @@ class Bug(Struct, frozen=True, kw_only=True):
 
     @property
     def name(self) -> str:
-        return self.title or self.shape or self.symptom or self.invariant
+        return self.title or self.mistake or self.shape or self.symptom or self.invariant
 
     @property
     def family(self) -> str:
@@ -110,7 +120,7 @@ class BugFilter(Struct, frozen=True):
 
     def passes(self, bug: Bug, failures: Sequence[Failure]) -> bool:
         said = (bug.bug, bug.title, bug.ticket, bug.muted, bug.target, bug.invariant, bug.symptom)
-        text = " ".join((*said, bug.shape or "")).casefold()
+        text = " ".join((*said, bug.mistake, *(each.shape for each in bug.roads))).casefold()
         return (
             all(word in text for word in self.search.casefold().split())
             and self.state in (None, bug.state)

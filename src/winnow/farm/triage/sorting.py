@@ -1,7 +1,7 @@
 """Which bug each failure belongs to. No I/O.
 
 1. A failure starts in the pile of its violation: the job's `group`.
-2. Once its job is done, it moves to the pile of its result's form (`report/form.py`). A
+2. Once its job is done, it moves to the pile of its result's pattern (`diagnosis/record.py`). A
    duplicate moves to the pile of the job that explains it.
 3. A failure that a user has split off stays in the pile that the user made.
 4. A bug is a pile, with all the piles that users have merged into it. Later failures follow.
@@ -30,12 +30,14 @@ from winnow.farm.triage.records import (
     Failure,
     Merged,
     News,
+    Road,
     Split,
     Unmerged,
 )
 from winnow.farm.triage.states import BugStates
 
 _STATE_ORDER = get_args(BugState)
+_MOST_ROADS = 8
 
 
 def pile_of(group: str, shape: str | None) -> str:
@@ -50,6 +52,7 @@ def bug_id(*parts: str) -> str:
 class _Member:
     failure: Failure
     symptom: str
+    mistake: str
     pile: str  # unless it was split off
     group: str
     target: str
@@ -82,7 +85,8 @@ class Sorter:
             return
         # Thousands of failures have the same words, which are kept once.
         shape = intern(job.shape) if job.shape and job.state == "done" else None
-        pile = pile_of(job.target, job.form) if shape and job.form else pile_of(job.group, shape)
+        pile = pile_of(job.group, shape)  # a result with very many inputs has no diagnosis
+        pile = pile_of(job.target, job.pattern) if shape and job.pattern else pile
         words = map(intern, (pile, job.group, job.target, job.invariant or ""))
         failure = Failure(
             job.job,
@@ -93,8 +97,10 @@ class Sorter:
             shape,
             job.build,
             job.submitted_unix_s if job.recorded_unix_s is None else job.recorded_unix_s,
+            is_in_doubt=bool(job.doubt),
         )
-        member = _Member(failure, job.symptom, *words)
+        mistake = intern(job.mistake or "") if shape else ""
+        member = _Member(failure, job.symptom, mistake, *words)
         if job.duplicate_of in self._members:  # its result came earlier in the ledger
             member = dataclasses.replace(member, pile=self._members[job.duplicate_of].pile)
         if self._members.get(job.job) != member:
@@ -209,6 +215,7 @@ class Sorter:
         members.sort(key=lambda each: (each.failure.submitted_unix_s, each.failure.job))
         failures = [each.failure for each in members]
         best = min(members, key=lambda each: _size_of(each.failure))
+        shapes = Counter(each.shape for each in failures if each.shape)
         state: BugState = "unsorted" if bug == best.group else "ongoing"
         summary = Bug(
             bug=bug,
@@ -219,7 +226,9 @@ class Sorter:
             shape=best.failure.shape,
             group=best.group,
             failures=len(failures),
-            shapes=len({each.shape for each in failures if each.shape}),
+            mistake=best.mistake,
+            shapes=len(shapes),
+            roads=tuple(Road(*each) for each in shapes.most_common(_MOST_ROADS)),
             recent_failures=0,
             open_jobs=sum(each.state in OPEN_STATES for each in failures),
             first_unix_s=failures[0].submitted_unix_s,

@@ -26,7 +26,6 @@ from winnow.night.book import Book, unpack
 from winnow.night.shift import Shift
 from winnow.replay.driver import Replayer
 from winnow.replay.study import pack_study, unpack_study
-from winnow.report.form import form_of
 from winnow.testbed.options import Options
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
@@ -110,8 +109,6 @@ class Child:
                 audit_log(parse_cover(original), *audit.replayed, file)
             case child_requests.CheckFile(audit, original, file):
                 audit_result(parse_cover(original), audit.certificate, file)
-                if audit.form and audit.form != form_of(parse_trace(file)):
-                    raise BadInputError("it has another form, and so would join the wrong bug")
             case child_requests.RunFuzzer(plan, seed, events):
                 _expect_a_burst(0)
                 target, topology = plan.target, plan.topology
@@ -187,12 +184,12 @@ def _with_explanation(checked: Verified) -> ChildAnswer:
 
     result = encode_trace(checked.result)
     try:
-        explanation, form = explain_result(checked), form_of(checked.result)
+        explanation = explain_result(checked)
     except Exception:
         traceback.print_exc()  # a result matters more than its page
         return ChildAnswer(file=result)
     page = msgspec.msgpack.encode(explanation)
-    return ChildAnswer(file=result, shape=explanation.shape, form=form, explanation=page)
+    return ChildAnswer(file=result, shape=explanation.shape, explanation=page)
 
 
 def main() -> None:

@@ -99,7 +99,6 @@ class ChildAnswer(Struct, frozen=True, omit_defaults=True):
     attempt: Attempt | None = None
     file: bytes | None = None  # a study, a log, a result or a failing trace
     shape: str = ""  # of a result
-    form: str | None = None
     explanation: bytes = b""
     events: int = 0
     lesson: Lesson | None = None

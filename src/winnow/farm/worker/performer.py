@@ -45,7 +45,6 @@ from winnow.farm.worker.spare import Spare
 from winnow.fixes.comparable import comparable_build
 from winnow.night.book import pack
 from winnow.night.shift import MOST_SIDE_BY_SIDE
-from winnow.report.form import FORM_LENGTH
 from winnow.report.shape import MAX_SHAPE_LENGTH
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
@@ -178,12 +177,7 @@ class SandboxedPerformer:
         has_explanation = 0 < len(answer.explanation) <= MAX_EXPLANATION_BYTES
         explanation = await self._save(answer.explanation) if has_explanation else ""
         shape = answer.shape[:MAX_SHAPE_LENGTH]
-        return Assembled(
-            await self._save(answer.file),
-            shape,
-            explanation,
-            form=answer.form and answer.form[:FORM_LENGTH],
-        )
+        return Assembled(await self._save(answer.file), shape, explanation)
 
     async def _audit(self, task: Task, audit: Audit) -> Outcome:
         with self._meter.during("fetch"):

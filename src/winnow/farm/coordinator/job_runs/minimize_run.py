@@ -211,9 +211,9 @@ class MinimizeRun(LoggedRun):
                 self._chore = None
                 if self._search is None:
                     self._record(Outlined(outline, timing, study))
-            case Assemble(certificate), Assembled(blob, form=form):
+            case Assemble(certificate), Assembled(blob):
                 assert self._assembler is not None
-                audit = Audit(self._trace, blob, certificate=certificate, form=form)
+                audit = Audit(self._trace, blob, certificate=certificate)
                 self._audits.add((work, outcome), audit, self._assembler)
             case Audit(), Audited(objection):
                 self._take_audit(work, objection)
@@ -271,11 +271,11 @@ class MinimizeRun(LoggedRun):
                     self._give_back(replay, reason, was_tried=False)
                 elif not self._discards(replay):
                     self._count_attempt(replay, replayed)
-            case Assemble(certificate), Assembled(blob, shape, explanation, timing, form):
+            case Assemble(certificate), Assembled(blob, shape, explanation, timing):
                 self._chore = None
                 if not objection:
                     identity = certificate.subsequence.identity()
-                    self._record(Published(identity, blob, shape, explanation, timing, form))
+                    self._record(Published(identity, blob, shape, explanation, timing))
         if objection:
             logger.warning("job %s: %s", self.job.job, reason)
         if self._audits.disputes_in_a_row >= MOST_DISPUTES:
@@ -360,7 +360,7 @@ class MinimizeRun(LoggedRun):
             orderings=best.orderings if best else None,
             result=result.blob if result else None,
             shape=result.shape if result else None,
-            form=result.form if result else None,
+            pattern=best.pattern if best else None,
             mistake=best.mistake if best else None,
             doubt=best.doubt if best else None,
             cause=cause,

@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
 from tests.report.examples import trace_of
-from winnow.report.form import form_of
+from winnow.diagnosis.diagnose import diagnose
 from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.events import NO_CAUSE, Caught, Fate, Input, Message, Record, Settle, Trace
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
@@ -13,6 +13,12 @@ KILL, HOLD = Line("controller-crash", replica=0), Line("hold", selector=Selector
 REBOOT = (Line("switch-down", switch=3), Line("switch-up", switch=3))
 REDIAL = (Line("channel-down", switch=3, replica=0), Line("channel-up", switch=3, replica=0))
 ROLE_REQUEST = bytes.fromhex("0418000800000007")
+
+
+def pattern_of(result: Trace) -> str:
+    diagnosis = diagnose(result)
+    assert diagnosis is not None
+    return diagnosis.pattern()
 
 
 def run(*lines: Line, violation: Violation | None = None, log: str = "") -> Trace:
@@ -44,38 +50,50 @@ def traceback_through(caller: str) -> str:
 
 
 def test_what_only_helped_three_steps_on_the_dead_link_makes_no_difference() -> None:
-    assert form_of(run(ELSEWHERE, DOWN, UP, KILL, HOLD, DOWN)) == form_of(run(DOWN, UP, DOWN))
+    assert pattern_of(run(ELSEWHERE, DOWN, UP, KILL, HOLD, DOWN)) == pattern_of(run(DOWN, UP, DOWN))
 
 
 def test_other_steps_on_the_dead_link_make_another_bug() -> None:
     causes = ((DOWN,), (KILL, DOWN), (DOWN, UP, DOWN), (DOWN, UP, DOWN, UP, DOWN))
-    assert len({form_of(run(*each)) for each in causes}) == len(causes)
+    assert len({pattern_of(run(*each)) for each in causes}) == len(causes)
 
 
 def test_only_holds_may_be_added_to_a_short_cause() -> None:
-    assert form_of(run(KILL, HOLD, DOWN)) == form_of(run(KILL, DOWN))
-    assert form_of(run(ELSEWHERE, KILL, DOWN)) != form_of(run(KILL, DOWN))
+    assert pattern_of(run(KILL, HOLD, DOWN)) == pattern_of(run(KILL, DOWN))
+    assert pattern_of(run(ELSEWHERE, KILL, DOWN)) != pattern_of(run(KILL, DOWN))
 
 
-def test_a_reset_of_a_switchs_channel_has_the_form_of_a_redial_and_no_other_reset_has() -> None:
+def test_a_reset_of_a_switchs_channel_has_the_pattern_of_a_redial_and_no_other_reset_has() -> None:
     reset = Line("channel-reset", switch=3, replica=0)
-    assert form_of(run(reset, DOWN)) == form_of(run(*REDIAL, DOWN))
-    assert form_of(run(replace(reset, switch=None), DOWN)) != form_of(run(*REDIAL, DOWN))
+    assert pattern_of(run(reset, DOWN)) == pattern_of(run(*REDIAL, DOWN))
+    assert pattern_of(run(replace(reset, switch=None), DOWN)) != pattern_of(run(*REDIAL, DOWN))
 
 
 def test_a_stale_route_is_one_bug_however_it_ends_and_a_missing_one_is_another() -> None:
     def ending_in(kind: str) -> str:
         violation = Violation("blackhole", (Witness(kind, "", "", ("h1", "h3")),))
-        return form_of(run(Line("host-move", host="h3", switch=1, port=9), violation=violation))
+        return pattern_of(run(Line("host-move", host="h3", switch=1, port=9), violation=violation))
 
     assert ending_in("empty-port") == ending_in("wrong-host") != ending_in("no-entry")
 
 
 def test_a_crash_goes_by_its_stack() -> None:
-    plain = form_of(crash(*REDIAL, DOWN, log=traceback_through("route")))
-    assert form_of(crash(KILL, *REBOOT, log=traceback_through("route"))) == plain
-    assert form_of(crash(*REDIAL, DOWN, log=traceback_through("elect"))) != plain
+    plain = pattern_of(crash(*REDIAL, DOWN, log=traceback_through("route")))
+    assert pattern_of(crash(KILL, *REBOOT, log=traceback_through("route"))) == plain
+    assert pattern_of(crash(*REDIAL, DOWN, log=traceback_through("elect"))) != plain
 
 
-def test_a_crash_that_shows_no_stack_goes_by_its_shape() -> None:
-    assert form_of(crash(KILL, DOWN, log="fatal\n")) != form_of(crash(DOWN, log="fatal\n"))
+def test_a_crash_that_shows_no_stack_goes_by_its_circumstances() -> None:
+    assert pattern_of(crash(KILL, DOWN, log="fatal\n")) != pattern_of(crash(DOWN, log="fatal\n"))
+    assert pattern_of(crash(DOWN, log="fatal\n")) != pattern_of(crash(UP, log="fatal\n"))
+
+
+def test_faults_with_one_effect_are_roads_to_one_bug() -> None:
+    faults = KILL, replace(KILL, do="controller-pause"), replace(KILL, do="partition")
+    assert len({pattern_of(run(fault, DOWN)) for fault in faults}) == 1
+
+
+def test_a_fault_that_was_over_before_the_news_makes_another_bug() -> None:
+    start = replace(KILL, do="controller-start")
+    causes = (DOWN,), (KILL, start, SETTLE, DOWN), (KILL, start, DOWN), (KILL, DOWN)
+    assert len({pattern_of(run(*each)) for each in causes}) == len(causes)

@@ -1,4 +1,4 @@
-"""The form of a result: equal for results of one bug. Failures are grouped by it.
+"""The form of a result, by which failures were grouped until patterns did better.
 
 The search has already rewritten each result to its simplest faults, so little is left to do here.
 Two results have one form if they break the same invariant in the same manner, and have the same

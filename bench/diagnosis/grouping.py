@@ -1,0 +1,98 @@
+"""Groups results in several ways, and compares that with the bugs that they are known to be.
+
+It reads the results of `slips`, and those of `bench.found` that have been audited.
+"""
+
+import argparse
+import json
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+from bench.alternatives.forms import form_of
+from bench.alternatives.other_patterns import PATTERNS
+from bench.diagnosis.failures import seeds_in
+from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.record import Diagnosis, usual_diagnosis
+from winnow.diagnosis.wording import sentence_of
+from winnow.minimize.certificate import verified
+from winnow.report.shape import shape_of
+from winnow.trace.events import Trace
+from winnow.trace.file import read_trace
+
+
+class Grouped(NamedTuple):
+    controller: str
+    bug: str
+    shape: str
+    title: str
+    keys: dict[str, object]  # by the way of grouping
+
+
+def bug_of(result: Path) -> str | None:
+    for suffix, key in ((".json", "is_of"), (".audit.json", "bug")):
+        if (record := result.with_suffix(suffix)).exists():
+            bug: str | None = json.loads(record.read_text()).get(key)
+            return None if bug in ("unknown", "no one bug") else bug
+    return None
+
+
+def results_in(folders: list[Path], seeds: range) -> list[Path]:
+    """Those whose bug is known."""
+    paths = [path for folder in folders for path in sorted(folder.glob("*.result")) if bug_of(path)]
+    return [path for path in paths if int(path.stem.rpartition("-")[2]) in seeds]
+
+
+def diagnosis_of(result: Trace) -> Diagnosis:
+    """It is made afresh, so that results of any build of Winnow will do."""
+    checked = verified(result)
+    hits = (each for each in checked.certificate.attempts if each.attempt.outcome == "reproduced")
+    diagnosis = usual_diagnosis(diagnose(checked.logs[each.number]) for each in hits)
+    assert diagnosis is not None
+    return diagnosis
+
+
+def _grouped(path: Path) -> Grouped:
+    result = read_trace(path)
+    diagnosis = diagnosis_of(result)
+    keys: dict[str, object] = {"form": form_of(result)}
+    keys |= {name: key_of(diagnosis) for name, key_of in PATTERNS.items()}
+    keys["pattern"] = diagnosis.pattern()
+    name, bug = result.header.target.name, bug_of(path) or ""
+    return Grouped(name, bug, shape_of(result), sentence_of(diagnosis), keys)
+
+
+def _groups(results: list[Grouped], way: str) -> list[list[Grouped]]:
+    groups = defaultdict(list)
+    for each in results:
+        groups[each.keys[way]].append(each)
+    return list(groups.values())
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folders", type=Path, nargs="+")
+    parser.add_argument("--seeds", type=seeds_in, default=range(10**6), help="FIRST-LAST")
+    parser.add_argument("--list", action="store_true", help="every entry, with its roads")
+    arguments = parser.parse_args()
+    by_controller = defaultdict(list)
+    with ProcessPoolExecutor() as pool:
+        for each in pool.map(_grouped, results_in(arguments.folders, arguments.seeds)):
+            by_controller[each.controller].append(each)
+    for controller, results in sorted(by_controller.items()):
+        print(
+            f"\n{controller}: {len(results)} results of {len({each.bug for each in results})} bugs"
+        )
+        for way in results[0].keys:
+            groups = _groups(results, way)
+            mixed = sum(len({each.bug for each in group}) > 1 for group in groups)
+            print(f"| {way} | {len(groups)} ({mixed}) |")
+        for group in sorted(_groups(results, "pattern"), key=lambda each: each[0].bug):
+            roads = Counter(f"{each.bug}: {each.shape}" for each in group).items()
+            if arguments.list:
+                print(group[0].title, *(f"    {count} {road}" for road, count in roads), sep="\n")
+
+
+if __name__ == "__main__":
+    main()
