@@ -15,6 +15,7 @@ from winnow.minimize.entries import Ended, Started
 from winnow.minimize.outline import Outline
 from winnow.minimize.probe import Conclusion, Probe
 from winnow.replay.attempt import Attempt, Subsequence
+from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.violation import Violation, Witness
 
 LINK = "link 1-2"
@@ -135,3 +136,13 @@ def test_a_failure_that_may_be_either_bug_is_a_duplicate_of_neither() -> None:
 def test_a_failure_with_a_new_mistake_is_known_to_be_novel_with_no_replay() -> None:
     probe = Probe(replace(outline_with(*STEPS), diagnosis=BY_A_TIMER))
     assert probe.next_step([RACES_CAUSE]) == Conclusion("another-mistake")
+
+
+def test_a_scene_leaves_out_a_hold_that_caught_nothing() -> None:
+    outline = outline_with("hold switch 1", "release switch 1", STEPS[0])
+    hold, release, down = (replace(each, burst=0) for each in outline.inputs)
+    hold = replace(hold, line=Line("hold", selector=Selector(switch=1)), had_effect=False)
+    release = replace(release, line=Line("release", selector=Selector(switch=1)), failure=0)
+    recorded = replace(HIDDEN, history=(2,))
+    probe = Probe(replace(outline, inputs=(hold, release, down), diagnosis=recorded))
+    assert probe.next_step([]) == Conclusion("unexplained")

@@ -164,7 +164,8 @@ def _scene_of(outline: Outline, changes: list[OutlinedInput], reach_s: float) ->
     # Each fault comes with its recovery, and each recovery with its fault.
     until_then = (each for each in effective if each.burst <= last.burst)
     pairs = [{each.number, each.failure} for each in until_then if each.failure is not None]
-    inputs = tuple(sorted(kept.union(*(pair for pair in pairs if pair & kept))))
+    kept = kept.union(*(pair for pair in pairs if pair & kept))
+    inputs = tuple(each.number for each in effective if each.number in kept)
     pacing = Pacing(outline)
     between = Subsequence(tuple(n for n in pacing.inputs if inputs[0] <= n <= inputs[-1]))
     gaps = pacing.gaps_at_same_pace(between, inputs, reach_s)
