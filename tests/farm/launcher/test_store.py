@@ -17,6 +17,8 @@ from tests.farm.launcher.saving import ENTRIES, assert_saved, entries_of, save_t
 from winnow.farm.blobs.remote import by_preference
 from winnow.farm.config import COPIES
 from winnow.farm.launcher import run, voter
+from winnow.farm.launcher.copy import verify
+from winnow.farm.launcher.replica import DivergedError, Replica
 from winnow.farm.launcher.store import serve
 from winnow.farm.operate.configure import STORE_FILE, save_farm
 from winnow.farm.store.bus import stop
@@ -257,6 +259,23 @@ async def test_a_server_that_hangs_alone_is_started_afresh(
         await until(lambda: not Path(f"/proc/{server}").exists())
         reports = await rig.whole(*STORES)
         assert {report.head and report.head.epoch.number for report in reports.values()} == {1}
+
+
+async def test_a_sound_copy_that_three_others_contradict_is_set_aside_and_shown(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def disagree(*_: object) -> bool:
+        monkeypatch.undo()
+        raise DivergedError
+
+    await save_things(rig)
+    async with _restarted_in_this_process(rig, "store3"):
+        held = (await rig.whole("store3"))["store3"].head
+        monkeypatch.setattr(Replica, "_is_agreed", disagree)
+        await rig.wait_for(lambda report: report.detail.startswith("SET ASIDE"), "store3")
+        await rig.whole(*STORES)
+    (kept,) = rig.farm.folder_of("store3").glob("ledger/set-aside-*.sqlite")
+    assert verify(kept) == held
 
 
 def _parent_of(pid: int) -> int:

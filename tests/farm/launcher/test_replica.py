@@ -1,0 +1,58 @@
+"""What a store does with what NATS tells it, when NATS may have been misled."""
+
+import asyncio
+import time
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
+import pytest
+
+from tests.farm.launcher.test_copy import opened
+from winnow.farm.launcher.replica import MisledError, Replica
+from winnow.farm.launcher.witnesses import Greeting, Stamp
+from winnow.farm.store.calls import Write
+from winnow.farm.store.interface import EMPTY
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.mark.parametrize("has_gone_back", [False, True])
+async def test_a_write_is_applied_only_once_two_others_are_sure_of_themselves(
+    tmp_path: Path, has_gone_back: bool
+) -> None:
+    copy, client = await opened(tmp_path), AsyncMock()
+    client.request.side_effect = TimeoutError
+    replica = Replica("store1", copy, client, Mock())
+
+    async def deliver(subject: str, record: object) -> None:
+        (call,) = [each for each in client.subscribe.call_args_list if each.args == (subject,)]
+        message = Mock(data=msgspec.msgpack.encode(record), headers={"Nats-Sequence": "1"})
+        await call.kwargs["cb"](message)
+        await asyncio.sleep(0.3)
+
+    def hello(name: str, is_sure: bool) -> object:
+        now = Stamp(0, time.monotonic())
+        return name, 0, Greeting(now, is_sure, {"store1": now}, {})
+
+    async def live() -> None:
+        async with asyncio.TaskGroup() as tasks:
+            await replica.start(tasks)
+
+    life = asyncio.create_task(live())
+    await asyncio.sleep(0)
+    await deliver("hello", hello("store2", is_sure=True))
+    await deliver("hello", hello("store3", is_sure=False))
+    await deliver("committed", ("store2", "key", [Write("job", EMPTY, "id", (b"entry",), 1)]))
+    assert not copy.sequence
+    if has_gone_back:
+        await deliver("hello", ("store3", 0, None))
+    while not (copy.sequence or life.done()):
+        await deliver("hello", hello("store2", is_sure=True))
+        await deliver("hello", hello("store4", is_sure=True))
+    assert copy.sequence == (0 if has_gone_back else 1)
+    life.cancel()
+    (ending,) = await asyncio.gather(life, return_exceptions=True)
+    assert has_gone_back == bool(
+        isinstance(ending, ExceptionGroup) and ending.subgroup(MisledError)
+    )
