@@ -73,7 +73,7 @@ SABOTAGES = {
         (Edit("farm/launcher/epochs.py", "return max(held,", "return min(held,"),),
     ),
     "a-reverted-store-votes": Sabotage(
-        "accepted-work-is-kept",
+        "status-moves-forward",
         ("revert-a-store",),
         (Edit("farm/launcher/witnesses.py", "raise WentBackError(", "WentBackError("),),
     ),

@@ -64,6 +64,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [Blobs without consensus](blobs-without-consensus.md)
 - [A ledger that waits when it cannot know](a-ledger-that-waits.md)
 - [What the check found on the second storage](checking-the-second-storage.md)
+- [Stores that are stuck, and stores that go back in time](stuck-and-reverted-stores.md)
 
 ## The farm
 

@@ -43,7 +43,7 @@ The peers' clocks do what the wall clock would, and at the right moment: the two
 without two such peers applies nothing. NATS cannot be told to wait, and may order a few writes with the reverted server's vote. So the reverted store says a last word, and those that had no other quorum leave with it. Without that, the model finds a fork that outranks the good ledgers.
 
 Some reverts are exactly like a pause to all three, and [the guarantees](../docs/guarantees.md) list them. For those there is a second rule. A copy that is no beginning of the one that replaces it used to be kept only after an operator's word, and is now always kept.
-The store goes on, and says so. Refusing to go on would leave the farm one or two stores short, and would not bring the writes back.
+The store goes on, and says so. With the witnesses taken out, `revert-a-store` ended with both good ledgers set aside. Refusing to go on would leave the farm one or two stores short, and would not bring the writes back.
 
 No real VM has been reverted. The first sign is tested on real stores, and the other two only on the pure core, with simulated clocks.
 
@@ -54,9 +54,14 @@ Each of twelve rules is taken out in turn, and Spin must then find a loss or a s
 
 The first version did not finish even for one write. It became small by sorting the stores after each step, since they are alike; by keeping one bit for a NATS log; and by letting an old disk differ from an empty one only at a fence.
 
-BIGTABLE
+The test suite's eight checks have up to 3 million states each. Wider bounds were checked once, and `python -m tests.farm.launcher.test_model BOUNDS` repeats that:
 
-It found nothing wrong in the mended protocol. Four of its twelve rules did not exist at efcab87, and one more only in part. One of them came from thinking the model through: a source could be reverted between its fresh write and its snapshot, and hand a returning store an older copy than it had.
+| Bounds | States | Seconds |
+|---|---|---|
+| `WRITES=1 BAD_DISKS=2 TRIES=2` | 9.6 million | 155 |
+| `WRITES=1 BAD_DISKS=1 TRIES=3` | 39 million | 760 |
+
+It found nothing wrong in the mended protocol. Four of its twelve rules did not exist at efcab87, and two more only in part. One of them came from thinking the model through: a source could be reverted between its fresh write and its snapshot, and hand a returning store an older copy than it had.
 
 The model takes Raft on trust, has no clock, and leaves out blobs, compaction, the growth of the stream, and that a new NATS cluster must meet all its founders. It has one convener at a time. No bound that we tried shows that the decree is needed, so that rests on `test_epochs.py`.
 

@@ -10,4 +10,6 @@ witnesses.py        how a store finds out that it has gone back in time
 copy.py             the ledger on disk
 server.py           NATS's settings and process
 blob_supervisor.py  the blob server's process
+
+tests/farm/launcher/epochs.pml is a model of all this. Keep it true when a rule changes.
 """
