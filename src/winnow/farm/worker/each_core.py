@@ -1,6 +1,7 @@
 """Runs a worker on each core of this machine, and starts again any that ends.
 
-Each is pinned to its core with its controllers, so that one replay cannot starve another.
+Each is pinned to its core with its controllers, so that one replay cannot starve another. A replay
+may borrow the cores of workers that are idle; see cores.py.
 """
 
 import asyncio
@@ -10,7 +11,9 @@ import sys
 from pathlib import Path
 
 from winnow.farm.machines.keys import load_worker_config
+from winnow.farm.worker.cores import CORES_FOLDER
 from winnow.trace.errors import BadInputError
+from winnow.trace.removal import remove_folder
 
 RESTART_S = 2.0
 STOP_S = 15.0
@@ -22,6 +25,8 @@ logger = logging.getLogger(__name__)
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
     load_worker_config(config_path)
+    remove_folder(folder / CORES_FOLDER)  # it may have had other cores last time
+    (folder / CORES_FOLDER).mkdir()
     workers = [
         asyncio.create_task(_keep(config_path, f"{name}-{core}", folder / f"core-{core}", core))
         for core in sorted(os.sched_getaffinity(0))

@@ -36,6 +36,7 @@ from winnow.farm.store.interface import (
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer, ChildRequest
+from winnow.farm.worker.cores import Cores
 from winnow.farm.worker.disk import BlobCache, Outbox, ReplayTimesLog
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.meter import Meter
@@ -85,6 +86,7 @@ class SandboxedPerformer:
         self._cache = BlobCache(folder / "cache", blobs)
         self._log = ReplayTimesLog(folder / "replays.jsonl", worker)
         self._child: ChildHandle | None = None
+        self._cores = Cores(folder)
         self._spare = Spare(sandbox)
         self._spare.prepare()
         self._job: str | None = None  # that the child serves
@@ -95,6 +97,10 @@ class SandboxedPerformer:
         return self._job if self._is_loaded and self._child and self._child.is_alive else None
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
+        with self._cores.busy():
+            return await self._perform(task, permit)
+
+    async def _perform(self, task: Task, permit: Permit) -> Outcome:
         self._sandbox.require_room()
         try:
             match task.work:
@@ -151,7 +157,8 @@ class SandboxedPerformer:
             request = child_requests.RunAttempt(
                 subsequence, replay.keep_log, start_by_s, replay.real_time
             )
-            answer = await self._ask(task, request)
+            with self._cores.lent_to(self._child.pid if self._child else None):
+                answer = await self._ask(task, request)
             attempt = answer.attempt
             if attempt is None:
                 return Failed("its permit ran out before it could start", "worker")
