@@ -29,11 +29,31 @@ from winnow.cli.output import (
 )
 from winnow.trace.errors import BadInputError
 
+_HEADINGS = {
+    "Get started": "demo init install check topology",
+    "Find a failure and shrink it, on this machine": "record fuzz replay minimize",
+    "Read a trace or a result": "show report export verify",
+    "Check other builds": "fixed regress bisect",
+    "Give work to a farm": "night campaign submit status fetch cancel",
+    "Keep a farm's list of bugs": "bugs builds rename link mute unmute merge split",
+    "Run a farm": "up down configure store coordinator worker",
+    "Look after a farm": "stores workers token backup restore",
+}
+
 
 class _Commands(TyperGroup):
-    """Gives every failure its exit status. Python's and Typer's own, 1, would mean a violation."""
+    def format_commands(self, ctx: Any, formatter: Any) -> None:
+        """Lists them under headings, each with the whole of its first sentence."""
+        width = max(map(len, self.commands))
+        for heading, names in _HEADINGS.items():
+            with formatter.section(heading):
+                formatter.write_dl(
+                    (name.ljust(width), self.commands[name].get_short_help_str(sys.maxsize))
+                    for name in names.split()
+                )
 
     def invoke(self, ctx: Any) -> Any:
+        """Gives every failure its exit status. Python's own, 1, would mean a violation."""
         try:
             return super().invoke(ctx)
         except (typer.Exit, typer.TyperException):
