@@ -15,7 +15,7 @@ from typer.core import TyperGroup
 
 from winnow import __version__
 from winnow.cli import demo
-from winnow.cli.farm import bugs, fixes, jobs, night, regress
+from winnow.cli.farm import bisect, bugs, fixes, jobs, night, regress
 from winnow.cli.local import export, minimize, onboarding, replay, runs, show, topology
 from winnow.cli.operator import admin, backup, nodes, operate
 from winnow.cli.output import (
@@ -130,6 +130,7 @@ app.add_typer(minimize.app)
 app.add_typer(export.app)
 app.add_typer(fixes.app)
 app.add_typer(regress.app)
+app.add_typer(bisect.app)
 app.add_typer(show.app)
 app.add_typer(topology.app)
 app.add_typer(jobs.app)

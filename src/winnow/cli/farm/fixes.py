@@ -1,4 +1,4 @@
-"""`winnow fixed` and `winnow bisect`."""
+"""`winnow fixed`."""
 
 import time
 from pathlib import Path
@@ -11,7 +11,6 @@ from winnow.cli.farm.jobs import at_the_farm
 from winnow.cli.local.runs import BuildOption, EnvOption, install_aloud, load_target_with
 from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, note, write_file
 from winnow.cli.trace_argument import is_an_id
-from winnow.fixes.bisecting import Bisection
 from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
 from winnow.fixes.counts import Counts
 from winnow.trace.errors import BadInputError
@@ -101,7 +100,7 @@ def fixed(
 
     began_s = time.monotonic()
     target = load_target_with(target_path, env, label)
-    traces, bug_id = _traces_of(
+    traces, bug_id = traces_of(
         bug, as_json, with_original=not original, other_shapes=MOST_OTHER_SHAPES
     )
     if original is not None:
@@ -113,7 +112,7 @@ def fixed(
         from winnow.farm.rechecks.farm_replays import FarmReplays
 
         with at_the_farm(as_json) as client:
-            finding = check_build(traces, target, FarmReplays(_with_workers(client)), assurance)
+            finding = check_build(traces, target, FarmReplays(with_workers(client)), assurance)
     else:
         for build in (comparable_build(recorded, target), recorded):
             install_aloud(build)
@@ -127,92 +126,13 @@ def fixed(
     finish(text, result, as_json, _STATUSES.get(finding.verdict, Status.NOT_CERTIFIED))
 
 
-@app.command(
-    epilog=example(
-        "winnow bisect minimal.trace builds/1.0 builds/1.1 builds/1.2", "winnow bisect 3f9a1c07b2de"
-    )
-)
-def bisect(
-    bug: BugArgument,
-    builds: Annotated[
-        list[Path] | None,
-        typer.Argument(
-            metavar="[TARGET]...",
-            help="The builds, from oldest to newest. Default: the farm's, on its workers.",
-        ),
-    ] = None,
-    confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
-    jobs: JobsOption = None,
-    as_json: JsonFlag = False,
-) -> None:
-    """Find the first of some builds that has a bug.
-
-    Each is judged as by `winnow fixed`, and one that is inconclusive is passed over. It exits with
-    4 if the newest build does not show the bug, or if more than one may have brought it in.
-    """
-    assurance = Assurance(confidence)
-    if builds:
-        found, names = _bisect_here(bug, builds, assurance, jobs, as_json), [*map(str, builds)]
-    else:
-        found, names = _bisect_stored(bug, assurance, as_json)
-    suspects = [names[build] for build in found.suspects]
-    result = {
-        "first_bad": suspects[0] if len(suspects) == 1 else None,
-        "suspects": suspects,
-        "probes": [
-            msgspec.structs.asdict(probe) | {"build": names[probe.build]} for probe in found.probes
-        ],
-    }
-    status = Status.DONE if len(suspects) == 1 else Status.NOT_CERTIFIED
-    finish(_describe_bisection(found, names), result, as_json, status)
-
-
-def _bisect_here(
-    bug: str, builds: list[Path], assurance: Assurance, jobs: int | None, as_json: bool
-) -> Bisection:
-    from winnow.fixes import bisecting
-    from winnow.fixes.clearing import check_build
-    from winnow.fixes.comparable import comparable_build
-    from winnow.trace.targets.target_file import load_target
-
-    traces, _ = _traces_of(bug, as_json, with_original=False, other_shapes=0)
-    targets, site = [*map(load_target, builds)], replays_here(jobs)
-    for target in targets:
-        comparable_build(traces[0].cover.header.target, target)  # refuses it before any replay
-
-    def check(at: int) -> FixReport:
-        note(f"{builds[at]}:")
-        return check_build(traces, targets[at], site, assurance)
-
-    return bisecting.bisect(len(builds), check)
-
-
-def _bisect_stored(bug: str, assurance: Assurance, as_json: bool) -> tuple[Bisection, list[str]]:
-    from winnow.farm.rechecks.farm_replays import FarmReplays
-    from winnow.farm.rechecks.known_bugs import bisect_stored, builds_up_to
-
-    if not is_an_id(bug):
-        raise BadInputError("name the builds, from oldest to newest (or a farm's bug, for its own)")
-    with at_the_farm(as_json) as client:
-        found = client.bug(bug).bug
-        stored = builds_up_to(client, found.target)
-        # Bisection takes the builds to be good and then bad, so it must stop short of a fix.
-        seen = [at for at, each in enumerate(stored) if each.build == found.first_build]
-        stored = stored[: seen[0] + 1] if seen else stored
-        if not stored:
-            raise BadInputError(f"the farm has no build of {found.target} (nights store theirs)")
-        site = FarmReplays(_with_workers(client))
-        _, bisection = bisect_stored(client, found, stored, site, assurance)
-    return bisection, [str(each.build) for each in stored]
-
-
-def _with_workers(client: "Client") -> "Client":
+def with_workers(client: "Client") -> "Client":
     if not client.farm().workers:
         raise CommandError("refused: the farm has no worker to replay on", Status.REFUSED)
     return client
 
 
-def _traces_of(
+def traces_of(
     bug: str, as_json: bool, *, with_original: bool, other_shapes: int
 ) -> tuple[list["FailingTrace"], str | None]:
     """The smallest first; and the bug's id, if it is a farm's."""
@@ -241,7 +161,7 @@ def replays_here(jobs: int | None) -> "ReplaySite":
     )
 
 
-def _table(rows: list[tuple[str, Counts]]) -> list[str]:
+def table_of_counts(rows: list[tuple[str, Counts]]) -> list[str]:
     width = max(len(label) for label, _ in rows)
     return [
         f"{'':{width}}  reproduced  clean  other violation  inconclusive",
@@ -260,29 +180,7 @@ def _describe(finding: FixReport) -> str:
         for build, counts in (("old", each.old), ("new", each.new))
     ]
     verdict = finding.verdict.replace("-", " ").capitalize()
-    return "\n".join([*_table(rows), "", f"{verdict}: {finding.reason}."])
-
-
-def _describe_bisection(found: Bisection, builds: list[str]) -> str:
-    probes = sorted(found.probes, key=lambda probe: probe.build)
-    table = _table([(f"{probe.verdict:8}{builds[probe.build]}", probe.counts) for probe in probes])
-    match found.suspects:
-        case [] if probes[-1].verdict == "unknown":
-            answer = "So no build can be named."
-        case []:
-            answer = "The newest build does not show the bug."
-        case [0]:
-            answer = f"The bug is already in the oldest build, {builds[0]}."
-        case [first]:
-            answer = f"The first bad build is {builds[first]}."
-        case several:
-            answer = f"The first bad build is one of {', '.join(builds[at] for at in several)}."
-    doubts = [
-        f"{builds[probe.build]} could not be judged: {probe.reason}."
-        for probe in probes
-        if probe.verdict == "unknown"
-    ]
-    return "\n".join([*table, "", *doubts, answer])
+    return "\n".join([*table_of_counts(rows), "", f"{verdict}: {finding.reason}."])
 
 
 def _write_junit(path: Path, name: str, finding: FixReport, text: str, seconds: float) -> None:

@@ -1,0 +1,213 @@
+"""`winnow bisect`: over some builds, over a git repository, or over a farm's stored builds."""
+
+import tempfile
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from winnow.cli.farm.fixes import (
+    BugArgument,
+    ConfidenceOption,
+    JobsOption,
+    replays_here,
+    table_of_counts,
+    traces_of,
+    with_workers,
+)
+from winnow.cli.farm.jobs import at_the_farm
+from winnow.cli.local.runs import EnvOption, interrupted_by_sigterm, load_target_with
+from winnow.cli.output import JsonFlag, Status, example, finish, note
+from winnow.cli.trace_argument import is_an_id
+from winnow.fixes import bisecting
+from winnow.fixes.bisecting import Bisection
+from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
+from winnow.trace.errors import BadInputError
+from winnow.trace.targets.target import Target
+
+if TYPE_CHECKING:
+    from winnow.fixes.commits import Repository
+
+app = typer.Typer()
+
+
+@app.command(
+    epilog=example(
+        "winnow bisect minimal.trace --good v1.0 --bad HEAD --build-command make",
+        "winnow bisect minimal.trace builds/1.0 builds/1.1 builds/1.2",
+        "winnow bisect 3f9a1c07b2de",
+    )
+)
+def bisect(
+    bug: BugArgument,
+    builds: Annotated[
+        list[Path] | None,
+        typer.Argument(
+            metavar="[TARGET]...",
+            help="The builds, from oldest to newest. Default: the farm's, on its workers.",
+        ),
+    ] = None,
+    good: Annotated[
+        str | None,
+        typer.Option(metavar="REV", help="Bisect this folder's git repository, from this commit."),
+    ] = None,
+    bad: Annotated[
+        str, typer.Option(metavar="REV", help="A later commit that has the bug.")
+    ] = "HEAD",
+    target: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="PATH",
+            help="The target file in the repository. Default: the one that has the trace's name.",
+        ),
+    ] = None,
+    build_command: Annotated[
+        str | None,
+        typer.Option(
+            metavar="COMMAND",
+            help="A shell command that builds each commit, at the top of a clone.",
+        ),
+    ] = None,
+    env: EnvOption = None,
+    confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
+    jobs: JobsOption = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Find the commit, or the first of some builds, that brought a bug in.
+
+    Each is judged as by `winnow fixed`, and one that is inconclusive or does not build is passed
+    over. It exits with 4 if the newest does not show the bug, if the commit that was called good
+    does, or if more than one may have brought it in.
+    """
+    from winnow.fixes.clearing import check_build
+    from winnow.fixes.commits import Repository
+    from winnow.fixes.comparable import comparable_build
+
+    if (good and builds) or (not good and (target or build_command or bad != "HEAD")):
+        raise BadInputError("give either the builds, or --good REV for a git repository")
+    assurance = Assurance(confidence)
+    if not (good or builds):
+        found, names = _bisect_stored(bug, assurance, as_json)
+        return _finish(found, names, names, as_json)
+    traces, _ = traces_of(bug, as_json, with_original=False, other_shapes=0)
+    recorded = traces[0].cover.header.target
+    check = partial(check_build, traces, site=replays_here(jobs), assurance=assurance)
+    if not good:
+        names, targets = (
+            [*map(str, builds or ())],
+            [load_target_with(each, env) for each in builds or ()],
+        )
+        for each in targets:
+            comparable_build(recorded, each)  # refuses it before any replay
+
+        def check_build_at(at: int) -> FixReport:
+            note(f"{names[at]}:")
+            return check(targets[at])
+
+        return _finish(bisecting.bisect(len(targets), check_build_at), names, names, as_json)
+    with tempfile.TemporaryDirectory(prefix="winnow-bisect-") as scratch, interrupted_by_sigterm():
+        repository = Repository(Path.cwd(), Path(scratch))
+        path = repository.path_of(target) if target else repository.find_target(recorded)
+
+        def load(commit: str) -> Target:
+            return load_target_with(repository.build(commit, path, build_command), env)
+
+        found, commits = _bisect_commits(repository, good, bad, lambda commit: check(load(commit)))
+        words = [*map(repository.describe, commits)]
+    return _finish(found, commits, words, as_json, is_first_given_as_good=True)
+
+
+def _bisect_commits(
+    repository: "Repository", good: str, bad: str, check: Callable[[str], FixReport]
+) -> tuple[Bisection, list[str]]:
+    """The commit that is called good is not trusted, and is replayed if the search gets there."""
+    oldest = repository.commit_of(good)
+    commits = [oldest, *repository.leading_to(repository.commit_of(bad), after=oldest)]
+    if len(commits) == 1:
+        raise BadInputError(f"{bad} has no commit that {good} lacks (is --good the older one?)")
+    reports: dict[str, FixReport] = {}
+
+    def check_commit_at(at: int) -> FixReport:
+        if (commit := commits[at]) not in reports:
+            note(f"{repository.describe(commit)}:")
+            try:
+                reports[commit] = check(commit)
+            except BadInputError as error:
+                reports[commit] = FixReport("inconclusive", str(error))
+        return reports[commit]
+
+    while True:
+        found = bisecting.bisect(len(commits), check_commit_at)
+        first = found.suspects[0] if len(found.suspects) == 1 else 0
+        merged = repository.merged_by(commits[first]) if first else []
+        if not merged or merged[-1] in commits:
+            return found, commits
+        # The bug came from a commit of the merged branch, or else from the merge itself.
+        commits = [commits[first - 1], *merged, commits[first]]
+
+
+def _finish(
+    found: Bisection,
+    names: list[str],
+    words: list[str],
+    as_json: bool,
+    *,
+    is_first_given_as_good: bool = False,
+) -> None:
+    suspects = [names[build] for build in found.suspects]
+    is_named = len(suspects) == 1 and not (is_first_given_as_good and found.suspects == [0])
+    result = {
+        "first_bad": suspects[0] if is_named else None,
+        "suspects": suspects,
+        "probes": [
+            msgspec.structs.asdict(probe) | {"build": names[probe.build]} for probe in found.probes
+        ],
+    }
+    status = Status.DONE if is_named else Status.NOT_CERTIFIED
+    finish(_describe_bisection(found, words), result, as_json, status)
+
+
+def _bisect_stored(bug: str, assurance: Assurance, as_json: bool) -> tuple[Bisection, list[str]]:
+    from winnow.farm.rechecks.farm_replays import FarmReplays
+    from winnow.farm.rechecks.known_bugs import bisect_stored, builds_up_to
+
+    if not is_an_id(bug):
+        raise BadInputError("name the builds, from oldest to newest (or a farm's bug, for its own)")
+    with at_the_farm(as_json) as client:
+        found = client.bug(bug).bug
+        stored = builds_up_to(client, found.target)
+        # Bisection takes the builds to be good and then bad, so it must stop short of a fix.
+        seen = [at for at, each in enumerate(stored) if each.build == found.first_build]
+        stored = stored[: seen[0] + 1] if seen else stored
+        if not stored:
+            raise BadInputError(f"the farm has no build of {found.target} (nights store theirs)")
+        site = FarmReplays(with_workers(client))
+        _, bisection = bisect_stored(client, found, stored, site, assurance)
+    return bisection, [str(each.build) for each in stored]
+
+
+def _describe_bisection(found: Bisection, builds: list[str]) -> str:
+    probes = sorted(found.probes, key=lambda probe: probe.build)
+    table = table_of_counts(
+        [(f"{probe.verdict:8}{builds[probe.build]}", probe.counts) for probe in probes]
+    )
+    match found.suspects:
+        case [] if probes[-1].verdict == "unknown":
+            answer = "So no build can be named."
+        case []:
+            answer = "The newest build does not show the bug."
+        case [0]:
+            answer = f"The bug is already in the oldest build, {builds[0]}."
+        case [first]:
+            answer = f"The first bad build is {builds[first]}."
+        case several:
+            answer = f"The first bad build is one of {', '.join(builds[at] for at in several)}."
+    doubts = [
+        f"{builds[probe.build]} could not be judged: {probe.reason}."
+        for probe in probes
+        if probe.verdict == "unknown"
+    ]
+    return "\n".join([*table, "", *doubts, answer])

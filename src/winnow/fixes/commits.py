@@ -1,0 +1,100 @@
+"""The commits of a git repository, as builds to bisect.
+
+They are checked out and built in a clone, so the user's own files and branch are never touched.
+"""
+
+import shutil
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+from winnow.trace.errors import BadInputError
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import load_target
+
+_LINES_OF_A_FAILED_BUILD = 5
+
+
+class Repository:
+    def __init__(self, folder: Path, scratch: Path) -> None:
+        """`folder` is anywhere inside it. The clone is made in `scratch`."""
+        self._top = Path(_git(folder, "rev-parse", "--show-toplevel"))
+        self._clone = scratch / "clone"
+        _git(self._top, "clone", "--quiet", "--shared", "--no-checkout", ".", str(self._clone))
+
+    def commit_of(self, revision: str) -> str:
+        try:
+            return _git(self._top, "rev-parse", "--verify", "-q", f"{revision}^{{commit}}")
+        except BadInputError:
+            raise BadInputError(f"{revision} is no commit of the repository {self._top}") from None
+
+    def leading_to(self, last: str, after: str) -> list[str]:
+        """The commits of one branch, the oldest first. A merge stands for all that it brought."""
+        return _git(
+            self._top, "rev-list", "--first-parent", "--reverse", f"{after}..{last}"
+        ).split()
+
+    def merged_by(self, commit: str) -> list[str]:
+        """The commits of the branch that this one merged. None, if it is no merge."""
+        parents = _git(self._top, "rev-parse", f"{commit}^@").split()
+        return self.leading_to(parents[1], after=parents[0]) if len(parents) == 2 else []
+
+    def describe(self, commit: str) -> str:
+        return _git(self._top, "log", "-1", "--format=%h (%s)", "--abbrev=10", commit)
+
+    def path_of(self, target_file: Path) -> Path:
+        """From the top of the repository."""
+        path = (target_file / "target.toml" if target_file.is_dir() else target_file).resolve()
+        if not path.is_relative_to(self._top):
+            raise BadInputError(f"{target_file} is outside the repository {self._top}")
+        return path.relative_to(self._top)
+
+    def find_target(self, recorded: Target) -> Path:
+        """The target file that a trace was recorded with, known by its name and then its `env`."""
+        listed = _git(self._top, "ls-files", "-z", "-co", "--exclude-standard", "*.toml")
+        named: dict[Path, Target] = {}
+        for path in map(Path, filter(None, listed.split("\0"))):
+            with suppress(BadInputError):
+                if (target := load_target(self._top / path)).name == recorded.name:
+                    named[path] = target
+        found = [path for path in named if named[path].env == recorded.env] or list(named)
+        if len(found) != 1:
+            raise BadInputError(
+                f"{len(found)} target files under {self._top} are named {recorded.name!r} "
+                "(say which one to use, with --target)"
+            )
+        return found[0]
+
+    def build(self, commit: str, target_file: Path, command: str | None) -> Path:
+        """Gives the commit's target file. Raises BadInputError if the commit does not build."""
+        # Only ignored files stay, so a compiler need not begin again at each commit.
+        _git(self._clone, "checkout", "--quiet", "--force", "--detach", commit)
+        _git(self._clone, "clean", "--quiet", "--force", "-d")
+        path, todays = self._clone / target_file, self._top / target_file
+        if todays.exists() and not path.exists():  # the bug may be older than the use of Winnow
+            path.parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(todays, path)
+        if command:
+            built = subprocess.run(
+                command,
+                shell=True,
+                cwd=self._clone,
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+            )
+            if built.returncode:
+                output = built.stdout.decode(errors="replace").splitlines()
+                tail = "".join(f"\n    {line}" for line in output[-_LINES_OF_A_FAILED_BUILD:])
+                raise BadInputError(f"its build exited with status {built.returncode}{tail}")
+        return path
+
+
+def _git(folder: Path, *words: str) -> str:
+    try:
+        done = subprocess.run(["git", *words], cwd=folder, capture_output=True, text=True)
+    except OSError as error:
+        raise BadInputError(f"git cannot be run: {error.strerror} (install it)") from error
+    if done.returncode:
+        raise BadInputError(f"git {words[0]} failed in {folder}: {done.stderr.strip()}")
+    return done.stdout.strip()
