@@ -7,6 +7,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 
 - [One causal graph](one-causal-graph.md)
 - [Late messages](late-messages.md)
+- [The controller's seeds](the-controllers-seeds.md)
 - [Steering timers](steering-timers.md)
 - [Skipping idle time](skipping-idle-time.md)
 - [A clock that races only when the controller is idle](racing-only-when-idle.md), which that replaced

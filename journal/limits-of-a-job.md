@@ -28,6 +28,12 @@ in memory would have escaped both limits.
 
 Folders are removed by Python, and what is left by `chmod -R` and `rm -rf`, which have no limit on depth. Nesting is not an offence: such a job runs.
 
+## What the sabotage found
+
+To show that the new check can fail, it was run on a farm with the measuring taken out. The greedy controllers then merely never listened. One such job was
+still being retried after 20 minutes, with a sound worker idle beside it. A worker that has failed twice in a row is not believed, so that a broken one cannot fail a
+job. But the job kept going to the two workers that had its trace loaded, and so collected no failure that counted. Workers that are not believed now get a task last.
+
 ## A wrong guess
 
 The limits were first to be each worker's share of its machine. On a disk of 8 GiB with eight workers, that is too little for a night's four runs of

@@ -216,6 +216,11 @@ class Call(_Tagged, frozen=True):
     spent_s: dict[Activity, float] = {}  # since its last call
 
     @property
+    def is_suspect(self) -> bool:
+        """Whether it has failed several tasks in a row, as a broken worker does."""
+        return self.failures > 1
+
+    @property
     def where(self) -> Place:
         """The coordinator has checked the machine. The worker's own name is only its word."""
         return Place(machine_of(self.worker), self.worker.rpartition(".")[0] or self.worker)

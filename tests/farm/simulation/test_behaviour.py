@@ -259,6 +259,33 @@ def test_broken_workers_fail_no_job(monkeypatch: pytest.MonkeyPatch) -> None:
     world.run(story())
 
 
+def test_a_job_whose_controller_never_starts_fails_though_sound_workers_are_idle(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Those that know its trace have failed too often to be believed, so others must be asked."""
+    world = World(seed=1)
+    harmless = StandinPerformer.perform
+
+    async def perform(self: StandinPerformer, task: Task, permit: Permit) -> Outcome:
+        outcome = await harmless(self, task, permit)
+        if not isinstance(task.work, Replay):
+            return outcome
+        await asyncio.sleep(30)
+        return Failed("it accepted no OpenFlow connection", "task")
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=2)
+        job = await world.submit(standin_trace(EASY, "look", "run"), "key")
+        await asyncio.sleep(120)
+        assert world.job(job).is_open
+        world.workers.append(world.new_worker())
+        await world.until(lambda: not world.job(job).is_open, within_s=1200)
+        assert world.job(job).state == "failed"
+
+    monkeypatch.setattr(StandinPerformer, "perform", perform)
+    world.run(story())
+
+
 def test_a_job_that_certifies_nothing_hands_over_its_best_trace_but_not_as_its_result() -> None:
     world = World(seed=1)
     seldom = replace(EASY, bug=dataclasses.replace(EASY.bug, rate=0.15))

@@ -205,7 +205,7 @@ class Dispatcher:
             self._refund(assignment, _earned_s(call.outcome), now_s)
             held_job, outcome = self._release(assignment, now_s), call.outcome
             # A broken worker fails whatever it gets. While there are others, ask them.
-            is_suspect = call.failures > 1 and self.scheduler.sound
+            is_suspect = call.is_suspect and self.scheduler.sound
             if isinstance(outcome, Failed) and outcome.blame == "task" and is_suspect:
                 outcome = Failed(outcome.reason, "worker")
             if held_job is not None:
@@ -266,9 +266,14 @@ class Dispatcher:
         if not waiting:
             return
 
-        def cost(worker: KnownWorker) -> tuple[bool, bool]:
-            """Those who know a waiting job's trace go first; who know another job's, last."""
-            return worker.call.warm_job not in waiting, worker.call.warm_job in self._held_jobs
+        def cost(worker: KnownWorker) -> tuple[bool, ...]:
+            """A worker that has loaded a waiting job's trace goes before one that has another's.
+
+            One that keeps failing goes last all the same. Its failures are not held against a job,
+            so a job that is at fault would go back to it for ever.
+            """
+            warm_job = worker.call.warm_job
+            return worker.call.is_suspect, warm_job not in waiting, warm_job in self._held_jobs
 
         for worker in sorted(self._idle.values(), key=cost):
             if not self._place(worker, now_s):
