@@ -83,6 +83,14 @@ def test_no_time_is_skipped_while_any_process_works(bench: Bench) -> None:
     sleeper.kill()
 
 
+def test_no_time_is_skipped_between_the_commands_of_a_script(bench: Bench) -> None:
+    script = bench.start("sh", "-c", "for _ in $(seq 1000); do /bin/true; done")
+    while script.exit_status is None:
+        bench.clock.pass_time(0.05, 0.0001, may_skip=True)  # so that it looks very often
+        bench.poller.serve(bench.poller.wait(0))
+    assert bench.poller.skipped_s == 0
+
+
 def test_no_time_is_skipped_unless_winnow_is_waiting(bench: Bench) -> None:
     sleeper = bench.start("sleep", "1000")
     bench.poller.wait(0.3)

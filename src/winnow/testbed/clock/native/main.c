@@ -70,7 +70,7 @@ static void count_the_cost(int64_t look_ns)
         stop_skipping(0, "wakes so many threads so often that skipping loses time");
 }
 
-/* A thread that has stopped for us looks asleep, and so does one that has just written to Winnow. */
+/* A thread that has just written to Winnow looks asleep. So does one that SIGCONT has woken. */
 static bool is_still(void)
 {
     struct pollfd watched[] = {{stops, POLLIN}, {winnows, POLLIN}};

@@ -65,6 +65,8 @@ static void begin_call(struct thread *thread)
         return;
     if (call.orig_rax == SYS_setsockopt) {
         has_socket_timeouts = true;
+    } else if (call.orig_rax == SYS_wait4 || call.orig_rax == SYS_waitid) {
+        thread->waits_for_children = true;
     } else if (call.orig_rax == SYS_socket) {
         thread->is_making_a_socket = true;
     } else if (call.orig_rax == SYS_io_uring_setup || call.orig_rax == SYS_io_setup) {
@@ -112,8 +114,9 @@ static void serve_stop(pid_t id, int signal, int event)
     bool is_at_a_call = signal == (SIGTRAP | 0x80);
     if (thread->is_socket_timing_out)
         finish_socket_wait(thread);
-    if (event == PTRACE_EVENT_STOP && signal != SIGTRAP) {
-        ptrace(PTRACE_LISTEN, id, 0, 0); /* it has been paused, and stays so until SIGCONT */
+    thread->is_paused = event == PTRACE_EVENT_STOP && signal != SIGTRAP;
+    if (thread->is_paused) {
+        ptrace(PTRACE_LISTEN, id, 0, 0); /* it stays so until SIGCONT */
         return;
     }
     if (event == PTRACE_EVENT_SECCOMP)
@@ -144,13 +147,34 @@ bool serve_stops(void)
     return true;
 }
 
-/* One that waits for a core or a disk is at work too. */
+/* A process's first thread may end before the others, and stays a zombie for as long as they run. */
+static bool is_outlived(const struct thread *first)
+{
+    for (struct thread *thread = threads; thread < threads + thread_count; thread++)
+        if (thread->process == first->id && thread != first)
+            return true;
+    return false;
+}
+
+/* The kernel says that a thread sleeps for all the while that it is clearing a dead child away.
+ * This file, which costs more to read, says "running" unless the thread is really off its core. */
+static bool is_reaping(const struct thread *thread)
+{
+    return thread->waits_for_children && proc_number(thread->id, "syscall", "%ld") < 0;
+}
+
+/* One that waits for a core or a disk is at work too. So is one that has stopped or ended, and
+ * waits for us: on a busy machine, the signal that tells us so can be milliseconds late. */
 static bool is_at_work(const struct thread *thread)
 {
     char stat[64] = ""; /* as in "123 (name) S 1 ...", where the name may hold brackets too */
     (void)!pread(thread->stat_file, stat, sizeof stat - 1, 0);
     const char *name_end = strrchr(stat, ')');
-    return !name_end || name_end[2] == 'R' || name_end[2] == 'D';
+    char state = name_end ? name_end[2] : 'R';
+    bool is_paused = thread->is_paused && (state == 't' || state == 'T');
+    if (state == 'S')
+        return is_reaping(thread);
+    return !(is_paused || (state == 'Z' && is_outlived(thread)));
 }
 
 static int64_t cpu_time_ns(void)

@@ -50,6 +50,7 @@ struct waiting_call {
 struct thread {
     pid_t id, process;
     int stat_file; /* its stat in /proc, kept open because opening costs more than reading */
+    bool is_paused, waits_for_children;
 
     /* The latest timed wait, which the timekeeper ends in place of the kernel. */
     const struct waiting_call *call;
