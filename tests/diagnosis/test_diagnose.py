@@ -147,3 +147,7 @@ def test_a_crash_is_named_by_its_error_and_its_innermost_function() -> None:
     stack = ("leader.py port_changed self.tell(link)", "switches.py announce_failure ports[end]")
     found = Diagnosis("crash", "KeyError: #", stack=stack)
     assert sentence_of(found) == "KeyError in announce_failure"
+    of_a_process = replace(found, harm="agent: KeyError: # in announce_failure")
+    assert sentence_of(of_a_process) == "KeyError in announce_failure"
+    panic = Diagnosis("crash", "panic: index out of range", stack=("routes.go:71", "main.go:9"))
+    assert sentence_of(panic) == "panic: index out of range in routes.go:71"

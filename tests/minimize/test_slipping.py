@@ -14,7 +14,8 @@ from winnow.minimize.causes import Cause
 from winnow.minimize.entries import Ended, Started
 from winnow.minimize.outline import Outline
 from winnow.minimize.probe import Conclusion, Probe
-from winnow.replay.attempt import Attempt, Subsequence
+from winnow.minimize.slipping import SlipGuard
+from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Attempt, Subsequence
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.violation import Violation, Witness
 
@@ -146,3 +147,14 @@ def test_a_scene_leaves_out_a_hold_that_caught_nothing() -> None:
     recorded = replace(HIDDEN, history=(2,))
     probe = Probe(replace(outline, inputs=(hold, release, down), diagnosis=recorded))
     assert probe.next_step([]) == Conclusion("unexplained")
+
+
+def test_a_scene_among_many_faults_is_still_small_enough_to_be_diagnosed() -> None:
+    outline = outline_with(*["drop switch 1"] * 40, STEPS[0])
+    drop = Line("drop", selector=Selector(switch=1))
+    inputs = tuple(replace(each, burst=0, line=drop) for each in outline.inputs)
+    outline = replace(outline, inputs=inputs, diagnosis=replace(HIDDEN, history=(40,)))
+    guard, lead = SlipGuard(outline, lambda scene: scene), Subsequence((40,))
+    guard.record(lead, Attempt("reproduced", lead.identity(), diagnosis=BY_A_TIMER))
+    scene = guard.experiment(lead)
+    assert scene and len(scene.inputs) <= MAX_INPUTS_WITH_HISTORY

@@ -1,5 +1,7 @@
 """A diagnosis as one plain sentence, which can be the title of a bug."""
 
+import re
+
 from winnow.diagnosis.record import Circumstance, Course, Diagnosis
 
 _NEWS = {
@@ -79,7 +81,9 @@ def _of_a_crash(diagnosis: Diagnosis, when: str) -> str:
     # A Python frame is a file, a function and a line's text. Other stacks begin with the innermost.
     words = diagnosis.stack[-1].split()
     where = words[1] if len(words) > 1 else diagnosis.stack[0]
-    return f"{diagnosis.harm.partition(': ')[0]} in {where}"
+    named = re.search(r"\w+(?:Error|Exception)\b", diagnosis.harm)
+    error = named[0] if named else diagnosis.harm.removesuffix(f" in {where}")
+    return f"{error} in {where}"
 
 
 def _news_in_words(news: str) -> str:

@@ -29,6 +29,9 @@ from winnow.trace.scenarios.kinds import KINDS
 _HITS_TO_BE_SURE = 2
 _MOST_TRIES = 4
 _SCENE_IN_GRACES = 3
+# Of each sort. A scene must stay small enough for its hits to be diagnosed.
+_MOST_FAULTS = 3
+_TRAPS = ("hold", "drop")
 
 
 class SlipGuard:
@@ -155,12 +158,11 @@ def _scenes_of(outline: Outline) -> list[Subsequence]:
 
 def _scene_of(outline: Outline, changes: list[OutlinedInput], reach_s: float) -> Subsequence:
     effective, last = [each for each in outline.inputs if each.had_effect], changes[-1]
-    kept = {each.number for each in changes}
-    kept |= {
-        each.number
-        for each in effective
-        if changes[0].burst <= each.burst <= last.burst and _is_around(each, last.burst)
-    }
+    meanwhile = [each for each in effective if changes[0].burst <= each.burst <= last.burst]
+    # A new master knows nothing of earlier flaps, and a hold may be what made a race.
+    upsets = [each for each in meanwhile if _cuts_off_the_master(each)]
+    traps = [each for each in meanwhile if each.burst == last.burst and each.line.do in _TRAPS]
+    kept = {each.number for each in (*changes, *upsets[-_MOST_FAULTS:], *traps[-_MOST_FAULTS:])}
     # Each fault comes with its recovery, and each recovery with its fault.
     until_then = (each for each in effective if each.burst <= last.burst)
     pairs = [{each.number, each.failure} for each in until_then if each.failure is not None]
@@ -172,9 +174,5 @@ def _scene_of(outline: Outline, changes: list[OutlinedInput], reach_s: float) ->
     return with_time_at_the_end(Subsequence(inputs, gaps=gaps), outline.grace_s)
 
 
-def _is_around(fault: OutlinedInput, last_burst: int) -> bool:
-    """A new master knows nothing of earlier flaps, and a hold may be what made a race."""
-    line = fault.line
-    if line.selector is not None:
-        return fault.burst == last_burst
-    return KINDS[line.do].cuts_off and line.replica == fault.master
+def _cuts_off_the_master(fault: OutlinedInput) -> bool:
+    return KINDS[fault.line.do].cuts_off and fault.line.replica == fault.master
