@@ -168,7 +168,7 @@ class CauseMatcher:
             beam += [match for match in tightest if match not in beam]
         return beam
 
-    def with_host_moves(self, match: Subsequence) -> Subsequence:
+    def _with_host_moves(self, match: Subsequence) -> Subsequence:
         """With the hosts of the violation where they were, if they had moved long before.
 
         Elsewhere, their traffic may not meet the match at all. No other input is added, since a bug
@@ -197,7 +197,7 @@ class CauseMatcher:
         If this still fails, then the match is not why the trace does.
         """
         left_out, last_burst = self._by_number[number], self._effective[-1].burst
-        kept = {*self.with_host_moves(match).inputs, *self.suspects_without(()).inputs}
+        kept = {*self._with_host_moves(match).inputs, *self.suspects_without(()).inputs}
         kept.update(each.number for each in self._effective if each.burst == last_burst)
         kept -= {
             each.number

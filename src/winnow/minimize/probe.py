@@ -25,6 +25,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from winnow.minimize.candidates import Candidates
 from winnow.minimize.causes import Cause, CauseMatcher
 from winnow.minimize.clues.pacing import Pacing
 from winnow.minimize.entries import Ended, Entry
@@ -36,7 +37,7 @@ from winnow.replay.attempt import Subsequence
 # Only the causes that fit the trace best are replayed, however many its group has.
 _MOST_CAUSES_TRIED = 4
 # Which candidate is replayed after the first try of the best match, and for which time. 0 is the
-# best match, 1 the same with earlier host moves, and 2 the next best. The best is seldom wrong, and
+# best match, 1 the same with its hosts in place, and 2 the next best. The best is seldom wrong, and
 # a bug that misses three times in ten should still be known again.
 _LATER_TRIES = ((0, 2), (1, 1), (2, 1), (0, 3))
 _MOST_CAUSES_TRIED_AGAIN = 2
@@ -66,7 +67,9 @@ class Probe:
         self._matches: dict[Cause, list[Subsequence]] = {}
         self._likelihoods: dict[Cause, float] = {}
         self._answers: Counter[Subsequence] = Counter()  # inconclusive ones too, so that it ends
-        self._guard = SlipGuard(outline, self._matcher.with_host_moves)
+        # Hosts start where earlier moves had put them, or their traffic may not meet the match.
+        self._stage = Candidates(outline).tidied
+        self._guard = SlipGuard(outline, self._stage)
 
     def record(self, entry: Entry) -> None:
         standing = self.ledger.running.get(entry.number) if isinstance(entry, Ended) else None
@@ -83,7 +86,7 @@ class Probe:
             return Conclusion("another-mistake")
         positions = self._likeliest(causes, allowed)
         matches = {at: self._matches_of(causes[at]) for at in positions}
-        staged = {at: self._matcher.with_host_moves(found[0]) for at, found in matches.items()}
+        staged = {at: self._stage(found[0]) for at, found in matches.items()}
         for at, found in list(matches.items()):
             hit = next(filter(self._has_hit, (staged[at], *found)), None)
             if hit is None:

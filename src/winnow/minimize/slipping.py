@@ -89,9 +89,9 @@ class SlipGuard:
             return ""
         if self.allows(seen) and seen.course == "unclear" and not recorded.is_course_certain:
             return ""  # neither says anything that the other could be held against
-        reason = difference(recorded, seen) or (
-            f"in the recording {TIMINGS[recorded.timing]}, and here {TIMINGS[seen.timing]}"
-        )
+        then = TIMINGS[recorded.timing] if recorded.is_course_certain else "the onset is uncertain"
+        reason = difference(recorded, seen)
+        reason = reason or f"in the recording {then}, and here {TIMINGS[seen.timing]}"
         return (
             f"This may be another bug than the recorded one: {reason}. "
             "Once it is fixed, replay the original trace too."
