@@ -11,7 +11,10 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from bench.diagnosis.failures import Failure, failures_in, parser_for, seeds_in, trace_of
+from bench.diagnosis.grouping import diagnosis_of
 from winnow.farm.jobs import group_of
 from winnow.minimize.causes import Cause, cause_of
 from winnow.minimize.certificate import verify_trace
@@ -37,9 +40,11 @@ def _known(arguments: argparse.Namespace) -> list[Known]:
         record = failure.file(arguments.label, "json")
         fields = json.loads(record.read_text()) if record.exists() else {}
         if fields.get("is_of") == failure.bug:
-            certificate = verify_trace(read_trace(failure.file(arguments.label, "result")))
+            result = read_trace(failure.file(arguments.label, "result"))
+            diagnosis = diagnosis_of(result)
+            diagnosis = replace(diagnosis, said=None) if arguments.mute else diagnosis
             outline = outline_of(read_trace(failure.path))
-            if cause := cause_of(outline, certificate.subsequence, certificate.diagnosis):
+            if cause := cause_of(outline, verify_trace(result).subsequence, diagnosis):
                 group = group_of("", outline.original.violation)
                 known.setdefault(
                     (group, failure.bug, cause.identity()), Known(group, failure.bug, cause)
