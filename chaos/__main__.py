@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from chaos.edits import SHORT_TURNS, edited_copy
+from chaos.edits import EARLY_RESULTS, SHORT_TURNS, edited_copy
 from chaos.history import FILE_NAME, History, read_events
 from chaos.lab import Lab, isolate
 from chaos.load import FLOOD, FULL, LIGHT
@@ -33,6 +33,9 @@ def _arguments() -> argparse.Namespace:
     )
     parser.add_argument(
         "--short-turns", action="store_true", help="set jobs aside after 10 replays"
+    )
+    parser.add_argument(
+        "--early-results", action="store_true", help="so that most jobs report twice"
     )
     parser.add_argument(
         "--restore", action="store_true", help="at the end, wipe the stores and restore a backup"
@@ -59,8 +62,8 @@ def main() -> int:
     drawn = itertools.takewhile(lambda _: time.monotonic() < ends_s, endless)
     mix = LIGHT if arguments.light else FLOOD if arguments.flood else FULL
     lab = Lab(folder, mix.workers, is_isolated, arguments.stores, arguments.bucket)
-    if arguments.short_turns:
-        edited_copy(SHORT_TURNS, folder / "src")
+    if edits := SHORT_TURNS * arguments.short_turns + EARLY_RESULTS * arguments.early_results:
+        edited_copy(edits, folder / "src")
         os.environ["PYTHONPATH"] = str(folder / "src")
     last = ["back-up-among-faults"] if arguments.restore else []
     rounds = itertools.chain(arguments.rounds or drawn, last)

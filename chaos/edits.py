@@ -20,6 +20,19 @@ SHORT_TURNS = (
     Edit("farm/coordinator/tenure.py", "LEAST_TURN_S = ", "LEAST_TURN_S = 3.0  # was "),
 )
 
+# Only a search of many hundreds of replays reports along the way, so in a short run no result could
+# grow. With this, each certifies the first lead that it has, and goes on from there.
+EARLY_RESULTS = (
+    Edit(
+        "minimize/search.py",
+        "class Search:",
+        "Certifying.interim = lambda self, lead, *_: (\n"
+        "    None if self._ledger.best else vars(self).setdefault('first_lead', lead)\n"
+        ")\n"
+        "class Search:",
+    ),
+)
+
 
 def edited_copy(edits: tuple[Edit, ...], folder: Path) -> None:
     package = folder / "winnow"

@@ -142,7 +142,7 @@ class Load:
 
     def submit_job(self, specimen: Specimen, label: str) -> None:
         """One more job, beside the rest of the load."""
-        data = self.plant(specimen, label)
+        data = self._plant(specimen, label)
 
         def submit(client: Client) -> None:
             self._submit(client, lambda: client.submit(data, label, label))
@@ -190,7 +190,7 @@ class Load:
         self._rhythm.insist(client, send_and_keep)
         return receipts[0] if receipts else None
 
-    def plant(self, specimen: Specimen, label: str, target: str | None = None) -> bytes:
+    def _plant(self, specimen: Specimen, label: str, target: str | None = None) -> bytes:
         self._recorder.add(Planted(label, specimen.cause, specimen.is_certain))
         target = target or (FLOOD_TARGET if self.mix.is_flood else None)
         return specimen.labelled(label, self._starts, target)
@@ -217,7 +217,7 @@ class Load:
     def _see_through(
         self, client: Client, specimen: Specimen, key: str, target: str | None = None
     ) -> None:
-        data = self.plant(specimen, key, target)
+        data = self._plant(specimen, key, target)
         receipt = self._submit(client, partial(client.submit, data, key, key))
         if receipt and receipt.job:
             self._look_alikes += [] if target else [receipt.job]
@@ -241,7 +241,7 @@ class Load:
 
     def _submit_jobs_by_command(self, client: Client) -> None:
         for key in self._rhythm.keys(client):
-            data = self.plant(client.rng.choice(self._specimens), key)
+            data = self._plant(client.rng.choice(self._specimens), key)
             receipt = self._submit(client, partial(client.submit_by_command, data, key, key))
             while receipt and receipt.job and not self._is_over.wait(5):
                 status = client.poll_by_command(receipt.job).status

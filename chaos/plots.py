@@ -14,7 +14,6 @@ from chaos.aimed import (
     greedy,
     hangs,
     intruder,
-    reports,
     reverts,
 )
 from chaos.lab import RESERVE_BYTES
@@ -219,6 +218,5 @@ PLOTS = {
     "revoke-and-restart": Plot(credentials.revoke_and_restart),
     "hold-uploads-open": Plot(credentials.hold_uploads_open),
     "upload-junk": Plot(credentials.upload_junk, needs_root=True, has_bucket=False),
-    "take-over-between-two-results": Plot(reports.take_over_between_two_results),
     "back-up-among-faults": Plot(backups.back_up_among_faults),
 }

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from chaos import checks
-from chaos.edits import Edit, edited_copy
+from chaos.edits import EARLY_RESULTS, Edit, edited_copy
 from chaos.history import FILE_NAME, History, read_events
 
 
@@ -288,8 +288,9 @@ SABOTAGES = {
     ),
     "a-later-result-counts-the-earlier-too": Sabotage(
         "results-never-grow",
-        ("take-over-between-two-results",),
+        _CALM * 2,
         (
+            *EARLY_RESULTS,
             Edit(
                 "farm/coordinator/tenure.py",
                 "    job = replace(job, **known,",

@@ -90,7 +90,10 @@ def untried_checks(history: History) -> dict[str, str]:
     """Those that had nothing at stake in this run, and why."""
     spells = {each.kind for each in history.of(Spell)}
     stakes = {
-        "results-never-grow": (_reported_twice(history), "no job reported twice"),
+        "results-never-grow": (
+            _reported_twice(history),
+            "no job reported twice (try --early-results)",
+        ),
         "one-machine-certifies-nothing": ("one-machine" in spells, "no machine was alone"),
         "users-keep-their-room": ("hogged" in spells, "no worker hogged the stores"),
         "revoked-stays-revoked": (history.of(Trespassed), "nothing was revoked"),

@@ -87,3 +87,9 @@ A first start of seed 2003 was stopped after four minutes and not judged, to tak
 turn: 9 workers on 6 cores had some 40 jobs.
 
 All 27 sabotages were caught, at `176d20e` or near it. Two of them got away at first, and were caught once they were mended.
+
+## A check with nothing at stake
+
+Once short searches had stopped reporting along the way, `results-never-grow` said "kept" of runs in which no job had two results. It now says `UNTRIED` then. We first tried a plot that submits ever longer
+searches until one reports twice, so as not to depend on the search's policy. Under the light load such a job had 88 replays in four minutes and no result at all, where it would have needed hundreds. So `--early-results` changes one
+decision in a copy of the search: it certifies its first lead too. The test suite runs that through takeovers, and fails if no job reported twice.

@@ -13,6 +13,7 @@ ROUNDS = {
     "aimed": ("blackout", "destroy-the-holders", "lose-the-quorum"),
     "catching-up": ("kill-a-catch-up", "power-cut-a-catch-up", "kill-the-sources"),
     "one-clock": ("one-wrong-clock",),
+    "early-results": ("kill:coordinator", "pause:coordinator", "kill-whoever-acknowledged") * 2,
     "one-key": (
         "pass-for-several-machines",
         "hold-uploads-open",
@@ -31,9 +32,10 @@ ROUNDS = {
 @pytest.mark.parametrize("name", ROUNDS)
 def test_a_farm_under_load_keeps_its_promises_through_faults(name: str, tmp_path: Path) -> None:
     command = [sys.executable, "-m", "chaos", "--light", "--folder", str(tmp_path)]
+    command += ["--early-results"] if name == "early-results" else []
     subprocess.run([*command, "--rounds", *ROUNDS[name]], cwd=Path(__file__).parents[2], check=True)
     counts = figures(History(read_events(tmp_path / FILE_NAME)))
     for what in ("faults", "traces acknowledged", "results examined", "replays started"):
         assert counts[what], f"the run had no {what}, so it shows nothing"
-    if "take-over-between-two-results" in ROUNDS[name]:
+    if name == "early-results":
         assert counts["jobs that reported twice"], "no result could have grown"
