@@ -116,3 +116,11 @@ def test_each_ordering_is_reversed_in_a_neighbour_of_its_own() -> None:
         (Ordering(first=update), Ordering(then=ack), Ordering(then=update)),
         (Ordering(first=update), Ordering(first=ack)),
     ]
+
+
+def test_an_election_spoils_no_neighbour_that_may_have_brought_it_about() -> None:
+    held = Line("settle", orderings=(Ordering(then=Selector(contains="ack"), within_s=0.1),))
+    cues = (Cue(Line("link-up", a=1, b=2), 0), Cue(held), Cue(SETTLE, is_last=True))
+    plan = ReplayPlan(cues, (), Habits(0.01, 2.0, True, False), None, has_steady_master=True)
+    steady = [words for words, each in neighbours_of(plan).items() if each.has_steady_master]
+    assert steady == ["with 60 s more at its end"]

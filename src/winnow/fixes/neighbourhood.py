@@ -138,4 +138,6 @@ def _reversals_of(line: Line) -> Iterator[Line]:
 def _playing(plan: ReplayPlan, scenario: list[Line]) -> ReplayPlan:
     """Its edges no longer say what the lines do, and only a result's story needs them."""
     cues = tuple(replace(cue, line=line) for cue, line in zip(plan.cues, scenario, strict=True))
-    return replace(plan, cues=cues, edges=(), is_neighbour=True)
+    # To hold a message for longer may rightly bring an election. A longer ending may not.
+    is_steady = plan.has_steady_master and cues[:-1] == plan.cues[:-1]
+    return replace(plan, cues=cues, edges=(), has_steady_master=is_steady, is_neighbour=True)
