@@ -4,29 +4,81 @@
 complain of bugs that were wrongly called fixed. A replay can miss for reasons that have nothing to do with the fix: the bug
 is flaky, the machine is busy, the new build crashes earlier, or it no longer sends the message that the race is aimed at.
 
-## The options
+An independent check of efcab87 found two more. A build that only had a longer timer was called fixed by `fixed`, by `regress` and by the next night. And `regress`, which
+had a lighter rule of its own, passed a broken build in 7 of 12 runs with `--times 2`, for a result that came back 19 times in 42. There were four rules then: one each for `fixed`,
+`regress` and `bisect`, and a control for longer warm-ups. Now there is one, in `fixes/checking.py`.
+
+## How many replays
 
 | Rule for *fixed* | An unchanged build passes, if the bug fires 10% / 30% / 60% of the time |
 |---|---|
 | not seen for some nights | always, in the end; a rare bug soonest |
-| five misses in a row | 59% / 17% / 1% |
+| five misses in a row, as `regress` had it | 59% / 17% / 1% |
 | ten misses in a row | 35% / 2.8% / 0.01% |
-| misses, and a control that hits so often that Fisher's test gives 0.01 | under 1% at each rate, in 2,000 simulated checks (`tests/fixes/test_checking.py`) |
+| as many misses as the certificate's rate asks for | 1% if that rate holds. But a result that was certified at 24 of 25 came back 0 times in 10 on another machine |
+| Fisher's test on batches of ten pairs, as `fixed` had it | under 1% |
+| **pairs, until the old build has failed seven times** | 0.6% / 0.4% / 0.05%, in 2,000 simulated checks each |
 
-The first three rows are arithmetic. We took the last. The control is the build that the trace carries, so it costs the user
-nothing, and it is replayed in turns with the new one so that both meet the same load. A weak control gets up to four batches.
+The first four rows are arithmetic. We took the last. If the builds are alike, each hit is as likely to fall to the one as to the other, so the bound of 1 in 128 holds at any rate, and
+however often we look. Fisher's test is as safe, but needed batches, a least count and a cap to go with it. The control is the build that the trace carries, so it costs the user nothing.
 
-It still passes a change that only makes a race rarer: at one in five, ten clean replays come 11% of the time. The guide says
-so, and the farm shows such a bug as `came-back`.
+A true fix takes a median of 7 pairs at a rate of 100%, 15 at 45% and 22 at 30%. It is called fixed 98% of the time at 30%, 78% at 20% and 13% at 10%, and is otherwise inconclusive.
+A bug that is still there mostly costs one replay, where it cost twenty.
 
-## What went wrong
+## The neighbourhood
+
+A result is fitted to the timers of its build, so a fix must also survive runs that are nearly the same (`fixes/neighbourhood.py`). Each is the result's file with another plan in it.
+So a farm replays and audits it like any trace, and needed no change. We first meant to send a description of the variation with each replay, through five kinds of message.
+
+Seven failures of the old build for each of up to twenty neighbours would be dear, and some neighbours rightly never fail. So each gets as many pairs as it takes to see a bug
+with the result's rate: two at 100%, and eight at 45%. A bug that shows in only one neighbour was missed in 1% of simulated checks or fewer, at each rate from 10% up.
+Fresh seeds are the exception, since a result that names a seed says nothing of their rate. They get up to 26 pairs.
+
+`python -m bench.false_fixes` measured it on an 8-core VM that was busy with other checks. The results are of the triggers of Kestrel's 10 and Heron's 9 bugs, and of failures that the
+fuzzer found (seeds from 1001): 25 at first, and 30 in the end. Kestrel kept its other nine bugs on. The neighbours were changed after the first run, on these same results.
+
+| Builds that were called fixed | efcab87 | the first neighbourhood | b570502 |
+|---|---|---|---|
+| true fixes | 25 of 25 | 24 of 25; one was "still there" | 29 of 30; one was inconclusive, and is mended (below) |
+| unchanged builds | not run | 0 of 25 | 0 of 30 |
+| other timers, narrower and moved races | 5 of 26 | 2 of 26 | 0 of 36 |
+| the bug is on in three of a replica's ten lives | 3 of 25 | 0 of 25 | 0 of 30 |
+| median time for a true fix, two replays at a time | 40 s | about 100 s, three at a time, with no idle time skipped | 57 s; 188 s at most |
+
+Many of those changes still fail the result itself, since a gate holds a race open. So the third row's 36 are fewer hard cases than they seem. For a bug that fires 45% of the time,
+`regress --times 2` passed the unchanged build in 6 of 20 runs at efcab87, and now passes it in 0 of 20.
+
+### What went wrong on the way
+
+- **A nearby order was at first a missing one.** To reverse "the host moves on after the barrier's reply", we let the move go in at once. Two moves of one host at one instant cannot be put in
+  order by any controller, so a true fix of Heron's `stale-barrier` was "still there". Now the message is still waited for, and then held.
+- **Only waits were stretched, and not the limits on waiting for an event.** A build with a slower handshake never met its race, and was called fixed. Now every result has those neighbours.
+- **A settle is a wait too.** With Heron's sweep after 0.4 s and not 1.2 s, the settle between the two moves outlasted the timer. The short neighbour now hurries its settles.
+- **A long hold brings an election.** A replay whose master changes unprovoked is inconclusive, and so was every replay of one stretched neighbour. That rule now holds only for the longer ending.
+- **Another bug can stand in front.** Only the first broken invariant is reported, so a switch with no master hid the black hole that came later. Once a neighbour has passed another violation,
+  it judges only the invariant that it seeks.
+- **A renamed message was a fix.** Heron's `thin-digest` needs a dropped message with the word "host" in it. With that word changed, nothing was dropped. We had counted awaited events and not traps,
+  and one event of several was enough. Now some replay of the new build must meet what every hit of the old one met.
+
+### Another bug with the same violation
+
+A neighbour keeps the result's inputs and settles, which keeps it out of most other races. For the rest there is the diagnosis. To trust it alone would turn a harm that was merely put off
+into a fix, since "at once" and "by a timer" are two diagnoses. So a hit is put down to another bug only if the old build fails in that other way there too. With Kestrel's
+`damping-expiry` mended and `lost-update` left in, the hurried neighbour of one result that the fuzzer had found met the second, and the verdict was *fixed*, with that named.
+
+### What still passes
+
+A limit that has moved beyond the neighbours, such as a timer of an hour or a counter that overflows at 100. We did not repeat a result's inputs to reach such counters, since three flaps of a link
+are one bug and five are another. And a bug that has become much rarer. The guide says so, and the farm shows such a bug as `came-back`.
+
+## What went wrong in the first version
 
 - **Inconclusive replays were not replaced at first.** On a machine with a load of 144 on 32 cores, the guide's own example gave five
   hits on the old build and five "overloaded" on the new one. The two are not symmetric: a hit counts however starved the run was,
   and a miss does not. The verdict, inconclusive, was right but useless. Now they are made up for, and by default the replays run
   one at a time when the machine is busy.
 - **Fisher's test alone asks too little of the new build.** Twenty hits of twenty on the old build against two clean replays gives 0.004.
-  Five clean replays are now the least.
+  Five clean replays were then made the least. Pairs need no such rule.
 
 ## The new build must not bring its own judge
 

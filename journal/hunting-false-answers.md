@@ -87,6 +87,22 @@ and its trace was not kept, so we could not show that the mend covers it.
 | a clean night | `--keep-going` with a broken or mute controller, or no time: exit status 2 or 4. A liar's clean campaigns: all four found the crash |
 | whole | two copies of three damaged: whole once they are mended |
 
+## What a second check found
+
+The false verdicts on fixes have [their own account](checking-a-fix.md). These were false words.
+
+| What was said | Why | The mend |
+|---|---|---|
+| "Inputs (2 of 313)" above "none: it happens at start-up"; and "3 of 3 replays, those five among them" | a replay that failed before its first input counted as a hit in a batch, though the search left it out of the rate | it is inconclusive. A rate that cannot have the five in it is not told |
+| "6 of 37" above a list of four | the story read the first hit's log, which had ended early. A farm's audit would also have refused a later replay that got further | the result shows the hit that got furthest. Its story, its page and the audit go by its plan, and the story says how many hits came early |
+| "random inside the controller", of a result that then came back 20 times in 20 | other candidates with the same inputs had missed, or one replay had | it takes two misses of its own, with its orderings kept |
+| "0 new", and exit status 1 | a bug had come back, or failures had no result yet | the first line counts those too |
+| 0 stores and 2 stores are serving | a store with no quorum still called itself serving | it is shown as `waiting` |
+| 13,422 faults and 15,035 | one count left out the holds and drops | there is one count |
+| a result of 0.1 "cannot be read" | its certificate has another form | it is called old, and is shown and exported as a plain trace |
+
+The first three were reproduced with logs written by hand and a toy controller, and not with the traces of that check.
+
 ## Where answers are still soft
 
 - **A rate flatters.** A toy that crashes by a throw of dice was minimized three times at each of 30%, 60% and 85%. The rates given were 8 of 16 (and twice no certificate);
