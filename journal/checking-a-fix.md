@@ -45,6 +45,8 @@ fuzzer found (seeds from 1001): 25 at first, and 30 in the end. Kestrel kept its
 | the bug is on in three of a replica's ten lives | 3 of 25 | 0 of 25 | 0 of 30 |
 | median time for a true fix, two replays at a time | 40 s | about 100 s, three at a time, with no idle time skipped | 57 s; 188 s at most |
 
+A last run, after that mend, called 30 of 30 true fixes fixed, none of the 30 unchanged builds and none of the 36 other timers. It passed 1 of the 30 rarer bugs, as it now and then must.
+
 Many of those changes still fail the result itself, since a gate holds a race open. So the third row's 36 are fewer hard cases than they seem. For a bug that fires 45% of the time,
 `regress --times 2` passed the unchanged build in 6 of 20 runs at efcab87, and now passes it in 0 of 20.
 
