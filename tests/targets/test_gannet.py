@@ -23,22 +23,12 @@ pytestmark = pytest.mark.skipif(
 )
 
 
-@pytest.fixture(scope="module")
-def target(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    """Each run sits out a whole `grace`. The full one allows for elections that no trigger has."""
-    folder = tmp_path_factory.mktemp("gannet")
-    shutil.copytree(GANNET, folder, dirs_exist_ok=True)
-    text = (folder / "target.toml").read_text()
-    (folder / "target.toml").write_text(text.replace("grace = 60.0", "grace = 15.0"))
-    return folder
-
-
-def record_trigger(target: Path, trigger: str, bugs: str, notes: Path) -> dict[str, Any]:
+def record_trigger(trigger: str, bugs: str, notes: Path) -> dict[str, Any]:
     scenario = ("-t", "leaf-spine:8", "-s", str(GANNET / "triggers" / f"{trigger}.jsonl"))
     switches = ("--env", f"GANNET_BUGS={bugs}", "--env", f"GANNET_NOTES={notes}")
     winnow = Path(sys.executable).with_name("winnow")
     ended = subprocess.run(
-        [winnow, "record", target, *scenario, *switches, "--json"], capture_output=True, text=True
+        [winnow, "record", GANNET, *scenario, *switches, "--json"], capture_output=True, text=True
     )
     assert ended.returncode in (0, 1), ended.stderr
     return dict(json.loads(ended.stdout))
@@ -55,13 +45,11 @@ def test_a_trace_carries_every_source_file() -> None:
 
 
 @pytest.mark.parametrize("bug", SUBJECT.bugs)
-def test_a_trigger_fails_with_its_bug_on_and_passes_with_it_off(
-    bug: str, target: Path, tmp_path: Path
-) -> None:
+def test_a_trigger_fails_with_its_bug_on_and_passes_with_it_off(bug: str, tmp_path: Path) -> None:
     buggy_notes, sound_notes = tmp_path / "buggy", tmp_path / "sound"
-    with ThreadPoolExecutor() as pool:  # both runs mostly wait
-        buggy = pool.submit(record_trigger, target, bug, bug, buggy_notes)
-        sound = pool.submit(record_trigger, target, bug, "", sound_notes)
+    with ThreadPoolExecutor() as pool:
+        buggy = pool.submit(record_trigger, bug, bug, buggy_notes)
+        sound = pool.submit(record_trigger, bug, "", sound_notes)
     invariant = SUBJECT.bugs[bug].invariant
     assert (buggy.result()["violation"] or {}).get("invariant") == invariant
     assert SUBJECT.culprit(0, invariant, buggy_notes) == bug
