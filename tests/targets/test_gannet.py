@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from bench.found.subjects import SUBJECTS, UNKNOWN
+from tests.cli.test_commands import as_json
 from winnow.trace.targets.target_file import load_target
 
 GANNET = Path(__file__).parents[2] / "targets" / "gannet"
@@ -55,3 +56,23 @@ def test_a_trigger_fails_with_its_bug_on_and_passes_with_it_off(bug: str, tmp_pa
     assert SUBJECT.culprit(0, invariant, buggy_notes) == bug
     assert sound.result()["violation"] is None
     assert SUBJECT.culprit(0, invariant, sound_notes) == UNKNOWN
+
+
+def test_a_replica_whose_node_has_been_lost_queues_again(tmp_path: Path) -> None:
+    """ZooKeeper 3.8.0 was once seen to lose the nodes of a live session. Here they are deleted."""
+    shell = "java @jvm.options org.apache.zookeeper.ZooKeeperMain -server 127.0.0.1:{client_port}"
+    queue = "/gannet/latches/switch-8"
+    waiting = f"{shell} ls {queue} | grep -oE '[0-9a-f-]{{36}}-[0-9]+' | sort -t- -k6r | head -2"
+    deletion = f"for node in $({waiting}); do {shell} delete {queue}/$node; done"
+    lines = [
+        {"do": "channel-down", "switch": 8, "replica": 0},
+        {"do": "channel-down", "switch": 8, "replica": 1},
+        {"do": "channel-up", "switch": 8, "replica": 0, "wait": 2},
+        {"do": "channel-up", "switch": 8, "replica": 1},
+        {"do": "run", "replica": 0, "command": ["sh", "-c", deletion], "wait": 2},
+        {"do": "controller-crash", "replica": 2, "process": "controller"},
+        {"do": "settle", "wait": 15},
+    ]
+    (tmp_path / "inputs").write_text("\n".join(map(json.dumps, lines)))
+    outcome = as_json("record", GANNET, "-t", "leaf-spine:8", "-s", tmp_path / "inputs")
+    assert outcome["violation"] is None

@@ -133,9 +133,10 @@ final class Latch implements Watcher {
 
     private void takeTurn() throws KeeperException, InterruptedException {
         isWaiting = false;
-        // Our node is missing only if the session has expired, and we are about to be told so.
         Stat ours = session.retrying(client -> client.exists(path(), false));
-        if (ours != null) {
+        if (ours == null) {
+            session.abandon();
+        } else {
             onWin.accept(ours.getCzxid());
         }
     }

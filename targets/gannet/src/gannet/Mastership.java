@@ -117,8 +117,10 @@ final class Mastership implements Store.Listener {
                 claim.hasPublishedPorts = true;
                 session.retrying(client -> client.create(path, data, OPEN_ACL_UNSAFE, EPHEMERAL));
             }
-        } catch (NodeExistsException | NoNodeException harmless) {
-            // Either our first try got through, or the session has expired and we will be told so.
+        } catch (NodeExistsException harmless) {
+            // Our first try got through.
+        } catch (NoNodeException missing) {
+            session.abandon();
         }
     }
 

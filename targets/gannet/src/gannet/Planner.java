@@ -112,6 +112,7 @@ final class Planner {
         } catch (NoNodeException fenced) {
             LOG.warn("the routes were refused, since we no longer lead");
             term = null;
+            ours.session().abandon();
             return;
         }
         ours.written().putAll(changes);

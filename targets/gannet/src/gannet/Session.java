@@ -78,6 +78,22 @@ final class Session {
         });
     }
 
+    /**
+     * Ends a session that has lost one of its ephemeral nodes, since it may have lost others too.
+     * ZooKeeper promises that this never happens, but its members have been seen to disagree.
+     */
+    void abandon() throws InterruptedException {
+        synchronized (this) {
+            if (hasExpired()) {
+                return;
+            }
+            LOG.warn("one of our nodes is missing, so we give the session up");
+            state = KeeperState.Expired;
+            notifyAll();
+        }
+        zooKeeper.close();
+    }
+
     synchronized void awaitConnection() throws SessionExpiredException, InterruptedException {
         while (state == KeeperState.Disconnected) {
             wait();
@@ -98,6 +114,9 @@ final class Session {
     }
 
     private synchronized void stateChanged(WatchedEvent event) {
+        if (hasExpired()) {
+            return;
+        }
         switch (event.getState()) {
             case SyncConnected -> {
                 LOG.info("connected to the ensemble");
