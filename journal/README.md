@@ -59,6 +59,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [What a second controller showed](second-controller.md)
 - [What real controllers needed that the sample did not](real-controllers.md)
 - [What OVN needed](ovn.md)
+- [A controller in Java, on ZooKeeper](a-controller-in-java.md)
 
 ## Storage
 

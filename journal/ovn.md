@@ -58,6 +58,7 @@ members, but only the target can ask a database who they are. So `cluster.py` wr
 
 The first three runs of the fuzzer gave one false alarm, "a member cannot be removed". We had taken the leader to be the one with the latest term of any server. But a server that was kicked out
 while it was down comes back unawares, and raises its term with every election that it calls. Candidates' terms are now ignored, and the test of `every-operation.jsonl` fails without that.
+The next 14 runs, of 2,528 inputs with one chassis and hardly any cloud, gave no alarm. They found no bug of Raft either, so the new inputs have yet to earn their place.
 
 ## The first nights hardly fuzzed
 
