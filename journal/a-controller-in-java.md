@@ -26,7 +26,7 @@ We took the first for the controller's fault, and in part it was: it assumed tha
 deletes its nodes to show that. But the second came with that mend in place. No client can be sound on members that disagree. The second member had caught up by differences, and the first
 seems to have, so the ensemble now runs with `zookeeper.forceSnapshotSync`. We have not minimized either failure, nor tried a later release.
 
-SOUND
+With that setting, 10 runs were clean: 2.4 hours of the controller's time, with idle time skipped, and 3,315 inputs. The two failures came in about 11 hours in all, so that is too little to show that it is the cure.
 
 ## How many whole traces came back
 
