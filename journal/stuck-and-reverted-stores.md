@@ -60,6 +60,9 @@ The test suite's eight checks have up to 3 million states each. Wider bounds wer
 |---|---|---|
 | `WRITES=1 BAD_DISKS=2 TRIES=2` | 9.6 million | 155 |
 | `WRITES=1 BAD_DISKS=1 TRIES=3` | 39 million | 760 |
+| `WRITES=1 BAD_DISKS=1 TRIES=2 WORDS=1` | 32 million | 513 |
+| `WRITES=2 BAD_DISKS=2 TRIES=1` | 4.1 million | 95 |
+| `WRITES=1 BAD_DISKS=2 TRIES=1 WORDS=1 REVERTS=1 PROGRESS` | 38 million | 529 |
 
 It found nothing wrong in the mended protocol. Four of its twelve rules did not exist at efcab87, and two more only in part. One of them came from thinking the model through: a source could be reverted between its fresh write and its snapshot, and hand a returning store an older copy than it had.
 

@@ -19,6 +19,8 @@ import pytest
 
 from bench.storage.rig import STORES, Rig, until
 from tests.farm.launcher.saving import ENTRIES, entries_of
+from winnow.farm.config import Access, StoreConfig, load_config
+from winnow.farm.store.client import connect
 from winnow.farm.store.interface import EMPTY, StoreError
 from winnow.farm.store.lease import Lease
 
@@ -28,7 +30,8 @@ LAGGARDS, HOLDERS = ("store1", "store2"), ("store4", "store5")
 
 
 @contextlib.asynccontextmanager
-async def undone(rig: Rig, name: str, folder: Path) -> AsyncIterator[None]:
+async def undone(rig: Rig, name: str, folder: Path) -> AsyncIterator[Access]:
+    """Gives what a client needs to reach the twin and the others."""
     rig.signal(signal.SIGSTOP, name)
     shutil.copytree(rig.farm.folder_of(name), folder)
     config, log = folder / "store.json", rig.farm.log_of("twin")
@@ -44,18 +47,18 @@ async def undone(rig: Rig, name: str, folder: Path) -> AsyncIterator[None]:
     ):
         try:
             await until(lambda: "caught up, and serving" in log.read_text())
-            yield
+            yield load_config(config, StoreConfig).access
         finally:
             os.killpg(twin.pid, signal.SIGKILL)
     rig.signal(signal.SIGCONT, name)
 
 
 async def test_a_reverted_store_makes_no_quorum_with_two_laggards(rig: Rig, tmp_path: Path) -> None:
-    async with undone(rig, "store3", tmp_path / "twin"):
+    async with undone(rig, "store3", tmp_path / "twin") as access:
         await asyncio.sleep(1)
         rig.signal(signal.SIGSTOP, *LAGGARDS)
         await asyncio.sleep(4)
-        async with rig.client() as storage:
+        async with connect(access, tmp_path / "writer") as storage, asyncio.timeout(120):
             lease = Lease(storage.ledger, "job", EMPTY)
             for entry in ENTRIES:
                 await lease.append([entry])
