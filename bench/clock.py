@@ -93,7 +93,9 @@ def compare(arguments: argparse.Namespace, name: str, seed: int) -> None:
             words = ("fuzz", its_target, "-t", subject.topology, "--seed", seed, "-o", trace)
             return run_winnow(tree, cores, *words, *limits, watch=lambda: None)
 
-        if arguments.step == "searches":
+        if arguments.traces:
+            trace = arguments.traces / f"{name}-{seed}.trace"
+        elif arguments.step == "searches":
             found = fuzz(*builds[0][1:], "--events", subject.events, "--seconds", 120)
             if not found.get("violation"):
                 return
@@ -162,6 +164,7 @@ def main() -> None:
     add("--old", type=Path, help="a checkout of efcab87")
     add("--seeds", default="2001-2004", help="FIRST-LAST")
     add("--subjects", nargs="+", default=["kestrel16", "heron", "faucet", "osprey"])
+    add("--traces", type=Path, help="a folder of SUBJECT-SEED.trace that the old build made")
     add("--cores", type=int, default=1, help="for the new build")
     add("--max-seconds", type=float, default=1500, help="for one search")
     arguments = parser.parse_args()
