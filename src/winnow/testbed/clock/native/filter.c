@@ -1,4 +1,4 @@
-/* Starts a command under the timekeeper, with a seccomp filter that stops only the calls of interest.
+/* Starts a command under the timekeeper, with a seccomp filter that stops only a few calls.
  *
  * All other calls, and waits with no timeout, run at full speed.
  */
@@ -35,7 +35,8 @@ static void add(struct sock_filter instruction)
 /* Adds a rule: stop this call if both tests hold. A test of all zeros always does. */
 static void stop_if(long number, struct test first, struct test second)
 {
-    struct test tests[] = {{offsetof(struct seccomp_data, nr), ALL_BITS, IS, number}, first, second};
+    struct test is_this_call = {offsetof(struct seccomp_data, nr), ALL_BITS, IS, number};
+    struct test tests[] = {is_this_call, first, second};
     for (size_t at = 0; at < COUNT_OF(tests); at++) {
         struct test test = tests[at];
         int rest = 3 * (COUNT_OF(tests) - at - 1) + 1; /* instructions, to the end of the rule */
@@ -58,7 +59,8 @@ static void write_program(void)
     };
     const struct test any = {0};
     /* The calls of a 32-bit program have other numbers. */
-    add((struct sock_filter)BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, arch)));
+    uint32_t architecture = offsetof(struct seccomp_data, arch);
+    add((struct sock_filter)BPF_STMT(BPF_LD | BPF_W | BPF_ABS, architecture));
     add((struct sock_filter)BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AUDIT_ARCH_X86_64, 1, 0));
     add((struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
 

@@ -124,8 +124,8 @@ void continue_hand_over(struct thread *thread)
             break;
         }
         ptrace(PTRACE_POKETEXT, thread->id, now.rip, SYSCALL_INSTRUCTION);
-        make_it_call(thread, SYS_mmap,
-                     (long[6]){0, PAGE_SIZE, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1});
+        long mapping[6] = {0, PAGE_SIZE, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1};
+        make_it_call(thread, SYS_mmap, mapping);
         break;
     case AFTER_MMAP:
         thread->vdso_address = now.rax;

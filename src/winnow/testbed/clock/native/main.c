@@ -35,9 +35,9 @@ struct answer {
     char why_not_skipping[sizeof why_not_skipping];
 };
 
-static int stops; /* readable when some thread has stopped */
-static bool has_more_stops; /* than the last round served */
-static int winnows; /* Winnow's epoll, which is readable when Winnow has something to read */
+static int winnows;         /* Winnow's epoll, which is readable when it has something to read */
+static int stops;           /* readable when some thread has stopped */
+static bool has_more_stops; /* the last round of serving them may have left some */
 
 /* Wakes whoever is due. Returns the earliest deadline that is still to come. */
 static int64_t wake_the_due(bool has_skipped)
@@ -75,9 +75,10 @@ static bool is_still(void)
 {
     struct pollfd watched[] = {{stops, POLLIN}, {winnows, POLLIN}};
     int64_t began_ns = real_ns(CLOCK_THREAD_CPUTIME_ID);
-    bool are_asleep = !has_more_stops && are_all_asleep();
+    if (has_more_stops || !are_all_asleep())
+        return false; /* this is not counted, or a long start-up would seem to lose time */
     count_the_cost(real_ns(CLOCK_THREAD_CPUTIME_ID) - began_ns);
-    return are_asleep && !poll(watched, COUNT_OF(watched), 0);
+    return !poll(watched, COUNT_OF(watched), 0);
 }
 
 /* All is still. Moves the clock to the next deadline, or to `until_ns`. True if somebody woke. */

@@ -47,7 +47,8 @@ static void forget(pid_t id)
 bool adopt(pid_t process)
 {
     long options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE |
-                   PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC | PTRACE_O_EXITKILL;
+                   PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC |
+                   PTRACE_O_EXITKILL;
     if (ptrace(PTRACE_SEIZE, process, 0, options)) {
         stop_skipping(0, "could not be traced, as ptrace is not allowed here");
         return false;
@@ -147,7 +148,7 @@ bool serve_stops(void)
     return true;
 }
 
-/* A process's first thread may end before the others, and stays a zombie for as long as they run. */
+/* A process's first thread may end before the others, and is a zombie for as long as they run. */
 static bool is_outlived(const struct thread *first)
 {
     for (struct thread *thread = threads; thread < threads + thread_count; thread++)

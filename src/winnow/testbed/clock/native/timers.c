@@ -88,12 +88,15 @@ static bool report(struct thread *thread, const struct timer *timer, long addres
 static bool set(struct thread *thread, struct timer *timer, bool is_absolute, long new, long old)
 {
     int unit = timer->kind == ALARM ? TIMEVAL : TIMESPEC;
-    int64_t interval_ns = read_time(thread, new, unit), first_ns = read_time(thread, new + 16, unit);
+    int64_t interval_ns = read_time(thread, new, unit);
+    int64_t first_ns = read_time(thread, new + 16, unit);
     bool is_understood = interval_ns >= 0 && first_ns >= 0 && report(thread, timer, old, unit);
     timer->deadline_ns = NEVER;
     timer->interval_ns = is_understood ? interval_ns : 0;
-    if (is_understood && first_ns)
-        timer->deadline_ns = is_absolute ? deadline_at(timer->clock, first_ns) : now_ns() + first_ns;
+    if (is_understood && first_ns && is_absolute)
+        timer->deadline_ns = deadline_at(timer->clock, first_ns);
+    else if (is_understood && first_ns)
+        timer->deadline_ns = now_ns() + first_ns;
     return is_understood;
 }
 
