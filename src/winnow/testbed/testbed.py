@@ -228,6 +228,8 @@ class Testbed:
         is_timing_a_message = self.exchange.holds_any or self.exchange.conditions.is_slow
         skip_s = 0.0 if is_timing_a_message else _SKIP_SHARE * self.quiet.pause_s
         skip_s = min(max(skip_s, _LOOK_EVERY_S), _LONGEST_SKIP_S, longest_s)
+        # Flows that are due a moment apart must expire in that order, and not all at once.
+        skip_s = min(skip_s, max(self.network.next_expiry_s - self.now_s, 0.0))
         if self.clock.pass_time(skip_s, _LOOK_EVERY_S, may_skip=self.is_still):
             self._asleep_at_s = self.now_s
             self.spin_watch.note_asleep()

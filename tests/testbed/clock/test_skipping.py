@@ -1,15 +1,20 @@
 """Whole runs on the skipping clock."""
 
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
+from tests.fabric.messages import flow_mod
+from tests.testbed.toys import LINK_DOWN, RING, SETTLE, all_of, flow_mods, run, toy
 from winnow.replay.driver import Replayer
 from winnow.testbed.clock.skipping import REAL_TIME_VARIABLE
 from winnow.testbed.options import Options
+from winnow.testbed.recorder import record
+from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Input, StateChange
 from winnow.trace.file import read_trace
+from winnow.trace.scenarios.lines import Line
 
 AFTER_REROUTING = SETTLE | {"after": {"state": "rerouted"}}
 
@@ -38,3 +43,23 @@ def test_in_real_time_nothing_is_skipped(tmp_path: Path, monkeypatch: pytest.Mon
     assert replayer.attempt(real_time=True).skipped_s == 0
     monkeypatch.setenv(REAL_TIME_VARIABLE, "1")
     assert replayer.attempt().skipped_s == 0
+
+
+def test_no_skip_goes_past_the_timeout_of_a_flow(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Two that are due a few milliseconds apart would otherwise expire together, in any order."""
+    overshoots_s: list[float] = []
+
+    def lines(testbed: Testbed) -> Iterator[Line]:
+        pass_time = testbed.clock.pass_time
+
+        def watched(longest_s: float, longest_real_s: float, may_skip: bool) -> bool:
+            overshoots_s.append(longest_s - max(testbed.network.next_expiry_s - testbed.now_s, 0))
+            return pass_time(longest_s, longest_real_s, may_skip)
+
+        monkeypatch.setattr(testbed.clock, "pass_time", watched)
+        testbed.network.receive(1, 0, flow_mod(hard_s=3), testbed.now_s)
+        yield Line("settle", wait_s=4)
+        assert not testbed.network.switches[1].rules()
+
+    record(toy(), RING, lines, None)
+    assert max(overshoots_s) <= 0
