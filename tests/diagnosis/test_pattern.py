@@ -2,6 +2,7 @@ from msgspec.structs import replace
 
 from tests.report.examples import trace_of
 from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.record import Diagnosis
 from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.events import NO_CAUSE, Caught, Fate, Input, Message, Record, Settle, Trace
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
@@ -49,8 +50,10 @@ def traceback_through(caller: str) -> str:
     )
 
 
-def test_what_only_helped_three_steps_on_the_dead_link_makes_no_difference() -> None:
-    assert pattern_of(run(ELSEWHERE, DOWN, UP, KILL, HOLD, DOWN)) == pattern_of(run(DOWN, UP, DOWN))
+def test_beside_three_steps_on_the_dead_link_only_a_fault_makes_a_difference() -> None:
+    plain = pattern_of(run(DOWN, UP, DOWN))
+    assert pattern_of(run(ELSEWHERE, DOWN, UP, HOLD, DOWN)) == plain
+    assert pattern_of(run(DOWN, UP, KILL, DOWN)) != plain
 
 
 def test_other_steps_on_the_dead_link_make_another_bug() -> None:
@@ -97,3 +100,11 @@ def test_a_fault_that_was_over_before_the_news_makes_another_bug() -> None:
     start = replace(KILL, do="controller-start")
     causes = (DOWN,), (KILL, start, SETTLE, DOWN), (KILL, start, DOWN), (KILL, DOWN)
     assert len({pattern_of(run(*each)) for each in causes}) == len(causes)
+
+
+def test_even_a_timers_bug_or_a_lost_role_request_is_another_bug_in_a_takeover() -> None:
+    by_a_timer = Diagnosis("blackhole", "dead", "link 1-3", "link-down", course="undone")
+    unclaimed = Diagnosis("one-master", "no-master", "switch 3", circumstances=("role-lost",))
+    for plain in (by_a_timer, unclaimed):
+        in_a_takeover = replace(plain, circumstances=(*plain.circumstances, "takeover"))
+        assert in_a_takeover.pattern() != plain.pattern()

@@ -10,8 +10,8 @@ The write came before the controller had rested, so it *answered wrongly*, and t
 that the *same thing was changing*. Had the write come a second later, out of silence, a timer would
 have *undone* the repair. Had the frame been lost from the news on, it was *never mended*.
 
-For a user's own invariant there are no tables to read, so the course stays unclear, unless the
-network was judged sound before the violation came. The news and the circumstances are still there.
+For a user's own invariant there are no tables to read, so the course stays unclear. The news and
+the circumstances are still there.
 """
 
 import re
@@ -54,9 +54,7 @@ def diagnose(trace: Trace) -> Diagnosis | None:
     elif (onset := onset_of(trace, witness, chronicle.settles)) is not None:
         harm = _of_a_frame(chronicle, witness, history, onset)
     else:
-        is_late = trace.summary.late_violation_s is not None
-        news = next(reversed(history or chronicle.changes), None)
-        harm = _Harm(news, len(trace.records) - 1, "undone" if is_late else "unclear", False)
+        harm = _Harm(next(reversed(history or chronicle.changes), None), None, "unclear", False)
     news = harm.news
     moments = [step.position for step in (news, *history[-1:]) if step]
     moments.append(len(trace.records) - 1 if harm.onset is None else harm.onset)

@@ -74,10 +74,11 @@ class Diagnosis(Struct, frozen=True, omit_defaults=True):
         """Of a result's diagnosis: a digest that all roads to one bug should share.
 
         It leaves out which link or host it was, which kind of fault had each effect, and the inputs
-        that only steered a route. It keeps every circumstance: two bugs that lose the same news
-        differ only in those, and to list them as one would hide one of them.
+        that only steered a route. It keeps the effect of every fault: two bugs that lose the same
+        news differ only in those, and to list them as one would hide one of them.
         """
         around = self.circumstances, self.earlier
+        faults = [each for each in self.circumstances if "changing" not in each], self.earlier
         if self.stack:
             essence: object = self.harm, self.stack
         elif self.invariant == "crash":
@@ -85,12 +86,12 @@ class Diagnosis(Struct, frozen=True, omit_defaults=True):
         elif not self.subject:
             essence = self.inputs, around
         elif "role-lost" in self.circumstances:
-            essence = "role-lost"  # a switch that nobody claims gets every later change wrong
+            essence = faults  # a switch that nobody claims gets every later change wrong
         elif self.course == "undone":
-            essence = self.harm, self.news, min(self.repeats, _MANY_REPEATS), self.course, self.said
+            essence = self.harm, self.news, min(self.repeats, _MANY_REPEATS), self.said, faults
         elif self.repeats >= _MANY_REPEATS:
-            # Many bugs need a link to fail, or to fail and come back. Few need the same run of it.
-            essence = self.harm, self.news, self.repeats, self.said
+            # Few bugs need the same run of changes, so it makes no difference what else changed.
+            essence = self.harm, self.news, self.repeats, faults
         else:
             essence = self.harm, self.news, self.repeats, around
         digest = hashlib.sha256(ascii((self.invariant, essence)).encode())
