@@ -18,6 +18,7 @@ hold it, or has been silent for longer than any permit lasts. So no replay start
 import math
 from collections.abc import Callable
 from itertools import islice
+from statistics import median_high
 
 from winnow.farm.coordinator.assignments import Assignment, HeldJob, KnownWorker
 from winnow.farm.coordinator.census import sample_of
@@ -156,8 +157,9 @@ class Dispatcher:
         }
         self._plan_the_late(now_s)
         for held_job in self._held_jobs.values():
-            heard_s = (each.worker.heard_s for each in held_job.assignments.values())
-            held_job.run.are_workers_silent = now_s - max(heard_s, default=now_s) > WRITE_OFF_S / 2
+            # Not all of them: a job that kills its workers always has one that has only just begun.
+            heard_s = [each.worker.heard_s for each in held_job.assignments.values()] or [now_s]
+            held_job.run.are_workers_silent = now_s - median_high(heard_s) > WRITE_OFF_S / 2
             self._review(held_job, now_s)
             if held_job.run.unsaved:
                 self.changed.add(held_job.run.job.job)
