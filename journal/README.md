@@ -23,6 +23,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [Dependable first](dependable-first.md)
 - [One simplest form](one-simplest-form.md)
 - [The rounds of a search](rounds-of-a-search.md)
+- [The search as one loop](one-loop.md)
 - [Starting controllers ahead](starting-ahead.md)
 - [Two bugs, one witness](two-bugs-one-witness.md)
 - [A bug is its mistake](a-bug-is-its-mistake.md)

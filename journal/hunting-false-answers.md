@@ -143,7 +143,8 @@ Over seeds 0 to 199 (200 inputs, four of them needed, 15 slots):
 
 `70ace3d` pooled the misses of all leads with the same faults, and passed them all over if the pool fell short of a larger lead. A pool of unlucky ones then condemned the exact answer. But the pooling gains more elsewhere.
 Take a bug that comes 85% of the time with one more input, and 26% without it. With the pooling, 100 searches of 100 keep that input. Without it 91 do, and five certify nothing. So to undo it would trade six results
-in a hundred for nine, and it stays. The other change of `70ace3d`, which asks less of fewer orderings, does no harm here. On 200 seeds, the share that the test asks for is 150, which this search misses.
+in a hundred for nine, and it stays. The other change of `70ace3d`, which asks less of fewer orderings, does no harm here. On 200 seeds, the share that the test asked for is 150, which that search misses.
+[The search that replaced it](one-loop.md) is held to 190 of 200, at each of three rates.
 
 ## A certified result that missed three times
 

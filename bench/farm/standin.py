@@ -19,8 +19,8 @@ from winnow.farm.messages import Outcome, Replay, Task
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.node import Permit
 from winnow.fuzz.knowledge import Knowledge, Reached
-from winnow.minimize.evidence.agenda import Ask
 from winnow.minimize.outline import Outline
+from winnow.minimize.scheduler import Ask
 from winnow.minimize.search import Search, SearchPlan
 from winnow.night.book import pack
 from winnow.night.shift import Lesson

@@ -1,14 +1,17 @@
 """The wait and the work of the search against planted bugs, in simulated time, by its slots."""
 
 import argparse
+import os
 import random
+import time
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from statistics import mean
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from bench.alternatives.timid_cuts import make_cuts_timid
 from tests.minimize.planted import Bug, Run
 from winnow.minimize.entries import Ended
 from winnow.minimize.outline import Outline
@@ -31,23 +34,60 @@ class HintedBug(Bug):
         return replace(outline, inputs=inputs)
 
 
-# Each with its count of inputs, the size of its cause, and its rate.
-KINDS = {
-    "3, hinted": (HintedBug, 200, 3, 1.0),
-    "8, hinted": (HintedBug, 200, 8, 1.0),
-    "3, flaky": (HintedBug, 200, 3, 0.65),
-    "4 of 1,000": (Bug, 1000, 4, 1.0),
-    "10 of 300": (Bug, 300, 10, 1.0),
+def _bug(make: type[Bug], inputs: int, size: int, seed: int, races: int = 0, **traits: Any) -> Bug:
+    cause = random.Random(seed).sample(range(inputs), size)
+    raced = tuple(frozenset([3 * number]) for number in cause[:races])
+    if traits.pop("has_helper", False):
+        traits["helper"] = next(each ^ 2 for each in cause if each ^ 2 not in cause)
+    return make(inputs, (frozenset(cause),), races=raced, **traits)
+
+
+KINDS: dict[str, Callable[[int], Bug]] = {
+    "3, hinted": partial(_bug, HintedBug, 200, 3),
+    "8, hinted": partial(_bug, HintedBug, 200, 8),
+    "a race": partial(_bug, HintedBug, 200, 3, races=1),
+    "two races": partial(_bug, HintedBug, 200, 3, races=2),
+    "a race, 85%": partial(_bug, HintedBug, 200, 3, races=1, chance_of_a_free_race=0.85),
+    "a helper": partial(_bug, HintedBug, 200, 3, has_helper=True, chance_of_a_free_race=0.4),
+    "a helper, 85%": partial(
+        _bug, Bug, 60, 3, has_helper=True, chance_of_a_free_race=0.3, rate=0.85
+    ),
+    "a timer": lambda seed: Bug(1000, (frozenset([100 + seed % 50, 900]),), timer_s=3.0),
+    "4 of 1,000": partial(_bug, Bug, 1000, 4),
+    "10 of 300": partial(_bug, Bug, 300, 10),
+    "90%": partial(_bug, Bug, 200, 4, rate=0.9),
+    "70%": partial(_bug, Bug, 200, 4, rate=0.7),
+    "50%": partial(_bug, Bug, 200, 4, rate=0.5),
+    "30%": partial(_bug, Bug, 200, 4, rate=0.3),
+    "15%": partial(_bug, Bug, 40, 2, rate=0.15),
 }
 
 
-def _search(kind: str, slots: int, seed: int) -> tuple[float, float, bool]:
-    make, inputs, size, rate = KINDS[kind]
-    cause = frozenset(random.Random(seed).sample(range(inputs), size))
-    run = Run(make(inputs, (cause,), rate=rate), seed, slots)
-    best = run.until().ledger.best
+class Outcome(NamedTuple):
+    wait_s: float
+    work_s: float
+    replays: int
+    cpu_s: float  # of the search itself, and of the stand-in
+    is_certified: bool
+    is_exact: bool
+    has_best_rate: bool
+    orderings: int
+
+
+def _search(kind: str, slots: int, seed: int) -> Outcome:
+    bug, began_s = KINDS[kind](seed), time.process_time()
+    run = Run(bug, seed, slots)
+    ledger = run.until().ledger
+    best, cpu_s = ledger.best, time.process_time() - began_s
     work_s = sum(entry.attempt.seconds for entry in run.log if isinstance(entry, Ended))
-    return run.now_s, work_s, best is not None and set(best.subsequence.inputs) == cause
+    cause = bug.causes[0] | {bug.helper} - {None}
+    return Outcome(
+        *(run.now_s, work_s, ledger.replays, cpu_s),
+        is_certified=best is not None,
+        is_exact=best is not None and set(best.subsequence.inputs) == cause,
+        has_best_rate=best is not None and bug.true_rate(best.subsequence) == bug.rate,
+        orderings=best.orderings if best else 0,
+    )
 
 
 def main() -> None:
@@ -55,18 +95,22 @@ def main() -> None:
     parser.add_argument("--slots", type=int, nargs="+", default=[4, 15, 40])
     parser.add_argument("--seed", type=int, default=100)
     parser.add_argument("--runs", type=int, default=20)
-    parser.add_argument("--timid", action="store_true", help="the design that lost")
+    parser.add_argument("--kinds", nargs="+", choices=KINDS, default=list(KINDS))
     arguments = parser.parse_args()
     seeds = range(arguments.seed, arguments.seed + arguments.runs)
-    print("inputs needed  slots  wait, mean (worst)  replay-seconds  exact")
-    with ProcessPoolExecutor(4, initializer=make_cuts_timid if arguments.timid else None) as pool:
-        for kind in KINDS:
+    print("Means, and then counts of certified results: all, exact, and with the best rate.")
+    print("bug           slots  wait (worst)  work  replays  ms each  orderings  results")
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        for kind in arguments.kinds:
             for slots in arguments.slots:
                 outcomes = pool.map(partial(_search, kind, slots), seeds)
-                waits_s, work_s, exact = zip(*outcomes, strict=True)
+                waits_s, work_s, replays, cpu_s, *results, orderings = zip(*outcomes, strict=True)
                 print(
-                    f"{kind:<15}{slots:>5}{mean(waits_s):>12.0f} s ({max(waits_s):>3.0f})"
-                    f"{mean(work_s):>16.0f}{sum(exact):>4}/{len(seeds)}"
+                    f"{kind:<14}{slots:>5}{mean(waits_s):>6.0f} ({max(waits_s):>4.0f})"
+                    f"{mean(work_s):>7.0f}{mean(replays):>9.0f}"
+                    f"{1000 * sum(cpu_s) / sum(replays):>9.1f}{mean(orderings):>11.1f}",
+                    *(f"{sum(each):>4}" for each in results),
+                    flush=True,
                 )
 
 

@@ -8,9 +8,9 @@ from itertools import combinations, pairwise
 
 import pytest
 
-from tests.minimize.planted import ANOTHER, AT_START_UP, GRACE_S, Bug, Run
-from winnow.minimize.entries import Certificate, Ended, Lost, Reported, Sealed, Started
-from winnow.minimize.passes import delaying, workbench
+from tests.minimize.planted import ANOTHER, AT_START_UP, GRACE_S, RECORDED, Bug, Run
+from winnow.minimize.entries import Certificate, Ended, Lost, Rate, Reported, Sealed, Started
+from winnow.minimize.passes import steadying
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.graph import END, Edge
@@ -98,13 +98,14 @@ def test_a_dependable_bug_shrinks_to_its_cause_on_any_number_of_slots(
         assert best.orderings == 0
 
 
-@pytest.mark.parametrize(("rate", "exact"), [(0.9, 38), (0.7, 36), (0.5, 30)])
+@pytest.mark.parametrize(("rate", "exact"), [(0.9, 190), (0.7, 190), (0.5, 190)])
 def test_a_flaky_bug_is_nearly_always_exact_and_its_rate_is_stated(rate: float, exact: int) -> None:
-    runs = [Run(replace(planted(seed), rate=rate), seed) for seed in range(40)]
+    """On 40 seeds, a search that had lost a fifth of its exact results still passed."""
+    runs = [Run(replace(planted(seed), rate=rate), seed) for seed in range(200)]
     results = [result_of(run) for run in runs if run.until().ledger.best]
     assert sum(best.inputs == 4 for best in results) >= exact
     # At 50% a batch fails every other time, and the same inputs get no second go.
-    assert len(results) >= (36 if rate == 0.5 else 40)
+    assert len(results) >= (190 if rate == 0.5 else 200)
     hits, replays = (
         sum(getattr(best.rate, name) for best in results) for name in ("hits", "replays")
     )
@@ -253,6 +254,41 @@ def test_a_bug_that_hardly_ever_comes_back_is_seldom_certified() -> None:
         assert_promises_kept(run)
 
 
+def test_a_hopeless_trace_is_given_up_long_before_its_budget_ends_and_says_so() -> None:
+    runs = [Run(replace(planted(seed), rate=0.1), seed) for seed in range(20)]
+    ledgers = [run.until().ledger for run in runs]
+    assert not any(ledger.best for ledger in ledgers)
+    assert max(ledger.replays for ledger in ledgers) < 600
+    reasons = [ledger.finished.reason for ledger in ledgers if ledger.finished]
+    assert all("too seldom" in each or "the whole trace missed" in each for each in reasons)
+
+
+def test_a_miss_that_ends_before_an_earlier_hit_does_not_count_ahead_of_it() -> None:
+    """Or every lead would look shaky for as long as its hits wait out their grace."""
+    search, candidate = Run(planted(1), seed=1).search, Subsequence((3,))
+    hit = Attempt("reproduced", candidate.identity(), violation=RECORDED)
+    for number in range(3):
+        search.record(Started(number, candidate))
+    search.record(Ended(0, hit))
+    search.record(Ended(2, Attempt("missed", candidate.identity())))
+    search.plan(4)
+    assert search.progress().lead_rate == Rate(1, 1)
+    search.record(Ended(1, hit))
+    search.plan(4)
+    assert search.progress().lead_rate == Rate(2, 3)
+
+
+def test_a_fault_is_kept_where_dozens_of_orderings_would_have_to_imitate_it() -> None:
+    class Imitated(Bug):
+        def true_rate(self, subsequence: Subsequence) -> float:
+            has_all = len(self.ordering_ids(subsequence)) >= 2 * self.orderings_of_each_input
+            return super().true_rate(subsequence) * (7 in subsequence.inputs or has_all)
+
+    for seed in range(10):
+        best = result_of(Run(Imitated(11, (frozenset([2, 10]),), orderings_of_each_input=20), seed))
+        assert (best.subsequence.inputs, best.orderings) == ((2, 7, 10), 0)
+
+
 def test_after_a_failed_batch_the_same_inputs_get_another_only_with_an_ordering_more() -> None:
     second_batches = 0
     for seed in range(30):
@@ -270,7 +306,7 @@ def test_after_a_failed_batch_the_same_inputs_get_another_only_with_an_ordering_
 def test_an_ordering_that_tells_hits_from_misses_is_added(monkeypatch: pytest.MonkeyPatch) -> None:
     """The recording lacks it, and the first proposal fits only by chance."""
     lacking, by_chance = Edge("race", END, seconds=1), Edge("race", END, seconds=2)
-    monkeypatch.setattr(workbench, "propose_edges", lambda hits, misses: [by_chance, lacking])
+    monkeypatch.setattr(steadying, "propose_edges", lambda hits, misses: [by_chance, lacking])
     for seed in range(10):
         bug = replace(planted(seed, 3), unrecorded_race=lacking)
         best = result_of(Run(bug, seed))
@@ -284,7 +320,7 @@ def test_a_race_that_no_recorded_ordering_wins_gets_a_message_made_late(
 ) -> None:
     """Also if, without that, not even the whole trace ever comes back."""
     classes = [Edge("late", END, seconds=number) for number in range(10)]
-    monkeypatch.setattr(delaying, "late_edges", lambda histories: classes)
+    monkeypatch.setattr(steadying, "late_edges", lambda histories: classes)
     for seed in range(10):
         bug = replace(planted(seed, 3, inputs=12), unrecorded_race=classes[seed])
         bug = replace(bug, chance_of_a_free_race=by_luck)
@@ -417,7 +453,7 @@ def test_a_race_that_its_own_orderings_spoil_is_aimed_at_one_event_alone(
     """The recorded wait and limit fit only an election that takes as long as the recorded one."""
     election = Edge("after", END, first=Selector(state="leader"), seconds=0.4)
     of_hit = Edge("wait", END, seconds=0.3), election
-    monkeypatch.setattr(workbench, "edges_of_hit", lambda hit: of_hit)
+    monkeypatch.setattr(steadying, "edges_of_hit", lambda hit: of_hit)
     patient = Edge("after", END, first=election.first, seconds=GRACE_S / 2)
     for seed in range(10):
         bug = replace(planted(seed, 2, inputs=12), unrecorded_race=patient)

@@ -6,11 +6,13 @@ from typing import Literal
 from msgspec import Struct
 
 from winnow.minimize.causes import Cause
+from winnow.minimize.entries import SearchProgress
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
+from winnow.trace.words import counted
 
 Kind = Literal["minimize", "campaign", "replay", "night"]
 State = Literal["queued", "running", "done", "duplicate", "not-certified", "failed", "cancelled"]
@@ -125,6 +127,7 @@ class Job(Struct, frozen=True, kw_only=True):
     cause: Cause | None = None  # of the final result, for probing the group's other jobs
     explanation: str | None = None  # the blob that its page is drawn from
     uncertified: str | None = None  # the best trace of a job that is not certified; never a result
+    lead: SearchProgress | None = None  # what its search builds on. It is no result, and may grow
     replays: int = 0
     worker_s: float = 0.0
     campaign: Campaign | None = None
@@ -168,6 +171,17 @@ class Job(Struct, frozen=True, kw_only=True):
         if self.lane == "front":
             return "it was moved to the front" + (why or ": its group has no known cause yet")
         return ""
+
+    def describe_lead(self) -> str:
+        """Empty if it has none, or has ended."""
+        if self.lead is None or not self.is_open:
+            return ""
+        lead, rate = self.lead, self.lead.lead_rate
+        return (
+            f"its best lead, which is not certified, has {counted(lead.lead_inputs, 'input')} and "
+            f"{counted(lead.lead_orderings or 0, 'ordering')}, and came back in {rate.hits} of "
+            f"{counted(rate.replays, 'replay')}"
+        )
 
     def file(self) -> str:
         """The id of its best result yet; or, for a campaign, of the failing trace."""

@@ -1,18 +1,19 @@
 """Makes candidates out of one another, so that each has just one spelling."""
 
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from winnow.minimize.clues.moves import Port, last_ports, origins_of, starts_of, to_free_ports
 from winnow.minimize.clues.network import SwitchPicker
-from winnow.minimize.evidence.trials import Size
 from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Subsequence
 from winnow.replay.graph import END
-from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS
 from winnow.trace.scenarios.lines import Action, Line
+from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology import HostStart
 
 # The simplest first. Each of these does less than the next of its sort, or is easier to picture.
@@ -27,6 +28,26 @@ _FAULTS_BY_SIMPLICITY: tuple[Action, ...] = (
 _MORE_THAN_ANY_FIELDS = 8
 
 SwitchChoice = Callable[[SwitchPicker, Sequence[Line]], set[int]]
+# Equal for candidates that do the same things, on whichever switches and in any order.
+Faults = tuple[tuple[int, ...], tuple[tuple[int, Line], ...]]
+
+
+class Size(NamedTuple):
+    """The one definition of "simpler": the first field that differs decides."""
+
+    inputs: int
+    complexity: int  # of its faults, against that of the recorded ones
+    switches: int
+    has_recorded_orderings: bool  # all that the recording gives, which is more than any list
+    listed_orderings: int
+    gaps_s: float
+    seeds: int  # the values that it names
+
+    def leaves_more_to_chance(self, other: "Size") -> bool:
+        """Whether it has fewer orderings or fewer seeds."""
+        is_listed = not self.has_recorded_orderings
+        has_fewer = other.has_recorded_orderings or self.listed_orderings < other.listed_orderings
+        return (is_listed and has_fewer) or self.seeds < other.seeds
 
 
 class Candidates:
@@ -44,8 +65,9 @@ class Candidates:
         self._origins = origins_of(self._moves.items(), outline.topology)
         self._last_ports = last_ports(self._moves.values(), outline.topology)
         self._witness_hosts = outline.original.violation.witnesses[0].hosts
-        # A lead lasts for many plans, and each asks for the same few networks.
+        # A lead lasts for many plans, and each asks for the same few candidates.
         self.on_switches = lru_cache(maxsize=128)(self._on_switches)
+        self.tidied = lru_cache(maxsize=128)(self._tidied)
 
     def size_of(self, candidate: Subsequence) -> Size:
         complexity = sum(
@@ -55,30 +77,24 @@ class Candidates:
         )
         switches = len(candidate.switches or self._topology.switches)
         gaps_s = sum(gap.seconds for gap in candidate.gaps)
-        added = len(candidate.added)
-        is_ordered = candidate.orderings != () or added > 0
-        named = self._recorded_seeds if candidate.seeds is None else candidate.seeds
-        seeds = sum(len(seed.values) for seed in named)
-        return Size(len(candidate.inputs), complexity, switches, gaps_s, is_ordered, added, seeds)
+        listed = len(candidate.orderings or ()) + len(candidate.added) + len(candidate.gaps)
+        has_all = candidate.orderings is None
+        seeds = sum(len(seed.values) for seed in self.seeds_of(candidate))
+        return Size(len(candidate.inputs), complexity, switches, has_all, listed, gaps_s, seeds)
+
+    def seeds_of(self, candidate: Subsequence) -> tuple[Seed, ...]:
+        return self._recorded_seeds if candidate.seeds is None else candidate.seeds
+
+    def faults_of(self, candidate: Subsequence) -> Faults:
+        rewrites = (each for each in candidate.rewrites if each[0] not in self._moves)
+        return candidate.inputs, tuple(rewrites)
 
     def lines_of(self, candidate: Subsequence) -> dict[int, Line]:
         """Its inputs by number, with every move still aimed where it was recorded."""
         rewritten = {n: line for n, line in candidate.rewrites if n not in self._moves}
         return {n: rewritten.get(n) or self.inputs[n].line for n in candidate.inputs}
 
-    def idle_in(self, candidate: Subsequence) -> list[int]:
-        """Inputs that do nothing there: they mend what is sound, or fail what has failed."""
-        in_force: set[Hashable] = set()
-        idle = []
-        for number, line in self.lines_of(candidate).items():
-            if line.selector is None and (line.do in FAILURE_OF or line.do in RECOVERY_OF):
-                if (subject_of(line) in in_force) == (line.do in RECOVERY_OF):
-                    idle.append(number)
-                else:
-                    in_force ^= {subject_of(line)}
-        return idle
-
-    def tidied(self, candidate: Subsequence) -> Subsequence:
+    def _tidied(self, candidate: Subsequence) -> Subsequence:
         """Without what bore on inputs that are gone, and with each move sent to a free port."""
         kept = set(candidate.inputs)
         has_switch = set(candidate.switches or self._topology.switches).__contains__

@@ -59,6 +59,15 @@ class Uncertified(Struct, frozen=True):
     rate: Rate
 
 
+class SearchProgress(Struct, frozen=True):
+    """For display. A lead is not a result, and may be given up."""
+
+    doing: str
+    lead_inputs: int
+    lead_orderings: int | None  # None until something has hit
+    lead_rate: Rate = Rate()
+
+
 class Certificate(Struct, frozen=True):
     """The one batch of fresh attempts that a lead got, and passed."""
 

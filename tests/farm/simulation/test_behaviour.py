@@ -298,3 +298,18 @@ def test_a_job_that_certifies_nothing_hands_over_its_best_trace_but_not_as_its_r
         assert world.job(job).uncertified is not None
 
     world.run(story())
+
+
+def test_a_job_shows_its_best_lead_before_it_has_a_result_and_says_that_it_is_none() -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=2)
+        job = await world.submit(standin_trace(EASY, "look", "run"), "key")
+        await world.until(lambda: world.job(job).lead is not None, within_s=600)
+        assert (world.job(job).inputs, world.job(job).result) == (None, None)
+        assert "its best lead, which is not certified, has" in world.job(job).describe_lead()
+        await world.until(lambda: not world.job(job).is_open, within_s=1200)
+        assert world.job(job).describe_lead() == ""
+
+    world.run(story())

@@ -10,7 +10,7 @@ from tests.minimize.planted import Bug
 from winnow.farm.coordinator.job_runs.base import STRIKES_TO_FAIL
 from winnow.farm.messages import WRITE_OFF_S
 from winnow.farm.records import history
-from winnow.minimize.evidence.agenda import Ask
+from winnow.minimize.scheduler import Ask
 from winnow.minimize.search import Search, SearchPlan
 from winnow.replay.attempt import Subsequence
 

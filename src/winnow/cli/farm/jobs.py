@@ -213,7 +213,7 @@ def describe(job: Job) -> str:
         best = "no result" if job.inputs is None else f"{job.inputs:,}"
         what = f"{job.invariant} in {job.target}, {counted(job.original_inputs or 0, 'input')}"
         what, found = f"{what} -> {best} after {counted(job.replays, 'replay')}", ""
-        found = f"; {job.standing()}" if job.standing() else ""
+        found = "".join(f"; {each}" for each in (job.standing(), job.describe_lead()) if each)
     return f"{job.job}  {job.state:<13}  {what}{': ' if job.reason else ''}{job.reason}{found}"
 
 

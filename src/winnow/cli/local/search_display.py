@@ -9,8 +9,8 @@ from rich.live import Live
 from rich.spinner import Spinner
 from rich.text import Text
 
-from winnow.minimize.entries import Certificate
-from winnow.minimize.search import Search, SearchProgress
+from winnow.minimize.entries import Certificate, SearchProgress
+from winnow.minimize.search import Search
 from winnow.trace.words import counted
 
 _REDRAW_EVERY_S = 0.1

@@ -200,7 +200,9 @@ class Tenure:
             await self._save(run)
             least_s, most_s = COUNT_EVERY_S
             is_due = loop.time() - counted_s >= min(max((counted_s - began_s) / 2, least_s), most_s)
-            is_news = shown is None or replace(shown, replays=progress.replays) != progress
+            # These two change all the time, so they are shown only now and then.
+            counts = {"replays": progress.replays, "lead": progress.lead}
+            is_news = shown is None or replace(shown, **counts) != progress
             if is_over or is_news or (is_due and progress != shown):
                 await self._show(progress, run.worker_s, is_over)
                 shown, counted_s = progress, loop.time()

@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from winnow.minimize.outline import Outline
-from winnow.replay.attempt import Gap, Subsequence
+from winnow.replay.attempt import Attempt, Gap, Subsequence
 from winnow.replay.graph import END
 
 # Gaps are whole multiples of this, and a shorter one is not worth having.
@@ -38,29 +38,38 @@ class Pacing:
         starts_s = list(began_s.values())
         self._settled_s = dict(zip(began_s, [*starts_s[1:], self.end_s], strict=False))
         self.empty_cost_s = outline.startup_s + outline.grace_s / 2 + 0.25
-        self.empty_hit_s = outline.grace_s + min(outline.startup_s, outline.grace_s / 2) + 0.25
         # Inputs that are far apart each take a burst's time.
         self._timed_inputs = _INPUTS_IN_THE_FIRST_ESTIMATE
         self._timed_s = self._timed_inputs * self.end_s / max(1, len(began_s)) / 2
+        self._awake_share: float | None = None  # of the latest replay that skipped idle time
 
     @property
     def input_cost_s(self) -> float:
         return self._timed_s / self._timed_inputs
 
-    def learn(self, subsequence: Subsequence, seconds: float) -> None:
-        gaps_s = sum(gap.seconds for gap in subsequence.gaps)
+    def learn(self, subsequence: Subsequence, attempt: Attempt) -> None:
+        length_s = attempt.seconds + attempt.skipped_s
         if len(subsequence.inputs) >= _INPUTS_IN_THE_FIRST_ESTIMATE:
             self._timed_inputs += len(subsequence.inputs)
-            self._timed_s += max(0.0, seconds - gaps_s - self.empty_cost_s)
+            self._timed_s += max(0.0, length_s - _total_s(subsequence) - self.empty_cost_s)
+        if attempt.skipped_s and not subsequence.gaps:
+            self._awake_share = attempt.seconds / length_s
+
+    def length_s(self, subsequence: Subsequence) -> float:
+        """In the controller's seconds, which is what it costs in real time."""
+        inputs_s = self.input_cost_s * len(subsequence.inputs)
+        return self.empty_cost_s + min(inputs_s + _total_s(subsequence), _SLACK * self.end_s)
 
     def cost_s(self, subsequence: Subsequence) -> float:
-        gaps_s = sum(gap.seconds for gap in subsequence.gaps) if subsequence.gaps else 0.0
-        inputs_s = self.input_cost_s * len(subsequence.inputs)
-        return self.empty_cost_s + min(inputs_s + gaps_s, _SLACK * self.end_s)
+        """Where idle time is skipped, a gap costs next to nothing."""
+        if self._awake_share is None:
+            return self.length_s(subsequence)
+        return self._awake_share * self.length_s(replace(subsequence, gaps=()))
 
-    def limit_s(self, cost_s: float) -> float:
-        """After this long, a replay with that estimate is taken to hang."""
-        return _LEAST_LIMIT_S + 10 * cost_s + 2 * self.end_s
+    def limit_s(self, subsequence: Subsequence) -> float:
+        """After this long, its replay is taken to hang."""
+        length_s = self.length_s(subsequence) + _total_s(subsequence)
+        return _LEAST_LIMIT_S + 10 * length_s + 2 * self.end_s
 
     def gaps_at_same_pace(
         self, lead: Subsequence, kept: tuple[int, ...], total_s: float
@@ -133,25 +142,23 @@ class Pacing:
 
 def with_time_at_the_end(subsequence: Subsequence, seconds: float) -> Subsequence:
     gaps = [gap for gap in subsequence.gaps if gap.before != END]
-    return replace(subsequence, gaps=(Gap(END, seconds), *gaps), longest_ending_s=None)
+    return replace(subsequence, gaps=(Gap(END, seconds), *gaps))
 
 
-def longest_gap_s(subsequence: Subsequence) -> float:
-    return max((gap.seconds for gap in subsequence.gaps), default=0.0)
-
-
-def with_gaps_capped(subsequence: Subsequence, cap_s: float) -> Subsequence:
-    gaps = (Gap(gap.before, min(gap.seconds, cap_s)) for gap in subsequence.gaps)
-    return replace(subsequence, gaps=tuple(gap for gap in gaps if gap.seconds))
-
-
-def with_gaps_halved(subsequence: Subsequence) -> Subsequence:
-    """But for the one at the end, which cannot be too long."""
-    gaps = (
-        gap if gap.before == END else Gap(gap.before, gap.seconds / 2) for gap in subsequence.gaps
-    )
+def with_longest_gap_halved(subsequence: Subsequence) -> Subsequence | None:
+    """None if no gap is worth shortening. The one at the end costs a hit nothing."""
+    between = (gap for gap in subsequence.gaps if gap.before != END)
+    longest = max(between, key=lambda gap: gap.seconds, default=None)
+    if longest is None or longest.seconds < 10 * _GAP_STEP_S:
+        return None
+    halved = Gap(longest.before, round(longest.seconds / 2, 2))
+    gaps = (halved if gap is longest else gap for gap in subsequence.gaps)
     return replace(subsequence, gaps=tuple(gaps))
 
 
 def _position(gap: Gap) -> int:
     return gap.before
+
+
+def _total_s(subsequence: Subsequence) -> float:
+    return sum(gap.seconds for gap in subsequence.gaps)

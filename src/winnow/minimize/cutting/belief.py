@@ -8,9 +8,9 @@ them explains it.
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct
 from numpy.typing import NDArray
 
 from winnow.minimize.cutting.bits import Indices
@@ -18,6 +18,8 @@ from winnow.minimize.cutting.bits import Indices
 Floats = NDArray[np.float64]
 
 _SWEEPS = 3
+# A part with these odds of being needed is left out of no more cuts.
+_PINNED_AT_ODDS = 3.0
 # The miss of a longer shot would hardly move the belief, so it would be tried again and again.
 _LEAST_CHANCE = 0.2
 # Keeps exp() finite, and leaves every conclusion open to further evidence.
@@ -33,7 +35,7 @@ _SHUFFLE_STRIDE = 1237
 _ONE = np.ones(())
 
 
-class Cut(Struct, frozen=True):
+class Cut(NamedTuple):
     left_out: Indices  # among the parts
     chance: float  # that none of them is needed
 
@@ -65,20 +67,20 @@ class Belief:
         self._supposed += 1
         self._apply(left_out, _ratio(blame), self._odds[left_out])
 
-    def is_all_pinned(self, pinned_at: float) -> bool:
-        return not np.count_nonzero(self._odds < pinned_at / (1 - pinned_at))
+    def is_all_pinned(self) -> bool:
+        return not np.count_nonzero(self._odds < _PINNED_AT_ODDS)
 
-    def widest_cut(self, pinned_at: float) -> Cut | None:
+    def widest_cut(self) -> Cut | None:
         """Every part that is not pinned."""
-        order, chances = self._unpinned(pinned_at)
+        order, chances = self._unpinned()
         return Cut(order, float(chances[-1])) if len(order) else None
 
-    def best_cut(self, pinned_at: float, part_cost: float) -> Cut | None:
+    def best_cut(self, part_cost: float) -> Cut | None:
         """The cut whose replay tells the most for its cost. None once all parts are pinned.
 
         `part_cost` is what keeping one part adds to a replay, where an empty replay costs 1.
         """
-        order, chances = self._unpinned(pinned_at)
+        order, chances = self._unpinned()
         if not len(order):
             return None
         hopeful, best = np.count_nonzero(chances >= _LEAST_CHANCE), 0
@@ -88,7 +90,7 @@ class Belief:
             best = int((_entropy(_NEARLY * chances[:hopeful]) / costs).argmax())
         return Cut(order[: best + 1], float(chances[best]))
 
-    def _unpinned(self, pinned_at: float) -> tuple[Indices, Floats]:
+    def _unpinned(self) -> tuple[Indices, Floats]:
         """Parts from the least suspect up, and the chance that all up to each one can go."""
         ranks = np.minimum(self._odds, 1e30)
         if self._supposed:
@@ -98,7 +100,7 @@ class Belief:
         else:
             # Ties keep their order, so a lone cut is a run of neighbours: causes cluster in time.
             order = ranks.astype(np.float32).argsort(kind="stable")
-        order = order[self._odds[order] < pinned_at / (1 - pinned_at)]
+        order = order[self._odds[order] < _PINNED_AT_ODDS]
         # What is only supposed makes no cut more timid.
         return order, np.multiply.accumulate(self._needless[order])
 

@@ -23,7 +23,7 @@ from winnow.minimize.outline import Outline
 from winnow.trace.errors import BadInputError
 from winnow.trace.scenarios.kinds import FAILURE_OF, RECOVERY_OF
 
-_OPENING_SIZES = (3, 6, 10, 16, 26)
+OPENING_SIZES = (3, 6, 10, 16, 26)
 _TAIL_SIZES = (64, 192, 576)
 _MOST_ON_ONE_OBJECT = 24
 _OPENING_CHANGES = (12, 40, 120)
@@ -106,7 +106,7 @@ class InputGroups:
         """The few most suspect faults. If the guesses are good, no long replay is ever needed."""
         priors = self._priors(_positions(self._failures), unforeseen=0.0)
         ranked = np.argsort(-priors, kind="stable")
-        sizes = (size for size in _OPENING_SIZES if 2 * size <= len(ranked))
+        sizes = (size for size in OPENING_SIZES if 2 * size <= len(ranked))
         guesses = [self.pairs.without(ranked[size:]) for size in sizes]
         # And all that befell the most suspect thing, however long ago.
         suspicions = self._facts.suspicion[self._numbers] * self._facts.had_effect[self._numbers]

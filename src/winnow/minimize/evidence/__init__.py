@@ -1,1 +1,1 @@
-"""What the replays so far say of each candidate, and the asking for more."""
+"""What the replays so far say of each candidate, and which candidate the search builds on."""

@@ -1,116 +1,84 @@
-"""How many replays it takes to believe that a candidate comes back often enough.
+"""How often a candidate comes back, and how many replays it takes to believe it.
 
 It is Wald's sequential test. Each outcome is likelier under one of two stories: the candidate has
 kept all that matters, or it has lost something. *Blame* is the logarithm of the odds for the
-second. For DEPENDABLE (97% against 71%), a hit takes 0.32 off and a miss adds 2.3:
+second. For DEPENDABLE (97% against 71%), a hit takes 0.31 off and a miss adds 2.3:
 
     8 hits in a row            blame -2.5    trusted
     1 miss                     needs 16 hits to be trusted
-    2 misses in up to 8 tries  blame +2.5    ruled out
+    2 misses in up to 8 tries  blame +2.7    ruled out
 """
 
 import math
 from collections.abc import Iterable
-from functools import lru_cache
-
-from msgspec import Struct
+from typing import NamedTuple
 
 from winnow.minimize.evidence.trials import Trial
 
 # The blame at which a question about a rate counts as answered: odds of 12 to 1.
-_DECIDED = math.log(12)
-# Keeping a needless input for good is the worse mistake, and a plain miss is cheap: 50 to 1.
-_SURELY_NEEDED = math.log(50)
-# Enough to build on a lead, though not to report it: 3 hits in a row for DEPENDABLE.
-_PROMISING = 0.85
-# A trial that can have no more replays is judged as it stands. 12 of 13 pass, and 11 do not.
-_ENOUGH_AT_THE_END = 1.0
-# The floor is the best of many leads' rates, and one of many is apt to be lucky. So it takes more:
-# 13 hits in a row for DEPENDABLE, and else a lower bound that is wrong one time in 30.
-_BEYOND_LUCK = 4.0
-_Z = 1.83
+DECIDED = math.log(12)
+# The estimate for a candidate that has never missed.
+BEST_RATE = 0.98
 
 
-class Standard(Struct, frozen=True):
-    """What it takes to believe that a candidate has kept all that matters."""
-
-    rate: float  # at which it hits if it has
-    # Whether it may go on hitting without a part that matters, only less often. If not, one hit
-    # is proof.
-    strict: bool = True
+class Standard(NamedTuple):
+    good: float  # the rate of a candidate that has kept all that matters
+    bad: float  # the rate of one that has not
+    proof: float = DECIDED  # how far its blame must fall for it to be trusted
 
     def blame(self, hits: int, misses: int) -> float:
-        of_hit, of_miss = _blame_of_each(self.rate, self.strict)
-        return hits * of_hit + misses * of_miss
+        of_hit, of_miss = self.bad / self.good, (1 - self.bad) / (1 - self.good)
+        return hits * math.log(of_hit) + misses * math.log(of_miss)
+
+    def chance(self, prior: float, hits: int, misses: int) -> float:
+        """That a candidate is a good one, after these outcomes."""
+        return prior / (prior + (1 - prior) * math.exp(self.blame(hits, misses)))
+
+    def is_proved_by(self, trial: Trial) -> bool:
+        return self.blame(trial.hits, trial.misses) <= -self.proof
 
     def trusts(self, trial: Trial) -> bool:
-        needed = _ENOUGH_AT_THE_END if trial.is_spent else _DECIDED
-        return trial.verdict != "flaky" and -self.blame(trial.hits, trial.misses) >= needed
+        """One that can have no more replays is judged as it stands."""
+        is_likelier = self.blame(trial.hits, trial.misses) <= 0
+        return self.is_proved_by(trial) or (trial.is_spent and is_likelier)
 
     def rules_out(self, trial: Trial) -> bool:
-        if trial.is_spent:
-            return not self.trusts(trial)
-        return self.blame(trial.hits, trial.misses) >= self._ruled_out_at
+        """So is one that is still in doubt when it can have no more replays."""
+        return self.blame(trial.hits, trial.misses) > (-self.proof if trial.is_spent else DECIDED)
 
     def tries_to_trust(self, trial: Trial) -> int:
         """How many tries it will have had when it is trusted, if the rest all hit."""
-        return self.tries_for_credit(trial, _DECIDED)
-
-    def tries_to_build_on(self, trial: Trial) -> int:
-        return self.tries_for_credit(trial, _PROMISING)
-
-    def tries_to_rule_out(self, trial: Trial) -> int:
-        """How many tries it will have had when it is ruled out, if the rest all miss."""
-        lacking = self._ruled_out_at - self.blame(trial.hits, trial.misses)
-        return trial.tries + max(0, math.ceil(lacking / self.blame(0, 1)))
-
-    @property
-    def _ruled_out_at(self) -> float:
-        return _DECIDED if self.strict else _SURELY_NEEDED
-
-    def tries_for_credit(self, trial: Trial, credit: float) -> int:
-        lacking = credit + self.blame(trial.hits, trial.misses)
+        lacking = self.proof + self.blame(trial.hits, trial.misses)
         return trial.tries + max(0, math.ceil(lacking / -self.blame(1, 0)))
 
 
-DEPENDABLE = Standard(0.97)
-# For the parts of a lead that has never missed. One early miss is then enough to rule one out.
-FLAWLESS = Standard(0.99)
+DEPENDABLE = Standard(good=0.97, bad=0.71)
 
 
-@lru_cache(maxsize=256)
-def _blame_of_each(rate: float, strict: bool) -> tuple[float, float]:
-    """Of a hit, and of a miss."""
-    # The share of its hits that a candidate keeps without a part that matters. In a flaky bug,
-    # only a deep fall can be seen. Never 0: with two separate causes, one hit does not clear all
-    # that it left out.
-    share = 0.75 * rate if strict else 0.02
-    return math.log(share), math.log((1 - rate * share) / (1 - rate))
-
-
-def measured_rate(trials: Iterable[Trial], least: float = 0.0, most: float = 1.0) -> float:
-    """How often these hit, with some hope. The first hit is left out: it picked them."""
+def counts_of(trials: Iterable[Trial]) -> tuple[int, int]:
+    """Hits and tries since the first hit of each, which is the reason why it was picked."""
     hits = tries = 0
     for trial in trials:
-        hits += trial.hits
-        tries += trial.tries
-    rate = (max(0, hits - 1) + 1.85) / (max(0, tries - 1) + 2)
-    return min(most, max(least, rate))
+        if trial.hits:
+            hits += trial.hits - 1
+            tries += trial.tries - trial.tries_to_first_hit
+    return hits, tries
 
 
-def is_beyond_luck(trial: Trial) -> bool:
-    """Whether it is so plainly dependable that smaller leads must be so too."""
-    return -DEPENDABLE.blame(trial.hits, trial.misses) >= _BEYOND_LUCK
+def rate_of(trials: Iterable[Trial]) -> float:
+    """With the hope of two more tries, so that a bug is taken to be dependable until it misses."""
+    hits, tries = counts_of(trials)
+    return min(BEST_RATE, (hits + 2 * BEST_RATE) / (tries + 2))
 
 
-def tries_to_be_beyond_luck(trial: Trial) -> int:
-    return DEPENDABLE.tries_for_credit(trial, _BEYOND_LUCK)
+def advantage(one: Trial, others: Iterable[Trial]) -> float:
+    """By how many standard errors it has hit more often than the others have together."""
+    (first, first_error), (second, second_error) = measured([one]), measured(others)
+    return (first - second) / math.hypot(first_error, second_error)
 
 
-def proven_rate(trial: Trial) -> float:
-    """A lower bound on its rate: Wilson's, again without the first hit."""
-    hits, tries = trial.hits - 1, trial.tries - 1
-    if hits <= 0:
-        return 0.0
-    spread = _Z * math.sqrt(hits * (tries - hits) / tries + _Z**2 / 4)
-    return (hits + _Z**2 / 2 - spread) / (tries + _Z**2)
+def measured(trials: Iterable[Trial]) -> tuple[float, float]:
+    """Their rate and the error of that, on Anscombe's scale, where all rates are equally noisy."""
+    hits, tries = counts_of(trials)
+    angle = math.asin(math.sqrt((hits + 3 / 8) / (tries + 3 / 4)))
+    return angle, 1 / math.sqrt(4 * tries + 2)

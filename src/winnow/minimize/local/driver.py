@@ -14,12 +14,12 @@ from winnow.minimize.entries import (
     Lost,
     Reported,
 )
-from winnow.minimize.evidence.agenda import Ask
 from winnow.minimize.ledger import LedgerError
 from winnow.minimize.local.crowding import Crowding
 from winnow.minimize.local.pool import Pool, Replay
 from winnow.minimize.local.sleepers import Sleepers
 from winnow.minimize.local.work_folder import WorkFolder, write_whole
+from winnow.minimize.scheduler import Ask
 from winnow.minimize.search import Search
 from winnow.replay.attempt import for_a_batch
 

@@ -33,7 +33,7 @@ from winnow.farm.messages import (
 from winnow.farm.records.history import Entry, Logged, Permitted, Timed
 from winnow.farm.replay_counts import count_replay
 from winnow.minimize.causes import Cause
-from winnow.minimize.entries import Ended, Lost
+from winnow.minimize.entries import Ended, Lost, SearchProgress
 from winnow.minimize.ledger import LedgerError
 from winnow.replay.attempt import Attempt
 
@@ -97,6 +97,7 @@ class JobProgress(Struct, frozen=True):
     cause: Cause | None = None
     explanation: str | None = None
     uncertified: str | None = None
+    lead: SearchProgress | None = None
     replays: int | None = None
     trace: str | None = None
     invariant: str | None = None
@@ -133,7 +134,7 @@ class JobRun(ABC):
         self.saved = 0
         self.worker_s = job.worker_s
         self.tasks = 0  # that workers hold
-        self.are_workers_silent = False  # all of those
+        self.are_workers_silent = False  # most of those
         self.failure: str | None = None
         self.has_begun = job.state != "queued"
         self.absences: dict[Needs, Absence] = {}

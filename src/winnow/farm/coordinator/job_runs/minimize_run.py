@@ -52,7 +52,7 @@ from winnow.farm.records.history import (
 from winnow.minimize import entries
 from winnow.minimize.causes import Suspicion, cause_of
 from winnow.minimize.entries import Certificate, Ended, Reported, Sealed, Started
-from winnow.minimize.evidence.agenda import NEEDED_WIDTH, Ask
+from winnow.minimize.scheduler import NEEDED_WIDTH, Ask
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import for_a_batch
 
@@ -342,7 +342,7 @@ class MinimizeRun(LoggedRun):
     def _progress(self) -> JobProgress:
         if self._search is None:
             return JobProgress(self._open_state())
-        ledger = self._search.ledger
+        ledger, lead = self._search.ledger, self._search.progress()
         best, result = self._published or (None, None)
         uncertified = ledger.finished.uncertified if ledger.finished else None
         if self.job.may_be_duplicate:
@@ -367,5 +367,6 @@ class MinimizeRun(LoggedRun):
             suspected=self._suspicion.cause,
             explanation=result.explanation if result else None,
             uncertified=self._logs.get(uncertified.attempt_number) if uncertified else None,
+            lead=lead if lead.lead_rate.hits else None,
             replays=ledger.replays,
         )
