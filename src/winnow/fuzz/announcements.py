@@ -73,7 +73,8 @@ class Announcements:
 
     def timing_for(self, line: Line, wanted: Line) -> Line | None:
         """When the line may go in, as a settle's `wait` and `after`. None if not in this burst."""
-        if _is_move(line) and (self._is_rough or (self.calm_in_s and self._lines)):
+        is_rough = self._is_rough or self._holds_too_long(wanted)
+        if _is_move(line) and (is_rough or (self.calm_in_s and self._lines)):
             return None
         if _is_move(line) and any(each.do == "port-up" for each in self._lines):
             return None  # that port's host has just announced itself, and may be heard last
@@ -94,8 +95,8 @@ class Announcements:
         is_calm_wait = not self._lines and line.wait_s == round(self.calm_in_s, 3)
         if is_calm_wait:
             self._calm_from_s = 0.0
-        elif max(line.wait_s, line.within_s or 0) > self._grace_s * _LONG_HOLD:
-            self._is_rough |= any(KINDS[each.do].delays for each in self._lines)
+        else:
+            self._is_rough |= self._holds_too_long(line)
         self._lines.append(line)
         if line.selector is not None:
             return
@@ -107,6 +108,11 @@ class Announcements:
         if _is_move(line) and line.host:
             self._unheard.append(line)
             self._left.add(self._terrain.places[line.host])
+
+    def _holds_too_long(self, waiting: Line) -> bool:
+        """Whether messages are kept back for so long, while this line waits for its turn."""
+        is_long = max(waiting.wait_s, waiting.within_s or 0) > self._grace_s * _LONG_HOLD
+        return is_long and any(KINDS[each.do].delays for each in self._lines)
 
     def _unsteady(self, line: Line, bursts: int) -> None:
         assert line.switch is not None
