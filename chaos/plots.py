@@ -218,5 +218,11 @@ PLOTS = {
     "revoke-and-restart": Plot(credentials.revoke_and_restart),
     "hold-uploads-open": Plot(credentials.hold_uploads_open),
     "upload-junk": Plot(credentials.upload_junk, needs_root=True, has_bucket=False),
+    "two-wrong-clocks": Plot(clocks.be_wrong_on_two_stores),
+    "a-wrong-clock-beside-two-lost": Plot(clocks.be_wrong_beside_two_lost),
+    "revert-the-leader": Plot(reverts.revert_the_leader_among_restarts, needs_root=True),
+    "restart-any-three": Plot(hangs.restart_any_three),
+    "revoke-what-is-connected": Plot(credentials.revoke_what_is_connected),
+    "run-stealthy-controllers": Plot(greedy.run_stealthy_controllers),
     "back-up-among-faults": Plot(backups.back_up_among_faults),
 }

@@ -95,6 +95,7 @@ def untried_checks(history: History) -> dict[str, str]:
             "no job reported twice (try --early-results)",
         ),
         "one-machine-certifies-nothing": ("one-machine" in spells, "no machine was alone"),
+        "no-machine-checks-itself": ("one-machine" in spells, "no machine was alone"),
         "users-keep-their-room": ("hogged" in spells, "no worker hogged the stores"),
         "revoked-stays-revoked": (history.of(Trespassed), "nothing was revoked"),
     }

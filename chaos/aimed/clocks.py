@@ -37,6 +37,33 @@ def be_a_year_wrong(stage: Stage) -> None:
             client.cancel(night)
 
 
+def be_wrong_on_two_stores(stage: Stage) -> None:
+    """Every coordinator has heard all five, so two wrong clocks must be outvoted as well."""
+    wrong = stage.rng.sample(stage.stores, 2)
+    _set_clocks(stage, stage.lab.machines, 0)
+    for hours in (-_YEAR_H, +_YEAR_H):
+        _set_clocks(stage, wrong, hours)
+        stage.wait(3, 3)
+        for coordinator in stage.lab.coordinators:
+            _make_it_sweep(stage, coordinator)
+    _set_clocks(stage, wrong, 0)
+
+
+def be_wrong_beside_two_lost(stage: Stage) -> None:
+    """The coordinators restart, and then know only three clocks, of which one is wrong."""
+    wrong, *lost = stage.rng.sample(stage.stores, 3)
+    _set_clocks(stage, stage.lab.machines, 0)
+    with stage.out_of_reach(lost):
+        for hours in (-_YEAR_H, +_YEAR_H):
+            for coordinator in stage.lab.coordinators:
+                _set_clocks(stage, [wrong, coordinator], hours)
+                _make_it_sweep(stage, coordinator)
+                stage.await_acknowledgement()
+                _set_clocks(stage, [coordinator], 0)
+    _set_clocks(stage, [wrong], 0)
+    _make_it_sweep(stage, stage.lab.coordinators[0])
+
+
 def _set_clocks(stage: Stage, machines: list[Machine], hours: int) -> None:
     for machine in machines:
         machine.skew_clock(hours * SKEW_STEP_S)

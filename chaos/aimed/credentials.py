@@ -67,6 +67,32 @@ def revoke_and_restart(stage: Stage) -> None:
         try_both()
 
 
+def revoke_what_is_connected(stage: Stage) -> None:
+    """On every store, the machine is logged in and has an upload under way when it is revoked."""
+    (host, key), stores = _new_machine(stage), _stores(stage)
+    data = stage.rng.randbytes(100)
+    line = manifest_of(data).encode()
+    body = b"%b\n%b" % (line, data)
+    with ExitStack() as opened:
+        buses = [opened.enter_context(_log_in(store, key)) for store in stores[:5]]
+        uploads = [
+            opened.enter_context(_begin_upload(store, key, digest(line), len(body)))
+            for store in stores
+        ]
+        _revoke(stage, "workers", host)
+        for position in range(_REVOKING_S):
+            _send(uploads, body[position : position + 1])
+            time.sleep(1)
+        _send(uploads, body[_REVOKING_S:])
+        _send(buses, b"PING\r\n")
+        for what, connections, welcome in (
+            ("went on with an upload", uploads, b"HTTP/1.1 200"),
+            ("stayed logged in", buses, b"PONG"),
+        ):
+            was_let_in = any(_answers(each, welcome) for each in connections)
+            stage.recorder.add(Trespassed(f"a revoked key {what}", time.time(), was_let_in))
+
+
 def hold_uploads_open(stage: Stage) -> None:
     """Each gets a byte now and then, so that no store takes its sender for dead."""
     (_, key), is_over = _new_machine(stage), threading.Event()
@@ -74,17 +100,12 @@ def hold_uploads_open(stage: Stage) -> None:
 
     def trickle() -> None:
         while not is_over.wait(2):
-            for upload in uploads:
-                with suppress(OSError):
-                    upload.send(b"[")
+            _send(uploads, b"[")
 
     with ExitStack() as opened, ThreadPoolExecutor() as pool:
         for store in _stores(stage) * _IDLE_UPLOADS:
-            upload = socket.create_connection((store["host"], store["blob_port"]))
-            head = f"PUT /{store['name']}/copies/{'0' * 64}.0 HTTP/1.1\r\nHost: store\r\n"
-            upload.sendall(f"{head}Authorization: Bearer {key}\r\n".encode())
-            upload.sendall(b"Content-Length: 1000000\r\n\r\n[")
-            uploads.append(opened.enter_context(upload))
+            uploads.append(opened.enter_context(_begin_upload(store, key, "0" * 64, 10**6)))
+            uploads[-1].sendall(b"[")
         pool.submit(trickle)
         stage.note("idle-uploads", stage.lab.stores)
         stage.wait(1, 1)
@@ -149,13 +170,39 @@ def _try(stage: Stage, what: str, secret: str, url: str) -> None:
 
 
 def _logs_in(store: dict[str, Any], key: str) -> bool:
+    with suppress(OSError), _log_in(store, key):
+        return True
+    return False
+
+
+def _log_in(store: dict[str, Any], key: str) -> socket.socket:
     login = json.dumps({"user": "worker-bus", "pass": key, "verbose": False}).encode()
-    address = (store["host"], store["client_port"])
-    with suppress(OSError), socket.create_connection(address, timeout=5) as server:
-        answers = server.makefile("rb")
-        answers.readline()
-        server.sendall(b"CONNECT %b\r\nPING\r\n" % login)
-        return answers.readline() == b"PONG\r\n"
+    server = socket.create_connection((store["host"], store["client_port"]), timeout=5)
+    _send([server], b"CONNECT %b\r\nPING\r\n" % login)
+    if not _answers(server, b"PONG"):
+        server.close()
+        raise ConnectionRefusedError(store["name"])
+    return server
+
+
+def _begin_upload(store: dict[str, Any], key: str, blob: str, size_bytes: int) -> socket.socket:
+    upload = socket.create_connection((store["host"], store["blob_port"]), timeout=5)
+    head = f"PUT /{store['name']}/copies/{blob}.0 HTTP/1.1\r\nHost: store\r\n"
+    head += f"Authorization: Bearer {key}\r\nContent-Length: {size_bytes}\r\n\r\n"
+    upload.sendall(head.encode())
+    return upload
+
+
+def _send(connections: list[socket.socket], data: bytes) -> None:
+    for connection in connections:
+        with suppress(OSError):
+            connection.sendall(data)
+
+
+def _answers(connection: socket.socket, welcome: bytes) -> bool:
+    """Whether a line that begins so comes before the connection ends or falls silent."""
+    with suppress(OSError), connection.makefile("rb") as lines:
+        return any(line.startswith(welcome) for line in lines)
     return False
 
 

@@ -11,6 +11,8 @@ from chaos.machine import send_signal
 from chaos.stage import Machines, Stage, until
 
 _RESTARTS = 12
+# Longer than the watchdog takes to replace a store that is stuck.
+_RESUMING_S = 60
 # docs/operations.md promises 10 s. The rest is for a machine that is short of CPU.
 _SIGTERM_PATIENCE_S = 20
 
@@ -25,6 +27,24 @@ def restart_three_beside_two_slow(stage: Stage) -> None:
             if not all(until(each, patience_s=60) for each in has_started):
                 return
             stage.wait(1, 3)
+
+
+def restart_any_three(stage: Stage) -> None:
+    """Half of the restarts come at any moment of the one before, and half once writes go again."""
+    for _ in range(_RESTARTS):
+        with stage.killed(stage.rng.sample(stage.stores, 3)):
+            stage.wait(0, 0.5)
+        if stage.rng.random() < 0.5:
+            stage.wait(0, 4)
+        elif not _takes_a_trace(stage):
+            stage.recorder.add(Stuck("five stores run, and no trace gets in", time.time()))
+            return
+
+
+def _takes_a_trace(stage: Stage) -> bool:
+    """One may have been on its way, so it waits for a few."""
+    wanted = len(stage.load.traces) + 3
+    return until(lambda: len(stage.load.traces) >= wanted, _RESUMING_S)
 
 
 def freeze_launchers_for_good(stage: Stage) -> None:

@@ -35,6 +35,22 @@ def revert_beside_two_laggards(stage: Stage) -> None:
     cut_off.__exit__(None, None, None)
 
 
+def revert_the_leader_among_restarts(stage: Stage) -> None:
+    """It wakes up believing that it leads, as one laggard and both holders start afresh."""
+    reverted, *others = stage.stores_led_by_the_leader()
+    laggards, holders = others[:2], others[2:]
+    with ExitStack() as holders_away:
+        with ExitStack() as lagging, _undone(stage, reverted):
+            lagging.enter_context(stage.partitioned(laggards, stage.others(laggards)))
+            stage.wait(10, 14)
+            stage.await_acknowledgement()
+            holders_away.enter_context(stage.killed(holders))
+            with stage.killed([laggards[0], *stage.lab.coordinators]):
+                for coordinator in stage.lab.coordinators:
+                    coordinator.disk.wipe()
+        stage.wait(18, 22)
+
+
 @contextmanager
 def _undone(stage: Stage, store: Machine) -> Iterator[None]:
     """When the block ends, the store's disk and memory are as they were when it began."""

@@ -48,6 +48,8 @@ PROMISES: dict[str, Check] = {
     "replays-add-up": nights.replays_are_counted_truly,
     "nights-last-their-time": trust.a_night_lasts_its_time,
     "one-machine-certifies-nothing": trust.one_machine_certifies_nothing,
+    "batches-are-spread": trust.no_machine_makes_three_of_a_batch,
+    "no-machine-checks-itself": trust.no_machine_checks_its_own_work,
     "users-keep-their-room": trust.users_can_submit_whatever_a_worker_uploads,
     "revoked-stays-revoked": trust.what_was_revoked_opens_nothing,
     "farm-recovers": endings.the_farm_recovers,

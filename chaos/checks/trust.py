@@ -1,10 +1,20 @@
 """No one machine is trusted: not with its clock, nor with its key, nor once it has been revoked."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from chaos.checks.order import clock
 from chaos.checks.results import NEEDED
-from chaos.history import ENDLESS, History, ReplayStarted, Spell, Submitted, Trespassed, unskewed
+from chaos.history import (
+    ENDLESS,
+    History,
+    Inspected,
+    ReplayStarted,
+    Spell,
+    Submitted,
+    Trespassed,
+    unskewed,
+)
 
 
 def a_night_lasts_its_time(history: History) -> Iterator[str]:
@@ -21,16 +31,44 @@ def a_night_lasts_its_time(history: History) -> Iterator[str]:
 def one_machine_certifies_nothing(history: History) -> Iterator[str]:
     """By the workers' own notes of when they started each replay, and not by the farm's word."""
     for spell in (each for each in history.of(Spell) if each.kind == "one-machine"):
-        its_own = {
-            (start.job, start.attempt)
-            for start in history.of(ReplayStarted)
-            if spell.began_s < unskewed(start.unix_s, spell.began_s) < spell.ended_s
-        }
+        its_own = _started_during(history, spell)
         for job, log in history.final_logs().items():
             for report in log.reports:
                 count = sum((job, number) in its_own for number in report.attempts)
                 if count >= NEEDED:
                     yield f"one machine made {count} of the five replays of a result of job {job}"
+
+
+def no_machine_makes_three_of_a_batch(history: History) -> Iterator[str]:
+    """In the lab each worker is a machine, and its notes are signed with its session."""
+    makers = {(each.job, each.attempt): each.worker for each in history.of(ReplayStarted)}
+    for job, log in history.final_logs().items():
+        for report in log.reports:
+            sessions = filter(None, (makers.get((job, number)) for number in report.attempts))
+            for machine, count in Counter(each.partition(".")[0] for each in sessions).items():
+                if count >= NEEDED:
+                    yield f"{machine} made {count} of the five replays of a result of job {job}"
+
+
+def no_machine_checks_its_own_work(history: History) -> Iterator[str]:
+    """While one machine is alone, no replay that it makes for a batch may come to count."""
+    for spell in (each for each in history.of(Spell) if each.kind == "one-machine"):
+        its_own = _started_during(history, spell)
+        for look in history.of(Inspected):
+            if look.log is None or look.call.answered_s > spell.ended_s:
+                continue
+            for row in look.log.attempts:
+                has_counted = row.in_batch and row.outcome in ("reproduced", "missed")
+                if has_counted and (look.job, row.number) in its_own:
+                    yield f"attempt {row.number} of job {look.job} counted, with nobody to check it"
+
+
+def _started_during(history: History, spell: Spell) -> set[tuple[str, int]]:
+    return {
+        (start.job, start.attempt)
+        for start in history.of(ReplayStarted)
+        if spell.began_s < unskewed(start.unix_s, spell.began_s) < spell.ended_s
+    }
 
 
 def users_can_submit_whatever_a_worker_uploads(history: History) -> Iterator[str]:
