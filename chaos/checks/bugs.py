@@ -98,20 +98,24 @@ def a_bug_has_the_notes_that_it_was_last_given(history: History) -> Iterator[str
 
 
 def a_fixed_bug_stays_fixed(history: History) -> Iterator[str]:
-    """No later build of ours fails. The promise ends once two stores' clocks are wrong."""
-    until_s = _when_two_stores_had_wrong_clocks(history)
+    """No later build of ours fails. The promise rests on the farm's time."""
+    until_s = _when_the_farms_time_could_be_wrong(history)
     for look in history.of(Followed):
         if "check" in look.notes and look.state != "fixed" and look.call.answered_s < until_s:
             yield f"bug {look.bug} was found fixed, and then was {look.state} ({told(look.call)})"
 
 
-def _when_two_stores_had_wrong_clocks(history: History) -> float:
+def _when_the_farms_time_could_be_wrong(history: History) -> float:
+    """Two wrong clocks are outvoted too, until a fault may keep a coordinator from all five."""
     is_wrong: dict[str, bool] = {}
     for each in history.of(Struck):
         if each.fault == "clock-skew" and each.machines[0].startswith("store"):
             is_wrong[each.machines[0]] = each.detail != "0 h"
-            if sum(is_wrong.values()) > 1:
-                return each.at_s
+        is_harmless = each.fault == "clock-skew" or (
+            each.fault == "kill" and not any(name.startswith("store") for name in each.machines)
+        )
+        if sum(is_wrong.values()) > (2 if is_harmless else 1):
+            return each.at_s
     return math.inf
 
 

@@ -166,9 +166,18 @@ def found_fixed(state: str = "fixed", is_told: bool = True) -> Events:
     }
 
 
+def wrong_clocks(stores: int) -> Events:
+    return {f"skew{each}": Struck("clock-skew", (f"store{each}",), 3) for each in range(stores)}
+
+
 def alone_for(replays: int) -> Events:
     starts: Events = {f"start{each}": replace(START, attempt=each) for each in range(1, replays)}
     return starts | {"alone": Spell("one-machine", 10, 12)}
+
+
+def made_by(*sessions: str) -> Events:
+    starts = (replace(START, attempt=number, worker=each) for number, each in enumerate(sessions))
+    return {f"start{start.attempt or ''}": start for start in starts}
 
 
 STORED = BuildStored(call(5), "builder", "blob")
@@ -205,11 +214,14 @@ DOCTORED: dict[str, list[Events]] = {
         found_fixed("came-back") | {"skew": Struck("clock-skew", ("store1",), 3)},
         found_fixed("came-back") | {"skew": Struck("clock-skew", ("coordinator1",), 3)},
         found_fixed("came-back") | {"skew": Struck("clock-skew", ("worker1",), 3)},
+        found_fixed("came-back") | wrong_clocks(2),
     ],
     "nights-last-their-time": [
         {"listed": Listed(AUDIT, (replace(DONE, target=ENDLESS, night=NIGHT),), is_complete=True)}
     ],
     "one-machine-certifies-nothing": [alone_for(3)],
+    "batches-are-spread": [made_by("a.one.1", "a.two.1", "a.one.2", "b.one.1")],
+    "no-machine-checks-itself": [{"alone": Spell("one-machine", 10, 16)}],
     "users-keep-their-room": [{"hogged": Spell("hogged", 60, 70)}],
     "revoked-stays-revoked": [{"tried": Trespassed("a revoked token read", 60, was_let_in=True)}],
     "builds-are-kept": [
@@ -348,10 +360,11 @@ HARMLESS: list[Events] = [
         "looked at": Followed(AUDIT, "third", "third", (), {"muted": "why"}),
         "third announced": Announced("third", 45, is_taken=False),
     },
-    found_fixed("came-back")
-    | {name: Struck("clock-skew", (name,), 3) for name in ("store1", "store2")},
+    found_fixed("came-back") | wrong_clocks(3),
+    found_fixed("came-back") | wrong_clocks(2) | {"lost": Struck("kill", ("store5",), 4)},
     night_at(NIGHT, SHIFT),
     alone_for(2),
+    made_by("a.one.1", "a.two.1", "b.one.1", "b.one.1", "c.one.1"),
     {"hogged": Spell("hogged", 0, 10)},
     {"tried": Trespassed("a revoked token read", 60, was_let_in=False)},
     replayed(HIT, replace(HIT, run_id="second"), hits=2),
