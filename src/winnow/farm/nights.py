@@ -181,12 +181,15 @@ class Nights:
             {"part_of": job.job, "state": "failed", "kind": "campaign"}, None, 1000
         )
         reasons = Counter(msgspec.json.decode(record, type=Job).reason for _, record in failed)
+        # A crash can lose a run's answer after its trace was saved. It is then made again.
+        finders = {each.submitted_by for each in map(self._catalog.get, found) if each}
         return NightReport(
             job,
             await asyncio.to_thread(coverage_of, book, job.night.kinds, job.night.states),
             [(bug, times[bug.bug]) for bug in bugs],
             unsettled=len(self._open_in(job.job, "minimize")),
             setbacks=reasons.most_common(5),
+            failing_runs=len(found if job.night.most_campaigns is None else finders),
         )
 
     # Keeping it going

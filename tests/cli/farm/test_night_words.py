@@ -53,5 +53,5 @@ def test_the_first_line_names_whatever_fails_a_night_that_fails_only_on_news(
         submitted_unix_s=0,
         state="done",
     )
-    report = NightReport(job, coverage_of(Book.opened(["ring"]), [], []), [(bug, 2)], 0, [])
+    report = NightReport(job, coverage_of(Book.opened(["ring"]), [], []), [(bug, 2)], 0, [], 2)
     assert words in _describe(_Night(report, [(bug, 2)], [], [], {bug.bug})).splitlines()[0]

@@ -54,6 +54,24 @@ async def _find(world: World, kind: Kind) -> tuple[str, frozenset[int]]:
     return await world.ask(hand_in), planted.bug.causes[0]
 
 
+def test_a_run_that_was_made_again_after_a_crash_is_one_failing_run(world: World) -> None:
+    """Its first trace was saved and its answer lost. Both traces are kept, and both are listed."""
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        request = NightRequest(TARGET, {"large": TOPOLOGY}, 600, seed=1, count=1)
+        night = await world.ask(lambda each: each.nights.start(request, "key", "me", world.now_s))
+        await world.until(lambda: bool(_jobs(world, "campaign")), within_s=60)
+        for _ in range(2):
+            await _find(world, UNLIKE)
+        await world.until(lambda: not world.job(night.job).is_open, within_s=700)
+        report = await _report(world, night.job)
+        assert (report.coverage.runs, report.failing_runs) == (1, 1)
+        assert sum(times for _, times in report.bugs) == 2
+
+    world.run(story())
+
+
 def test_a_night_keeps_every_worker_busy_to_its_end_though_its_coordinators_are_lost(
     world: World,
 ) -> None:

@@ -55,7 +55,7 @@ class _Night:
 
     @property
     def failing(self) -> int:
-        return sum(times for _, times in self.bugs)
+        return self.report.failing_runs
 
     @property
     def clean(self) -> int:

@@ -76,6 +76,7 @@ class NightReport(Struct, frozen=True):
     bugs: list[tuple[Bug, int]]  # each with its count of this night's failures
     unsettled: int  # failures that are still being probed or minimized, or wait for that
     setbacks: list[tuple[str, int]]  # why campaigns came to nothing, and how many; the commonest
+    failing_runs: int  # fewer than the failures, if a run was made again and failed again
 
 
 class CampaignReceipt(Struct, frozen=True):
