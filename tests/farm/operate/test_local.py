@@ -1,5 +1,7 @@
 """`winnow up` and `winnow down`, as a script sees them."""
 
+import asyncio
+import contextlib
 import json
 import os
 import shutil
@@ -12,7 +14,9 @@ from typing import Any
 
 import pytest
 
+from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm
+from winnow.farm.store.calls import Caller, Report
 
 WINNOW = str(Path(sys.executable).with_name("winnow"))
 
@@ -51,6 +55,24 @@ def test_up_restarts_just_the_nodes_that_were_killed_at_the_same_url(folder: Pat
     assert winnow("down", "--dir", folder)["url"] == first["url"]
     assert not any(node.alive for node in LocalFarm(folder).nodes())
     assert not winnow("stores", "--dir", folder, status=3)["whole"]
+
+
+def test_the_stores_are_whole_as_soon_as_up_returns(folder: Path) -> None:
+    """One store starts late, so the others begin to compare their blobs without it."""
+    farm = LocalFarm(folder)
+    farm.create_if_new()
+
+    async def bring_up_and_look() -> dict[str, Report]:
+        access, nodes = farm.config().coordinator.access, farm.plan(0)
+        farm.start([node for node in nodes if node.name != "store4"])
+        async with contextlib.aclosing(Caller(access)) as caller:
+            while len(await caller.reports(access.stores)) < 4:
+                await asyncio.sleep(0.1)
+            await readiness.bring_up(farm, nodes)
+            return await caller.reports(access.stores)
+
+    reports = asyncio.run(bring_up_and_look())
+    assert [report.detail for report in reports.values() if not report.is_whole] == []
 
 
 def test_a_farm_in_the_foreground_stops_with_its_command(folder: Path) -> None:

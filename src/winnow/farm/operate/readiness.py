@@ -14,7 +14,7 @@ from winnow.farm.store.calls import Caller, Report
 
 READY_S = 60.0
 LEAST_WAIT_S = 1.0
-# Once there is a quorum, how long to wait for the other stores. A refill may take much longer.
+# Once there is a quorum, how long to wait for all to be whole. A refill may take much longer.
 STRAGGLERS_S = 15.0
 
 
@@ -79,7 +79,10 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
             has_quorum = sum(store.name in serving for store in access.voters) >= QUORUM
             if has_quorum and not late_coordinators:
                 usable_since_s = usable_since_s or time.monotonic()
-                if not late_stores or time.monotonic() - usable_since_s > STRAGGLERS_S:
+                # While one store is paused, the others cannot know that they lack nothing.
+                is_whole = awake != nodes or all(each.is_whole for each in reports.values())
+                has_waited = time.monotonic() - usable_since_s > STRAGGLERS_S
+                if (is_whole and not late_stores) or has_waited:
                     return
             elif time.monotonic() - began_s > READY_S:
                 late = late_stores | late_coordinators
