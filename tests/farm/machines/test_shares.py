@@ -18,11 +18,12 @@ from winnow.farm.blobs.server import SAVES_AT_ONCE, BlobServer
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.launcher.blob_supervisor import BlobSupervisor
 from winnow.farm.machines import gatekeeper, shares
-from winnow.farm.machines.gatekeeper import Gatekeeper
+from winnow.farm.machines.gatekeeper import Gatekeeper, NotAdmittedError
 from winnow.farm.operate.configure import Farm, new_farm, with_one_key
 from winnow.farm.operate.readiness import all_whole
 from winnow.farm.store.calls import Report
 from winnow.farm.store.interface import UnavailableError
+from winnow.trace.hashing import digest, manifest_of
 
 pytestmark = pytest.mark.anyio
 
@@ -99,6 +100,24 @@ async def test_junk_leaves_room_for_users_and_other_machines_and_its_machine_is_
     assert [greedy.password.startswith(name) for name in stock.greedy] == [True]
     async with store.client(store.new_machine()) as blobs:
         await blobs.put(b"a log")
+
+
+async def test_an_upload_that_is_under_way_ends_when_its_machine_is_revoked(
+    store: OneStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse(*_: object) -> str:
+        raise NotAdmittedError("it has been revoked")
+
+    line = manifest_of(b"junk").encode()
+    reader, writer = await asyncio.open_connection("127.0.0.1", store.port)
+    head = f"PUT /store1/copies/{digest(line)}.0 HTTP/1.1\r\nContent-Length: {len(line) + 5}\r\n"
+    head += f"Host: x\r\nAuthorization: Bearer {store.new_machine().password}\r\n\r\n"
+    with contextlib.closing(writer):
+        writer.write(head.encode() + line)
+        await asyncio.sleep(0.5)
+        monkeypatch.setattr(Gatekeeper, "admit", refuse)
+        writer.write(b"\njunk")
+        assert b" 403 " in await reader.readline()
 
 
 def test_a_quota_comes_back_within_a_day(monkeypatch: pytest.MonkeyPatch) -> None:

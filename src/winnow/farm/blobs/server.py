@@ -123,11 +123,17 @@ class BlobServer:
     async def _save(self, request: web.Request) -> web.Response:
         key, machine = _key_in(request), self._machine_of(request)
         async with self._saves.taken_by(machine):
-            pieces = checked(key.blob_id, _body_of(request))
+            pieces = checked(key.blob_id, self._while_admitted(request))
             if machine is not None and self._config.bucket is None:
                 pieces = self._charged_to(machine, pieces)
             await self._copies.save(key, pieces)
         return web.Response()
+
+    async def _while_admitted(self, request: web.Request) -> AsyncIterator[bytes]:
+        """A machine that is revoked keeps neither its upload nor the slot."""
+        async for piece in _body_of(request):
+            self._machine_of(request)
+            yield piece
 
     async def _charged_to(self, machine: str, pieces: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         free_bytes = (await self._copies.stock(revisions=False)).free_bytes
