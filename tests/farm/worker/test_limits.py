@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from chaos.aimed.greedy import APPETITES, NESTING, STAY_AWAKE
+from chaos.aimed.greedy import APPETITES, NESTING, STAY_AWAKE, STEALTHY_APPETITES
 from chaos.lab import LIMITS
 from tests.farm.store.memory import MemoryStorage
 from winnow.farm.config import JobLimits
@@ -72,6 +72,13 @@ def test_a_controller_that_takes_too_much_is_blamed_and_the_next_job_runs(
     assert _blames_the_job(greedy, f"`{resource}`")
     assert _blames_the_job(following, "it ran")
     assert not list((tmp_path / "scratch").iterdir())
+
+
+@pytest.mark.parametrize("way", STEALTHY_APPETITES)
+def test_what_a_controller_takes_out_of_sight_counts_too(way: str, tmp_path: Path) -> None:
+    sandbox = Sandbox("bubblewrap", (), tmp_path, limits=JobLimits(**LIMITS))
+    (greedy,) = _fuzz_each([f"{STEALTHY_APPETITES[way]}; {STAY_AWAKE}"], sandbox)
+    assert _blames_the_job(greedy, f"`{way.partition('-')[0]}`")
 
 
 @pytest.mark.parametrize("place", ["/tmp", "{state_dir}"])

@@ -1,6 +1,7 @@
 """The worker's handle on one sandboxed child."""
 
 import asyncio
+import itertools
 import os
 import signal
 import sys
@@ -18,6 +19,8 @@ from winnow.trace.removal import remove_folder
 
 ABORT_PATIENCE_S = 1.0
 MEASURE_EVERY_S = 0.25
+# Only one look in so many goes through the open files, since 400 switches make for thousands.
+THOROUGH_EVERY = 8
 _TAIL_BYTES = 1500
 
 CHILD = (sys.executable, "-P", "-m", "winnow.farm.worker.child")
@@ -93,20 +96,22 @@ class ChildHandle:
 
     async def _stop_if_harmful(self, sandbox: Sandbox) -> None:
         """Runs between tasks too, since a controller's stray process may outlast its replay."""
-        while self._stopped_for is None:
+        for look in itertools.count(1):
             await asyncio.sleep(MEASURE_EVERY_S)
             if self.pid is None:
-                break
-            if limit := await asyncio.to_thread(
-                exceeded_limit, sandbox.limits, self.pid, self._scratch
-            ):
-                self._stopped_for = ChildFailedError(limit)
                 break
             try:
                 sandbox.require_room()
             except OSError as error:
                 # A controller that meets a full disk may go wrong, and that proves nothing.
                 self._stopped_for = error
+            is_thorough = self._stopped_for is not None or look % THOROUGH_EVERY == 0
+            if limit := await asyncio.to_thread(
+                exceeded_limit, sandbox.limits, self.pid, self._scratch, is_thorough
+            ):
+                self._stopped_for = ChildFailedError(limit)
+            if self._stopped_for:
+                break
         await self._kill_and_clear_up()
 
     async def _kill_and_clear_up(self) -> None:

@@ -4,10 +4,12 @@ The worker measures from outside, and stops a controller that takes too much. It
 kernel refuse memory or disk: the controller would then crash, and that would pass for a bug.
 """
 
+import errno
 import os
 import stat
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 
 from winnow.farm.config import JobLimits
@@ -16,10 +18,11 @@ from winnow.testbed.processes.reaper import descendants
 _STAT_BLOCK_BYTES = 512
 
 
-def exceeded_limit(limits: JobLimits, pid: int, scratch: Path) -> str | None:
+def exceeded_limit(limits: JobLimits, pid: int, scratch: Path, is_thorough: bool) -> str | None:
     """Which limit this process, its descendants and their folder are over, as a sentence."""
     used = dict.fromkeys(JobLimits.__struct_fields__, 0)
-    for resource, amount in (each for uses in (_processes(pid), _files(scratch)) for each in uses):
+    nameless = _nameless_files(pid) if is_thorough else ()
+    for resource, amount in chain(_processes(pid), _files(scratch, limits), nameless):
         used[resource] += amount
         # Counting stops here, so a million files cost no more time than the limit allows.
         if used[resource] > (limit := getattr(limits, resource)):
@@ -41,14 +44,33 @@ def _processes(pid: int) -> Iterator[tuple[str, int]]:
                     yield "threads", int(line.split()[1])
 
 
-def _files(scratch: Path) -> Iterator[tuple[str, int]]:
+def _files(scratch: Path, limits: JobLimits) -> Iterator[tuple[str, int]]:
     folders = [str(scratch)]
     while folders:
         with suppress(OSError), os.scandir(folders.pop()) as entries:
             for entry in entries:
-                with suppress(OSError):  # it has been removed
+                try:
                     details = entry.stat(follow_symlinks=False)
-                    yield "files", 1
-                    yield "disk_bytes", details.st_blocks * _STAT_BLOCK_BYTES
-                    if stat.S_ISDIR(details.st_mode):
-                        folders.append(entry.path)
+                except OSError as error:  # mostly, it has been removed
+                    if error.errno == errno.ENAMETOOLONG:  # anything may lie so deep down
+                        yield "disk_bytes", limits.disk_bytes + 1
+                    continue
+                yield "files", 1
+                yield "disk_bytes", details.st_blocks * _STAT_BLOCK_BYTES
+                if stat.S_ISDIR(details.st_mode):
+                    folders.append(entry.path)
+
+
+def _nameless_files(pid: int) -> Iterator[tuple[str, int]]:
+    """Those that are open and in no folder: a log that was deleted, or a file in memory."""
+    seen = set()
+    for process in (pid, *descendants(pid)):
+        with suppress(OSError), os.scandir(f"/proc/{process}/fd") as entries:
+            for entry in entries:
+                with suppress(OSError):  # it has been closed
+                    details = entry.stat()
+                    if not details.st_nlink and (details.st_dev, details.st_ino) not in seen:
+                        seen.add((details.st_dev, details.st_ino))
+                        is_in_memory = Path(entry).readlink().name.startswith("memfd:")
+                        resource = "memory_bytes" if is_in_memory else "disk_bytes"
+                        yield resource, details.st_blocks * _STAT_BLOCK_BYTES
