@@ -83,6 +83,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [Following the bottleneck](following-the-bottleneck.md)
 - [What an attempt costs a coordinator](what-an-attempt-costs.md)
 - [Gaps between a worker's tasks](gaps-between-tasks.md)
+- [Lending idle cores to a replay](lending-cores.md)
 - [Tokens, names and secrets on a running farm](operating.md)
 
 ## The repository
