@@ -27,4 +27,5 @@ Each search ended with 2 inputs after 43 to 45 replays.
 | with lending | 58, 58 and 61 s |
 | without | 67, 74 and 85 s |
 
-That is one trace. A second, `inherited-key`, needed 302 replays and 439 s with lending, and its comparison was not finished. A search that keeps every worker busy has no core to borrow.
+A second trace, `inherited-key`, was run only once each way, and showed no gain: 302 replays in 439 s with lending, and 177 in 243 s without. Its searches differ too much in
+length to compare, and a search that keeps every worker busy has no core to borrow.
