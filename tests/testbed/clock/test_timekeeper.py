@@ -35,6 +35,7 @@ class Bench:
     def finish(self, process: Process) -> str:
         """Its last line."""
         while process.exit_status is None:
+            assert self.poller.skipped_s < 1000, "the clock has run away"
             if self.clock.is_skipping:
                 self.clock.pass_time(0.05, 0.002, may_skip=True)
             self.poller.serve(self.poller.wait(0 if self.clock.is_skipping else 0.01))
@@ -153,6 +154,28 @@ from tests.testbed.clock.test_timekeeper import Bench
 bench = Bench(); bench.clock.start(); bench.python("time.sleep(0.1)")
 print(bench.clock.obstacle)"""
     assert "ptrace is not allowed" in bench.python(inner)
+
+
+@pytest.mark.parametrize("call", ["SYS_pidfd_open", "SYS_signalfd4"])
+def test_where_a_call_that_it_needs_is_refused_time_is_real(
+    call: str, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    source = f"""#include <linux/filter.h>\n#include <sys/prctl.h>\n#include <sys/syscall.h>
+    #include <linux/seccomp.h>\n#include <unistd.h>
+    int main(int count, char **words) {{
+        struct sock_filter rules[] = {{
+            BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, {call}, 0, 1),
+            BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | 1), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}};
+        prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+        prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){{4, rules}});
+        execv("{skipping.TIMEKEEPER}", words);
+    }}"""
+    refusing = tmp_path / "refusing"
+    subprocess.run(["cc", "-xc", "-o", refusing, "-"], input=source.encode(), check=True)
+    monkeypatch.setattr(skipping, "TIMEKEEPER", refusing)
+    with closing(Bench()) as bench:
+        bench.clock.start()
+        assert "not allowed here" in bench.clock.obstacle and not bench.clock.is_skipping
 
 
 def test_the_timekeepers_death_is_an_error_and_no_crash_of_the_controller(bench: Bench) -> None:

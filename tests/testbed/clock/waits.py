@@ -97,6 +97,50 @@ def timerfd() -> None:
     assert [os.read(timer, 8)[0] for _ in range(4)] == [1] * 4
 
 
+def _armed_timerfd(interval_s: float, first_s: float) -> int:
+    timer: int = libc.timerfd_create(time.CLOCK_MONOTONIC, 0)
+    assert libc.timerfd_settime(timer, 0, times(interval_s, first_s), None) == 0
+    return timer
+
+
+def timerfd_that_is_read_late() -> None:
+    timer = _armed_timerfd(SECONDS / 4, SECONDS / 8)
+    time.sleep(SECONDS)
+    assert os.read(timer, 8)[0] == 4
+
+
+def timerfd_under_another_number() -> None:
+    timer = _armed_timerfd(0, SECONDS)
+    copy = os.dup(timer)
+    os.close(timer)
+    os.read(copy, 8)
+
+
+def timerfd_of_a_daemon_whose_parent_has_exited() -> None:
+    rung, ringing = os.pipe()
+    if not os.fork():
+        timer = _armed_timerfd(0, SECONDS)
+        if not os.fork():
+            os.write(ringing, os.read(timer, 8))
+        os._exit(0)
+    os.read(rung, 8)
+
+
+def epoll_through_a_signal_that_is_ignored() -> None:
+    watcher, event = select.epoll(), ctypes.create_string_buffer(12)
+    with subprocess.Popen(["sleep", str(SECONDS / 4)]):
+        assert libc.epoll_wait(watcher.fileno(), event, 1, 500 * SECONDS) == 0
+    watcher.register(_armed_timerfd(0, SECONDS / 2))
+    with subprocess.Popen(["sleep", str(SECONDS / 4)]):
+        assert libc.epoll_wait(watcher.fileno(), event, 1, -1) == 1
+
+
+def counting_ticks() -> None:
+    began_s = os.times().elapsed
+    time.sleep(SECONDS)
+    assert os.times().elapsed - began_s > SECONDS - 0.1
+
+
 def socket_timeout() -> None:
     one, _other = socket.socketpair()
     one.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, times(SECONDS))

@@ -1,6 +1,7 @@
 /* The controller's clock: the machine's, plus a lead that only ever grows. */
 #include "timekeeper.h"
 
+#include <sys/ptrace.h>
 #include <sys/shm.h>
 
 #include "vdso.h"
@@ -83,4 +84,15 @@ bool answer_clock_call(struct thread *thread, registers *call, long *result)
         return !first || write_memory(thread, first, result, sizeof *result);
     }
     return false;
+}
+
+/* The thread has stopped at the end of `times` or `sysinfo`, which both count from the boot. */
+void add_lead_to_uptime(struct thread *thread, registers *call)
+{
+    long uptime_s = (real_ns(CLOCK_BOOTTIME) + *lead_ns) / SECOND_NS + 1; /* it rounds up */
+    if (call->orig_rax == SYS_sysinfo)
+        write_memory(thread, *argument(call, 0), &uptime_s, sizeof uptime_s);
+    else
+        call->rax += *lead_ns / (SECOND_NS / sysconf(_SC_CLK_TCK));
+    ptrace(PTRACE_SETREGS, thread->id, 0, call);
 }

@@ -55,7 +55,8 @@ static void write_program(void)
         SYS_restart_syscall, SYS_gettimeofday, SYS_time,           SYS_alarm,
         SYS_setitimer,       SYS_getitimer,    SYS_timer_settime,  SYS_timer_gettime,
         SYS_timer_delete,    SYS_io_setup,     SYS_io_uring_setup, SYS_timerfd_settime,
-        SYS_socket,          SYS_wait4,        SYS_waitid,
+        SYS_socket,          SYS_wait4,        SYS_waitid,         SYS_times,
+        SYS_sysinfo,
     };
     const struct test any = {0};
     /* The calls of a 32-bit program have other numbers. */

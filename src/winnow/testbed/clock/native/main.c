@@ -40,9 +40,9 @@ static int stops;           /* readable when some thread has stopped */
 static bool has_more_stops; /* the last round of serving them may have left some */
 
 /* Wakes whoever is due. Returns the earliest deadline that is still to come. */
-static int64_t wake_the_due(bool has_skipped)
+static int64_t wake_the_due(int64_t just_skipped_ns)
 {
-    int64_t next_ns = earlier(end_due_waits(), ring_due_timers(has_skipped));
+    int64_t next_ns = earlier(end_due_waits(), ring_due_timers(just_skipped_ns));
     return has_socket_timeouts ? earlier(next_ns, end_due_socket_waits()) : next_ns;
 }
 
@@ -50,7 +50,7 @@ static int64_t wake_the_due(bool has_skipped)
  * true, once the descriptor is readable. */
 static bool serve_threads(int descriptor, int64_t until_ns)
 {
-    int64_t left_ns = earlier(until_ns, wake_the_due(false)) - now_ns();
+    int64_t left_ns = earlier(until_ns, wake_the_due(0)) - now_ns();
     struct timespec timeout = as_timespec(left_ns > 0 && !has_more_stops ? left_ns : 0);
     struct pollfd watched[] = {{stops, POLLIN}, {descriptor, POLLIN}};
     ppoll(watched, COUNT_OF(watched), &timeout, NULL);
@@ -85,9 +85,9 @@ static bool is_still(void)
 static bool skip(int64_t next_ns, int64_t until_ns)
 {
     int64_t skipped_ns = earlier(next_ns, until_ns) - now_ns();
-    if (skipped_ns > 0)
-        *lead_ns += skipped_ns;
-    wake_the_due(true);
+    skipped_ns = skipped_ns > 0 ? skipped_ns : 1;
+    *lead_ns += skipped_ns;
+    wake_the_due(skipped_ns);
     return next_ns <= until_ns;
 }
 
@@ -105,7 +105,7 @@ static bool pass_time(struct request request)
         if (now_ns() < look_at_ns && !is_over)
             continue;
         /* Nobody may be woken between the look and the skip, so the deadline is found first. */
-        int64_t next_ns = wake_the_due(false);
+        int64_t next_ns = wake_the_due(0);
         if (!is_still()) {
             if (is_over)
                 return false;
@@ -149,6 +149,10 @@ static const char *prepare(void)
     sigprocmask(SIG_BLOCK, &child_signal, NULL);
     stops = signalfd(-1, &child_signal, SFD_NONBLOCK);
     prctl(PR_SET_TIMERSLACK, FIRST_LOOK_NS);
+    int copy = borrow_descriptor(getpid(), stops);
+    if (copy < 0)
+        return "signalfd or pidfd_getfd is not allowed here (they take Linux 5.6)";
+    close(copy);
     if (!make_clock())
         return "this machine gives no System V shared memory";
     if (!find_kernels_clock())

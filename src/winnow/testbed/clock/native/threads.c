@@ -68,8 +68,9 @@ static void begin_call(struct thread *thread)
         has_socket_timeouts = true;
     } else if (call.orig_rax == SYS_wait4 || call.orig_rax == SYS_waitid) {
         thread->waits_for_children = true;
-    } else if (call.orig_rax == SYS_socket) {
-        thread->is_making_a_socket = true;
+    } else if (call.orig_rax == SYS_socket || call.orig_rax == SYS_times ||
+               call.orig_rax == SYS_sysinfo) {
+        thread->has_result_to_see = true;
     } else if (call.orig_rax == SYS_io_uring_setup || call.orig_rax == SYS_io_setup) {
         stop_skipping(thread->process, "uses io_uring or Linux AIO, whose waits cannot be seen");
     } else if (answer_clock_call(thread, &call, &result) ||
@@ -80,17 +81,27 @@ static void begin_call(struct thread *thread)
     }
 }
 
+static void see_result(struct thread *thread)
+{
+    registers call;
+    thread->has_result_to_see = false;
+    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || (long)call.rax < 0)
+        return;
+    if (call.orig_rax == SYS_socket)
+        note_socket(thread->process, call.rax);
+    else
+        add_lead_to_uptime(thread, &call);
+}
+
 /* The thread has stopped at the end of a call, as it was told to. */
 static void finish_call(struct thread *thread)
 {
-    registers call;
     if (thread->hand_over_step)
         continue_hand_over(thread);
-    else if (!thread->is_making_a_socket)
+    else if (!thread->has_result_to_see)
         finish_wait(thread);
-    else if (!ptrace(PTRACE_GETREGS, thread->id, 0, &call) && (long)call.rax >= 0)
-        note_socket(thread->process, call.rax);
-    thread->is_making_a_socket = false;
+    else
+        see_result(thread);
 }
 
 static void serve_stop(pid_t id, int signal, int event)
@@ -124,8 +135,10 @@ static void serve_stop(pid_t id, int signal, int event)
         begin_call(thread);
     else if (is_at_a_call)
         finish_call(thread);
+    else if (!event)
+        hide_ignored_signal(thread, signal);
     bool is_in_a_call =
-        thread->wait == WAITING || thread->hand_over_step || thread->is_making_a_socket;
+        thread->wait == WAITING || thread->hand_over_step || thread->has_result_to_see;
     int passed_on = event || is_at_a_call ? 0 : signal;
     ptrace(is_in_a_call ? PTRACE_SYSCALL : PTRACE_CONT, id, 0, passed_on);
 }

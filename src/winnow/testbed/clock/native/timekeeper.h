@@ -63,7 +63,7 @@ struct thread {
     int64_t socket_deadline_ns, times_run;
     bool is_socket_timing_out;
 
-    bool is_making_a_socket; /* see connections.c */
+    bool has_result_to_see; /* it is in a call that is no wait, and whose result matters */
 
     /* Just after an exec, while the new program is given its clock. See hand_over.c. */
     int hand_over_step;
@@ -82,6 +82,7 @@ int64_t deadline_at(clockid_t clock, int64_t reading_ns);
 struct timespec as_timespec(int64_t ns);
 void stop_skipping(pid_t culprit, const char *why);
 bool answer_clock_call(struct thread *thread, registers *call, long *result);
+void add_lead_to_uptime(struct thread *thread, registers *call);
 
 /* tracee.c: the registers, the memory and the files of a traced thread. */
 unsigned long long *argument(registers *call, int index);
@@ -114,11 +115,12 @@ extern const struct waiting_call waiting_calls[];
 extern const size_t waiting_call_count;
 bool begin_wait(struct thread *thread, registers *call);
 void finish_wait(struct thread *thread);
+void hide_ignored_signal(struct thread *thread, int signal);
 int64_t end_due_waits(void);
 
 /* timers.c */
 bool answer_timer_call(struct thread *thread, registers *call, long *result);
-int64_t ring_due_timers(bool has_skipped);
+int64_t ring_due_timers(int64_t just_skipped_ns);
 void forget_timers(pid_t process, bool keeps_alarm);
 
 /* connections.c */

@@ -6,15 +6,19 @@
  */
 #include "timekeeper.h"
 
+#include <dirent.h>
+#include <linux/kcmp.h>
 #include <poll.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
 
 /* How long the kernel may take to ring a timerfd that has been set to ring at once. */
 #define RINGS_WITHIN_NS 200000
+#define SET_UNREAD_RINGS _IOW('T', 0, uint64_t) /* TFD_IOC_SET_TICKS */
 
 struct timer {
     pid_t process;
@@ -30,6 +34,9 @@ struct timer {
 
 static struct timer *timers;
 static int timer_count;
+/* A running timerfd is no longer where it was set. It may live on, under another number or in a
+ * child. */
+static bool has_lost_a_descriptor;
 
 static struct timer *find(pid_t process, enum kind kind, int id)
 {
@@ -44,9 +51,22 @@ static struct timer *find(pid_t process, enum kind kind, int id)
 /* An alarm outlasts an exec, and so may a descriptor. */
 void forget_timers(pid_t process, bool keeps_alarm)
 {
-    for (int at = timer_count - 1; at >= 0; at--)
-        if (timers[at].process == process && (timers[at].kind == POSIX || !keeps_alarm))
-            timers[at] = timers[--timer_count];
+    for (struct timer *timer = timers + timer_count; timer-- != timers;) {
+        if (timer->process == process && (timer->kind == POSIX || !keeps_alarm)) {
+            has_lost_a_descriptor |= timer->kind == DESCRIPTOR && timer->deadline_ns != NEVER;
+            *timer = timers[--timer_count];
+        }
+    }
+}
+
+/* The running timer that is this timerfd, by whatever number it is known; or NULL. */
+static struct timer *find_same(int copy)
+{
+    for (struct timer *timer = timers; timer < timers + timer_count; timer++)
+        if (timer->kind == DESCRIPTOR && timer->deadline_ns != NEVER &&
+            !syscall(SYS_kcmp, getpid(), timer->process, KCMP_FILE, copy, timer->id))
+            return timer;
+    return NULL;
 }
 
 /* Reads what timer_create was told. False if there is no such timer, or it counts CPU time. */
@@ -119,7 +139,7 @@ static bool set_descriptor(struct thread *thread, registers *call)
     int copy = clock < 0 ? -1 : borrow_descriptor(thread->process, descriptor);
     if (copy < 0)
         return false;
-    struct timer *timer = find(thread->process, DESCRIPTOR, descriptor);
+    struct timer *timer = find_same(copy) ?: find(thread->process, DESCRIPTOR, descriptor);
     timer->clock = clock;
     bool is_absolute = *argument(call, 1) & TFD_TIMER_ABSTIME;
     bool is_set = set(thread, timer, is_absolute, *argument(call, 2), *argument(call, 3));
@@ -180,24 +200,78 @@ static void send_signal(const struct timer *timer)
         syscall(SYS_rt_sigqueueinfo, timer->process, timer->signal, &details);
 }
 
-static void catch_up(struct timer *timer)
+/* False if the descriptor is no timerfd, or is not running. */
+static bool read_kernels_timer(int copy, int64_t *left_ns, int64_t *interval_ns)
 {
-    struct itimerspec setting;
+    struct itimerspec setting = {0};
+    timerfd_gettime(copy, &setting);
+    *left_ns = setting.it_value.tv_sec * SECOND_NS + setting.it_value.tv_nsec;
+    *interval_ns = setting.it_interval.tv_sec * SECOND_NS + setting.it_interval.tv_nsec;
+    return *left_ns;
+}
+
+/* Takes up the running timerfds of a process that are not known. Each may ring one skip late. */
+static void look_for_descriptors(pid_t process)
+{
+    char path[32], what[32];
+    snprintf(path, sizeof path, "/proc/%d/fd", process);
+    DIR *folder = opendir(path);
+    for (struct dirent *entry; folder && (entry = readdir(folder));) {
+        ssize_t length = readlinkat(dirfd(folder), entry->d_name, what, sizeof what);
+        if (length < 0 || !memmem(what, length, "[timerfd]", strlen("[timerfd]")))
+            continue;
+        int64_t left_ns, interval_ns;
+        int descriptor = atoi(entry->d_name), copy = borrow_descriptor(process, descriptor);
+        if (read_kernels_timer(copy, &left_ns, &interval_ns) && !find_same(copy)) {
+            struct timer *timer = find(process, DESCRIPTOR, descriptor);
+            timer->deadline_ns = now_ns() + left_ns;
+            timer->interval_ns = interval_ns;
+        }
+        close(copy);
+    }
+    if (folder)
+        closedir(folder);
+}
+
+/* Setting a timerfd wipes out the rings that have not been read, so they are put back. */
+static void catch_up(struct timer *timer, int64_t skipped_ns)
+{
+    int64_t left_ns, interval_ns;
     int copy = borrow_descriptor(timer->process, timer->id);
-    if (timerfd_gettime(copy, &setting) || !(setting.it_value.tv_sec || setting.it_value.tv_nsec))
-        timer->deadline_ns = NEVER; /* it has been closed, or has rung for the last time */
-    else if (!poll(&(struct pollfd){copy, POLLIN}, 1, 0)) /* setting it would lose an unread ring */
+    bool is_running = read_kernels_timer(copy, &left_ns, &interval_ns);
+    if (interval_ns && now_ns() - skipped_ns + left_ns - interval_ns / 2 > timer->deadline_ns)
+        timer->deadline_ns += interval_ns; /* the kernel rang it by itself, just before the skip */
+    if (!is_running) {
+        has_lost_a_descriptor = true;
+        timer->deadline_ns = NEVER;
+    } else if (!poll(&(struct pollfd){copy, POLLIN}, 1, 0)) {
         set_kernels_timer(timer, copy);
+    } else {
+        char details[32];
+        snprintf(details, sizeof details, "fdinfo/%d", copy);
+        long unread = proc_number(getpid(), details, "ticks: %ld");
+        if (unread > 0 && interval_ns && !ioctl(copy, SET_UNREAD_RINGS, &unread)) {
+            for (int64_t now = now_ns(); timer->deadline_ns <= now; unread++)
+                timer->deadline_ns += interval_ns;
+            set_kernels_timer(timer, copy);
+            ioctl(copy, SET_UNREAD_RINGS, &unread);
+        }
+    }
     close(copy);
 }
 
 /* Returns the earliest deadline that is still to come. */
-int64_t ring_due_timers(bool has_skipped)
+int64_t ring_due_timers(int64_t just_skipped_ns)
 {
     int64_t now = now_ns(), next_ns = NEVER;
+    for (struct timer *timer = timers; just_skipped_ns && timer < timers + timer_count; timer++)
+        if (timer->kind == DESCRIPTOR && timer->deadline_ns != NEVER)
+            catch_up(timer, just_skipped_ns);
+    for (int at = 0; has_lost_a_descriptor && at < thread_count; at++)
+        if (threads[at].id == threads[at].process)
+            look_for_descriptors(threads[at].process);
+    has_lost_a_descriptor = false;
     for (struct timer *timer = timers; timer < timers + timer_count; timer++) {
-        if (has_skipped && timer->kind == DESCRIPTOR && timer->deadline_ns != NEVER)
-            catch_up(timer);
         if (timer->deadline_ns <= now) {
             if (timer->kind != DESCRIPTOR)
                 send_signal(timer);

@@ -7,6 +7,7 @@
 #include "timekeeper.h"
 
 #include <linux/futex.h>
+#include <signal.h>
 #include <sys/ptrace.h>
 
 /* Newer than the headers of some systems. */
@@ -18,6 +19,7 @@
 /* Results that only a tracer sees. With each, the kernel makes the call again after a signal. */
 #define ERESTARTSYS 512
 #define ERESTARTNOINTR 513
+#define ERESTARTNOHAND 514
 #define ERESTART_RESTARTBLOCK 516
 
 const struct waiting_call waiting_calls[] = {
@@ -94,11 +96,8 @@ static int64_t deadline_of(struct thread *thread, const struct waiting_call *kin
     return is_a_time ? deadline_at(clock, timeout_ns) : now_ns() + timeout_ns;
 }
 
-/* After a signal with no handler, such as SIGSTOP, a wait goes on until its first deadline. */
-static bool is_resumed(struct thread *thread, registers *call)
+static bool is_the_same_call(struct thread *thread, registers *call)
 {
-    if (call->orig_rax != SYS_restart_syscall || thread->wait != INTERRUPTED)
-        return false;
     int timeout = thread->call->timeout_argument;
     return call->rip == thread->at_call.rip && call->rsp == thread->at_call.rsp &&
            *argument(call, timeout) == *argument(&thread->at_call, timeout);
@@ -107,15 +106,17 @@ static bool is_resumed(struct thread *thread, registers *call)
 /* The thread is stopped at the start of a call. False if that is no timed wait. */
 bool begin_wait(struct thread *thread, registers *call)
 {
-    if (is_resumed(thread, call)) {
+    /* After a signal with no handler, such as SIGSTOP, a wait goes on until its first deadline. */
+    if (call->orig_rax == SYS_restart_syscall && thread->wait == INTERRUPTED &&
+        is_the_same_call(thread, call)) {
         call->orig_rax = thread->call->number;
     } else {
         const struct waiting_call *kind = look_up(call);
         int64_t deadline_ns = kind ? deadline_of(thread, kind, call) : NEVER;
         thread->wait = NOT_WAITING;
-        if (deadline_ns == NEVER)
+        thread->call = deadline_ns == NEVER ? NULL : kind;
+        if (!thread->call)
             return false;
-        thread->call = kind;
         thread->deadline_ns = deadline_ns;
         thread->at_call = *call;
     }
@@ -181,6 +182,25 @@ void finish_wait(struct thread *thread)
         thread->wait = INTERRUPTED;
     }
     report_time_left(thread, thread->wait == INTERRUPTED);
+    ptrace(PTRACE_SETREGS, thread->id, 0, &call);
+}
+
+/* The kernel drops a signal that a program ignores, unless the program is traced. Most calls then
+ * start again by themselves, but some, such as epoll_wait, would fail with EINTR. */
+void hide_ignored_signal(struct thread *thread, int signal)
+{
+    registers call;
+    if (ptrace(PTRACE_GETREGS, thread->id, 0, &call) || (long)call.rax != -EINTR ||
+        (long)call.orig_rax < 0)
+        return;
+    long ignored = proc_number(thread->id, "status", "SigIgn: %lx");
+    if (signal == SIGCHLD || signal == SIGURG || signal == SIGWINCH) /* unless it has a handler */
+        ignored = ~proc_number(thread->id, "status", "SigCgt: %lx");
+    if (!(ignored >> (signal - 1) & 1))
+        return;
+    bool was_timed = thread->call && is_the_same_call(thread, &call);
+    thread->wait = was_timed ? INTERRUPTED : NOT_WAITING;
+    call.rax = was_timed ? -ERESTART_RESTARTBLOCK : -ERESTARTNOHAND;
     ptrace(PTRACE_SETREGS, thread->id, 0, &call);
 }
 
