@@ -262,6 +262,16 @@ SABOTAGES = {
             ),
         ),
     ),
+    "a-machine-checks-itself": Sabotage(
+        "no-machine-checks-itself",
+        ("pass-for-several-machines",),
+        (Edit("farm/coordinator/audits.py", "[unchecked.maker], 1, 2,", "[], 1, 2,"),),
+    ),
+    "a-batch-goes-to-whoever-asks": Sabotage(
+        "batches-are-spread",
+        _CALM * 2,
+        (Edit("farm/coordinator/audits.py", "full(list(makers),", "full([],"),),
+    ),
     "workers-take-the-users-slots": Sabotage(
         "users-keep-their-room",
         ("hold-uploads-open",),
