@@ -69,7 +69,7 @@ def revoke_and_restart(stage: Stage) -> None:
 
 def revoke_what_is_connected(stage: Stage) -> None:
     """On every store, the machine is logged in and has an upload under way when it is revoked."""
-    (host, key), stores = _new_machine(stage), _stores(stage)
+    (_, key), stores = _new_machine(stage), _stores(stage)
     data = stage.rng.randbytes(100)
     line = manifest_of(data).encode()
     body = b"%b\n%b" % (line, data)
@@ -79,7 +79,7 @@ def revoke_what_is_connected(stage: Stage) -> None:
             opened.enter_context(_begin_upload(store, key, digest(line), len(body)))
             for store in stores
         ]
-        _revoke(stage, "workers", host)
+        _revoke(stage, "workers", key.partition(".")[0])
         for position in range(_REVOKING_S):
             _send(uploads, body[position : position + 1])
             time.sleep(1)
