@@ -30,7 +30,7 @@ class Standstill(NamedTuple):
 
 def calls_to_refuse(history: History) -> list[Call]:
     """Writes that reached a working coordinator, well inside a spell with no quorum or no room."""
-    spells = [spell for spell in history.of(Spell) if spell.kind != "two-lost"]
+    spells = [spell for spell in history.of(Spell) if spell.kind in ("no-quorum", "no-room")]
     first_tries = {write.key: write.call for write in reversed(writes(history))}
     return [
         call

@@ -366,6 +366,7 @@ HARMLESS: list[Events] = [
     alone_for(2),
     made_by("a.one.1", "a.two.1", "b.one.1", "b.one.1", "c.one.1"),
     {"hogged": Spell("hogged", 0, 10)},
+    {"hogged for long": Spell("hogged", -10, 20), "alone": Spell("one-machine", -10, 10)},
     {"tried": Trespassed("a revoked token read", 60, was_let_in=False)},
     replayed(HIT, replace(HIT, run_id="second"), hits=2),
     replayed(MISS, Replayed("inconclusive", ""), hits=0, cause=()),
