@@ -64,7 +64,9 @@ class _Schedule:
 
     async def play(self) -> Tally:
         world, chance = self.world, self._chance
-        await world.start(chance.randint(2, 3), chance.randint(2, 6))
+        coordinators, workers = chance.randint(2, 3), chance.randint(2, 6)
+        world.trusts_one_machine = workers < 3  # as an operator would have it
+        await world.start(coordinators, workers)
         clients = [asyncio.create_task(self._submit(n)) for n in range(chance.randint(*self.jobs))]
         clients.append(asyncio.create_task(self._campaign()))
         readers = [asyncio.create_task(self._read()) for _ in range(2)]
