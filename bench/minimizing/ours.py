@@ -65,7 +65,7 @@ def measure(case: Case, jobs: int, folder: Path) -> Measured:
             pool.submit(_replay_mended, out, case.bug, run)
             for run in range(REPLAYS_WITHOUT_THE_BUG)
         ]
-        runs = [pool.submit(_triggers, out, scenario) for _ in range(SCENARIO_RUNS)]
+        runs = [pool.submit(_triggers, case.path, scenario) for _ in range(SCENARIO_RUNS)]
     return msgspec.structs.replace(
         measured,
         is_certified=True,
@@ -97,8 +97,9 @@ def _replay_mended(result: Path, bug: str, run: int) -> tuple[bool, bool]:
     return attempt.violation is not None, is_another_bug
 
 
-def _triggers(result: Path, scenario: Path) -> bool:
-    trace = read_trace(result)
+def _triggers(original: Path, scenario: Path) -> bool:
+    """An export runs on the topology that was recorded, which has all the hosts that it names."""
+    trace = read_trace(original)
     target, topology, recorded = trace.header.target, trace.header.topology, trace.summary.violation
     lines = load_scenario(scenario, topology, target.replicas)
     seen = record(target, topology, lines, None).violation

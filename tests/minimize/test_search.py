@@ -378,6 +378,23 @@ def test_wrapping_up_certifies_the_lead_and_tries_nothing_new() -> None:
     assert search.ledger.replays <= replays + 18
 
 
+def test_two_certified_leads_of_one_size_are_not_reported_in_turn_for_ever() -> None:
+    bug = planted(1)
+    search, chance = Run(bug, seed=1).search, random.Random(1)
+    for switches in ((1, 2), (1, 2, 3)):
+        candidate = Subsequence(tuple(sorted(bug.causes[0])), switches=switches)
+        for in_batch in [False] * 8 + [True] * 5:
+            number = search.ledger.next_number
+            search.record(Started(number, candidate, in_batch))
+            search.record(Ended(number, bug.attempt(candidate, chance)))
+    search.wrap_up("time is up")
+    for _ in range(10):
+        for entry in search.plan(1).entries:
+            search.record(entry)
+    assert search.ledger.finished and search.ledger.best
+    assert search.ledger.best.subsequence.switches == (1, 2)
+
+
 def test_a_lead_that_mostly_hits_gets_its_batch_before_the_time_runs_out() -> None:
     """Though a smaller one has only just been found, and may use the time up and prove shaky."""
     had_no_batch = 0

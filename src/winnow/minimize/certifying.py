@@ -40,9 +40,10 @@ class Certifying:
         self._ledger = ledger
 
     def improves(self, trial: Trial) -> bool:
+        """Each report is simpler than the last, or two of one size would take turns for ever."""
         best = self._ledger.best
-        is_new = best is None or trial.subsequence != best.subsequence
-        return is_new and self._ledger.may_report(trial.size.inputs, trial.ordering_count)
+        is_simpler = best is None or trial.size < self._evidence.trial(best.subsequence).size
+        return is_simpler and self._ledger.may_report(trial.size.inputs, trial.ordering_count)
 
     def may_have_batch(self, trial: Trial) -> bool:
         standing = self._ledger.standings[trial.subsequence]
