@@ -251,7 +251,9 @@ static void catch_up(struct timer *timer, int64_t skipped_ns)
         snprintf(details, sizeof details, "fdinfo/%d", copy);
         long unread = proc_number(getpid(), details, "ticks: %ld");
         if (unread > 0 && interval_ns && !ioctl(copy, SET_UNREAD_RINGS, &unread)) {
-            for (int64_t now = now_ns(); timer->deadline_ns <= now; unread++)
+            /* One that is all but due is counted too, or it would ring and be overwritten. */
+            int64_t soon_ns = now_ns() + 2 * RINGS_WITHIN_NS;
+            for (; timer->deadline_ns <= soon_ns; unread++)
                 timer->deadline_ns += interval_ns;
             set_kernels_timer(timer, copy);
             ioctl(copy, SET_UNREAD_RINGS, &unread);
