@@ -71,3 +71,14 @@ A verdict on a fix is the same kind of claim. `regress` has no control that woul
 
 That is not built, but little stands in its way. Each process reaches the lead through a pointer in a page of its own (`vdso.h`), and the timekeeper owns every deadline but those of timerfds and sockets.
 It would need a lead and a rate for each machine in the shared memory, the machine's number in `adopt` and in each thread, and that number in `now_ns` and `deadline_at`.
+
+## What went wrong once it ran
+
+| Seen | Cause | Mend |
+|---|---|---|
+| A test once skipped 1.1 s while Python was starting | Most likely this: a thread that has stopped for its tracer shows so a moment before the tracer is told, and on a busy machine the moment is long | Only a thread that has been paused counts as asleep while it is stopped |
+| A shell loop of `/bin/true` was skipped over in 11% of 90,000 waits | The kernel calls a thread asleep for all the while that `wait4` clears a dead child away | A thread that has ever waited for a child is also looked up in `/proc/ID/syscall`. Then none in 105,000, and none in 200,000 for the seven programs of `bench.false_skips` |
+| A Faucet candidate hit 16 of 19 times while skipping, and 0 of 6 in real time | A skip went up to 20 ms past a flow's timeout. Two flows that were due 3 ms apart expired together, in the other order. The batch in real time caught it, as it should | No skip goes past a flow's timeout. Then 0 of 14 |
+| An independent check ran 22 ways to wait on both clocks | A timerfd never rang once its descriptor was copied and closed, or its maker had exited. An ignored signal made `epoll_wait` fail, since a tracee is sent those. A timerfd lost count. `times` and `sysinfo` stood still. Without `pidfd_open`, skipping went on half blind | Each is mended, with a test. [Time](../docs/time.md#what-is-covered) lists what still differs |
+
+We had thought that only the controller's timers needed to be exact. Any timer of Winnow's whose *order* the controller can see needs it too.
