@@ -24,7 +24,7 @@ At first the test never ran: nobody looks at the network during a wait, so harm 
 
 ### What did not work: the same guard the other way
 
-Seed 2041 on `fat-tree:16` is `lost-update`, and its result is `damping-expiry`: cuts brought flaps close together that had been under two leaders. **This slip is still there.** We tried the mirror image (`ada9ca5`): if the recorded network never changed
+Seed 2041 on `fat-tree:16` is `lost-update`, and its result is `damping-expiry`: cuts brought flaps close together that had been under two leaders. **This slip was still there** until [the diagnosis](a-bug-is-its-mistake.md) replaced the guard. We tried the mirror image (`ada9ca5`): if the recorded network never changed
 after the fault, a late hit is no hit. It kept 2041 on its race. But seed 2039 is `damping-expiry` with the link failing 60 ms before the timer, so its harm came at once too, and its result grew from 5 inputs to 12, at the limit of its time.
 A race is always sudden, but a timer is not always late. The guard that stayed has a weak spot of the same root: a history leaves out a change of leader, and so may be damped where the recording was not. We have not seen that happen.
 

@@ -158,3 +158,9 @@ def test_a_scene_among_many_faults_is_still_small_enough_to_be_diagnosed() -> No
     guard.record(lead, Attempt("reproduced", lead.identity(), diagnosis=BY_A_TIMER))
     scene = guard.experiment(lead)
     assert scene and len(scene.inputs) <= MAX_INPUTS_WITH_HISTORY
+
+
+def test_a_result_that_is_too_large_to_be_diagnosed_says_so() -> None:
+    outline = replace(outline_with(*STEPS * 8), diagnosis=BY_A_RACE)
+    large = Subsequence(tuple(range(MAX_INPUTS_WITH_HISTORY + 1)))
+    assert "too many inputs" in SlipGuard(outline, lambda scene: scene).doubt(large)

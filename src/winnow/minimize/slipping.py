@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from winnow.diagnosis.record import TIMINGS, Diagnosis, compare, difference, usual_diagnosis
 from winnow.minimize.clues.pacing import Pacing, with_time_at_the_end
 from winnow.minimize.outline import Outline, OutlinedInput
-from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Attempt, Subsequence
 from winnow.trace.scenarios.kinds import KINDS
 
 _HITS_TO_BE_SURE = 2
@@ -85,14 +85,11 @@ class SlipGuard:
     def doubt(self, subsequence: Subsequence) -> str:
         """Why its hits may be of another bug than the recording, as sentences. Mostly empty."""
         recorded, seen = self._recorded, self._diagnosis_of(subsequence)
-        if recorded is None or seen is None or compare(recorded, seen) == "same":
-            return ""
-        if self.allows(seen) and seen.course == "unclear" and not recorded.is_course_certain:
-            return ""  # neither says anything that the other could be held against
-        then = TIMINGS[recorded.timing] if recorded.is_course_certain else "the onset is uncertain"
-        reason = difference(recorded, seen)
-        reason = reason or f"in the recording {then}, and here {TIMINGS[seen.timing]}"
-        return (
+        if recorded and len(subsequence.inputs) > MAX_INPUTS_WITH_HISTORY:
+            reason = "it has too many inputs for its replays to be diagnosed"
+        else:
+            reason = _reason_for_doubt(recorded, seen) if recorded and seen else ""
+        return reason and (
             f"This may be another bug than the recorded one: {reason}. "
             "Once it is fixed, replay the original trace too."
         )
@@ -145,6 +142,15 @@ class SlipGuard:
             self._recorded = replace(
                 recorded, course=first.course, is_course_certain=first.is_course_certain
             )
+
+
+def _reason_for_doubt(recorded: Diagnosis, seen: Diagnosis) -> str:
+    if compare(recorded, seen) != "unsure":
+        return difference(recorded, seen)
+    if seen.course == "unclear" and not recorded.is_course_certain:
+        return ""  # neither says anything that the other could be held against
+    then = TIMINGS[recorded.timing] if recorded.is_course_certain else "the onset is uncertain"
+    return f"in the recording {then}, and here {TIMINGS[seen.timing]}"
 
 
 def _scenes_of(outline: Outline) -> list[Subsequence]:
