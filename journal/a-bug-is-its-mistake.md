@@ -42,6 +42,7 @@ The failures from seed 3000 up were fuzzed with all three on, and are labelled a
 | | now | 14 | 1 | 0 |
 
 The scripts ran with the search of 8496c35. The fuzzer's failures ran with the earlier search and the new guard, and with idle time skipped, so the count of results is not the guard's doing.
+With the later search, 17 of those of `lost-update` gave 15 results, of which 2 had slipped, and both said so.
 
 **On what the fuzzer finds, slips are no rarer than before. They are now said.** In each of them the recorded race was too hard to bring back: the scenes missed, so no two hits showed the recorded mistake, and the other bug's lead stood.
 The one that was not said had more than 32 inputs, and so no diagnosis; such a result now says that. One of the seven is most likely no slip, since the controller's notes blame the bug of its result.
@@ -49,9 +50,9 @@ In another set, of four failures, two slipped, and one of those [was not said](#
 
 The price is doubt where there was no slip: none in 26 results of Kestrel's nine bugs, but 6 in 39 of Heron, which logs nothing of links or hosts.
 
-**A stricter rule does better on this pair, and we did not take it.** If both courses are certain and differ, it counts the hit as a miss at once, for the first 200 replays of the search. That is three lines in `_is_refuted`.
-On five failures that had slipped, the rule that we kept slipped five times again. The stricter one gave two results of the recorded bug, two slips, and one search with no result.
-But it throws a hit out on the diagnosis alone, and we know how often a certain course is wrong only for controllers with short timers. It wants measuring on one with long ones first.
+**A stricter rule did no better.** If both courses are certain and differ, it counts the hit as a miss at once, for the first 200 replays of the search. That is three lines in `_is_refuted`.
+On seven failures that had slipped before, each rule gave two results of the recorded bug. The one that we kept slipped five times. The stricter one slipped three times, and twice had no result at all.
+The first five of those had made it look like a gain.
 
 ## Duplicates
 
@@ -134,4 +135,4 @@ What is left of Heron's splitting is mostly of two kinds. `cached-trees` does th
    Causes and probes stay until then, since a diagnosis alone cannot make a duplicate.
 4. The probe's other test for novelty, replaying the suspects without a kind of input, found 16 of 170 unknown bugs, where the diagnosis finds all. It should go if it does no better on a controller that logs less.
 5. The list is still ordered by the count of failures, and not by how unlike its entries are.
-6. When no replay shows the recorded mistake, the search settles for the other bug and says so. [The stricter rule](#slips) is the next thing to measure.
+6. When no replay shows the recorded mistake, the search settles for the other bug and says so. Refusing that bug does not help, so what is needed is a better way to bring back a race that was won by luck.
