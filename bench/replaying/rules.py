@@ -23,6 +23,7 @@ import msgspec
 from msgspec import Struct
 
 from bench.alternatives.replay_by_timing import TimedReplayer
+from bench.alternatives.steered_clients import SteeringReplayer
 from bench.found.records import failures_in
 from bench.replaying.seats import Answer, in_processes
 from winnow.replay import study
@@ -70,6 +71,7 @@ def _without_time() -> None:
         _setting(timers, name, lambda *_: ())()
 
 
+_leave_roles_out = _setting(planner, "with_roles", lambda cues, _: cues)
 _RACE_RULES = (races.as_written, races.at_replicas, races.at_switches, races.among_reports)
 
 # Each changes the modules of the process that it is called in.
@@ -99,8 +101,11 @@ CHANGES: dict[str, Callable[[], None]] = {
     "no time": _without_time,
     "no waiting for idle": _be_hasty,
     "no orderings at all": _setting(planner.Planner, "_derive", lambda *_: ()),
+    "no roles of stores": _leave_roles_out,
     "timing alone": lambda: None,
+    "steered clients": _leave_roles_out,
 }
+_REPLAYERS = {"timing alone": TimedReplayer, "steered clients": SteeringReplayer}
 
 
 class Row(Struct, frozen=True):
@@ -120,7 +125,7 @@ class Row(Struct, frozen=True):
 def _replay(path: Path, change: str, last_bursts: int | None) -> Row:
     CHANGES[change]()
     trace = read_trace(path)
-    replayer = (TimedReplayer if change == "timing alone" else Replayer)(trace)
+    replayer = _REPLAYERS.get(change, Replayer)(trace)
     with tempfile.TemporaryDirectory() as scratch:
         log = Path(scratch) / "log"
         attempt = replayer.attempt(_ending_of(replayer, last_bursts) if last_bursts else None, log)
