@@ -33,11 +33,11 @@ def calls_in(trace: Trace) -> dict[tuple[ProcessId, str], list[Call]]:
     inputs = 0
     for record in trace.records:
         inputs += isinstance(record, Input)
-        route = record.route if isinstance(record, Message) else None
-        if isinstance(record, Message) and route and route.sender != route.receiver:
-            if not route.is_reply:
-                client = ProcessId(~record.source, route.sender), route.channel
-                calls[client][route.connection] = Call(~record.dest, inputs)
+        if not (isinstance(record, Message) and (route := record.route)):
+            continue
+        if route.sender != route.receiver and not route.is_reply:
+            client = ProcessId(~record.source, route.sender), route.channel
+            calls[client][route.connection] = Call(~record.dest, inputs)
     return {client: list(each.values()) for client, each in calls.items()}
 
 

@@ -90,7 +90,6 @@ CHANGES: dict[str, Callable[[], None]] = {
     "no pace": _setting(timers, "between_bursts", lambda *_: ()),
     "no ending": _setting(timers, "ending", lambda *_: ()),
     "no sequels": _setting(profile, "learn_sequels", lambda *_: {}),
-    "no learned delays": _setting(profile, "_learn_delays", lambda *_: {}),
     "traps as written": _setting(
         writing, "_trap_for", lambda window, *_: window.opener.line.selector
     ),

@@ -10,7 +10,6 @@ from tests.replay.stage import (
     BACKUP,
     MASTER,
     OTHER,
-    QUIET_S,
     TICK_S,
     TO_SWITCH,
     UPDATE,
@@ -99,16 +98,6 @@ def test_an_aimed_input_stays_right_behind_its_mark_though_it_must_wait_for_some
 ):
     trace = recording([link_down(1), link_down(2, after=TO_SWITCH)], two_timers(0.015, 0.005))
     assert replayed(plan_of(trace), two_timers(0.005, 0.015)).heard == [0, UPDATE, flow_mod(1), 1]
-
-
-def test_what_the_controller_sends_at_once_is_given_up_soon() -> None:
-    def controller(line: Line, rng: random.Random) -> list[Send]:
-        return [Send(0.001, MASTER, BACKUP, UPDATE)] * (line.a == 1)
-
-    waits_s = [0.003 * count**2 for count in range(10)]
-    scenario = [each for wait_s in waits_s for each in (link_down(1, wait_s=wait_s), SETTLE)]
-    trace = recording([*scenario, link_down(1), link_down(2, wait_s=0.003)], controller)
-    assert replayed(plan_of(trace, [10, 11]), answers()).input_s(11) < QUIET_S / 2
 
 
 def test_an_aimed_input_is_not_made_late_by_a_write_that_depends_on_the_path() -> None:

@@ -28,7 +28,6 @@ class Wave(Struct, frozen=True, array_like=True, gc=False):
     held_by: int | None = None  # the number of the hold that it waited for
     # It was never sent, but was due: the usual sequel in a conversation that was cut short.
     is_due_only: bool = False
-    usual_delay_us: int | None = None  # the longest silence that its kind usually follows, if known
     route: MessageRoute | None = None  # of a client's call, or of a server's answer
 
     @property

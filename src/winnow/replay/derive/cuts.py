@@ -113,15 +113,12 @@ def after(windows: list[Window], habits: Habits) -> Iterator[Edge]:
             if target and (is_a_guess or _comes_with(target, last)):
                 continue
             came_after_s = max(last.wave.sent_us - before.opener.done_us, 0) / 1e6
-            on_the_way = [
-                each.wave for each in before.expected if each.wave.sent_us <= last.wave.sent_us
-            ]
-            seconds = limits.to_await(came_after_s, last.is_sure, habits, on_the_way)
+            seconds = limits.to_await(came_after_s, last.is_sure, habits)
             if seconds < wait_s:
                 continue  # it came so early in the line's wait that it cannot be late
             if limits.is_long_wait(wait_s, habits):
                 # A wait keeps its length. A longer outage is noticed by more of the replicas.
-                seconds = limits.to_await(came_after_s, False, habits, on_the_way)
+                seconds = limits.to_await(came_after_s, False, habits)
             alike = [
                 each for each in present[index - 1] if _takes_in(fingerprint, each.fingerprint)
             ]

@@ -4,9 +4,7 @@ A limit costs nothing while the run follows its recording. It is what a run pays
 event that does not come. All are counted while the controller is idle.
 """
 
-from collections.abc import Iterable
-
-from winnow.replay.history import Habits, Wave
+from winnow.replay.history import Habits
 
 # A timer with jitter, such as an election's, may take twice as long next time. For a long wait
 # that allowance is cut to this share of `grace`.
@@ -15,25 +13,17 @@ _JITTER_IN_GRACES = 0.125
 _HOLD_IN_GRACES = 0.075
 # Even a controller that never seems to sleep may do so for a tick of its clock.
 _SHORTEST_S = 0.004
-_DELAY_MARGIN = 1.5
-# For a kind of message that was seldom seen. A long timer shows in the recorded time anyway.
-_UNKNOWN_DELAY_S = 0.03
+# What a controller sends a moment later than it did, because of its batching, is still waited for.
+_BATCHING_S = 0.03
 
 
-def to_await(
-    came_after_s: float, is_sure: bool, habits: Habits, on_the_way: Iterable[Wave] = ()
-) -> float:
-    """`on_the_way` has the awaited wave and those before it, each of which may be slower now.
+def to_await(came_after_s: float, is_sure: bool, habits: Habits) -> float:
+    """A line that waits in vain goes in late, and may miss a window that only a timer closes.
 
-    A line that waits in vain goes in late, and may miss a window that only a timer closes. So what
-    the controller sends at once is given up soon. An event that a pruned input may have caused
-    gets no allowance for jitter.
+    So an event that a pruned input may have caused gets no allowance for jitter.
     """
     jitter_s = min(came_after_s, _JITTER_IN_GRACES * habits.grace_s) if is_sure else 0.0
-    delays_us = {wave.usual_delay_us for wave in on_the_way} or {None}
-    known_s = _DELAY_MARGIN * sum(each or 0 for each in delays_us) / 1e6
-    sleep_s = min(known_s + _UNKNOWN_DELAY_S * (None in delays_us), habits.quiet_s)
-    return came_after_s + jitter_s + max(sleep_s, _SHORTEST_S)
+    return came_after_s + jitter_s + max(min(_BATCHING_S, habits.quiet_s), _SHORTEST_S)
 
 
 def to_hold(span_s: float, habits: Habits) -> float:

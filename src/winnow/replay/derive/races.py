@@ -9,7 +9,7 @@ Each wave is tied to the one before it at the same place. The rest follows.
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Hashable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -17,7 +17,7 @@ from winnow.replay.derive import limits
 from winnow.replay.derive.cuts import edge_to
 from winnow.replay.derive.pruning import Expected, Window, at_any_switch
 from winnow.replay.graph import Edge
-from winnow.replay.history import Habits, Wave
+from winnow.replay.history import Habits
 from winnow.trace.scenarios.lines import Selector
 
 _CHANGES = ("FLOW_MOD", "GROUP_MOD")
@@ -50,10 +50,8 @@ def at_replicas(windows: list[Window], habits: Habits) -> Iterator[Edge]:
                 if dealing.is_heard and firsts[each.fingerprint] is each:
                     first = _last_with_another(dealings[replica], dealing, firsts)
                     if first:
-                        sent_us = first.wave.sent_us
-                        on_the_way = [one.wave for one in waves if one.wave.sent_us <= sent_us]
                         ends = at_any_switch(first.fingerprint), each.fingerprint
-                        yield _race(windows, index, *ends, habits, on_the_way)
+                        yield _race(windows, index, *ends, habits)
                 dealings[replica].append(dealing)
 
 
@@ -145,7 +143,6 @@ def _race(
     first: Selector,
     then: Selector,
     habits: Habits,
-    on_the_way: Iterable[Wave] = (),
 ) -> Edge:
-    seconds = limits.to_await(0.0, False, habits, on_the_way)
+    seconds = limits.to_await(0.0, False, habits)
     return edge_to("race", windows, index, index, seconds, first=first, then=then)

@@ -147,7 +147,6 @@ class WaveGatherer:
 
     def _finished(self, wave: _GrowingWave) -> Wave:
         fingerprint = self._fingerprinter.fingerprint_of(wave.first)
-        delay_s = self._fingerprinter.profile.delays_s.get(wave.form.kind)
         return Wave(
             fingerprint if wave.is_named else replace(fingerprint, switch=None),
             wave.first.time_us,
@@ -155,7 +154,6 @@ class WaveGatherer:
             wave.delivered_after,
             self._fingerprinter.is_like_chatter(wave.form.kind),
             wave.held_by,
-            usual_delay_us=None if delay_s is None else round(1e6 * delay_s),
             route=_route_of_call(wave.first),
         )
 

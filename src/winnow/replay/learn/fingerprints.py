@@ -49,8 +49,6 @@ class ControllerProfile(Struct, frozen=True):
     periodic: frozenset[str] = frozenset()  # the forms that keep a beat
     probes: frozenset[str] = frozenset()  # echoes, reads and frames, which count as if they did
     sequels: dict[str, Sequel] = {}  # by the kind that they follow
-    # For each kind of work that was seen often enough, the longest that it usually takes to come.
-    delays_s: dict[str, float] = {}
 
 
 class Form(NamedTuple):

@@ -7,7 +7,6 @@ latter under [fingerprints].
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
-from statistics import median
 
 from msgspec.structs import replace
 
@@ -15,16 +14,12 @@ from winnow.replay.learn.beats import periodic_labels
 from winnow.replay.learn.fingerprints import ChatterFilter, ControllerProfile, Fingerprinter
 from winnow.replay.learn.kinds import learn_dialect, stream_of
 from winnow.replay.learn.sequels import learn_sequels
-from winnow.trace.events import Input, Message, StateChange, Trace
-from winnow.trace.scenarios.lines import WAVE_S
+from winnow.trace.events import Message, StateChange, Trace
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.target import Fingerprints, Target
 
 _RECORDS_SAMPLED = 40_000
 _START_UP_SAMPLED = 10_000
-_DELAY_QUANTILE = 0.9
-_MOST_JITTER = 5
-_FEWEST_DELAYS = 8
 # In a run full of faults their beat is often too ragged to be seen. They change nothing by
 # themselves, and where they are work they follow other work (see ChatterFilter).
 _PROBES = ("ECHO_*", "MULTIPART_*", "PACKET_IN", "PACKET_OUT")
@@ -50,7 +45,7 @@ def learn_profile(trace: Trace, overrides: Fingerprints) -> ControllerProfile:
         for at in positions
         if isinstance(event := trace.records[at], Message | StateChange)
     }
-    quiet_s, work = trace.summary.quiet_s, set()
+    quiet_s = trace.summary.quiet_s
     # Sequels show which of the messages that look like chatter are work, and those have sequels.
     for _ in range(2):
         chatter = ChatterFilter(trace.records, profile, quiet_s)
@@ -61,12 +56,7 @@ def learn_profile(trace: Trace, overrides: Fingerprints) -> ControllerProfile:
             if isinstance(event, Message) and event.source < 0
         )
         profile = replace(profile, sequels=learn_sequels(said, quiet_s))
-    moments = (
-        (record.time_us, forms[at][1].kind if at in work else None)
-        for at, record in zip(sampled, records, strict=True)
-        if at in work or isinstance(record, Input)
-    )
-    return replace(profile, delays_s=_learn_delays(moments))
+    return profile
 
 
 def _learn_streams(events: list[Message | StateChange], target: Target) -> ControllerProfile:
@@ -89,27 +79,6 @@ def _learn_streams(events: list[Message | StateChange], target: Target) -> Contr
         ),
         {port: process.name for port, process in layout.owners.items()},
     )
-
-
-def _learn_delays(moments: Iterable[tuple[int, str | None]]) -> dict[str, float]:
-    """From the silence before each wave of work: next to none, unless a timer sends it.
-
-    `moments` has the time of each input, and the time and kind of each piece of work.
-    """
-    silences_us: dict[str, list[int]] = defaultdict(list)
-    last_of_kind_us: dict[str | None, int] = {}
-    last_us = 0
-    for time_us, kind in moments:
-        if kind and time_us - last_of_kind_us.get(kind, 0) > 1e6 * WAVE_S:
-            silences_us[kind].append(time_us - last_us)
-        last_of_kind_us[kind] = last_us = time_us
-    delays_s = {}
-    for kind, some in silences_us.items():
-        if len(some) >= _FEWEST_DELAYS:
-            # What comes at once in a handshake may come late after a takeover. That is no jitter.
-            high_us = sorted(some)[int(_DELAY_QUANTILE * len(some))]
-            delays_s[kind] = min(high_us, _MOST_JITTER * median(some) + 1e6 * WAVE_S) / 1e6
-    return delays_s
 
 
 def _named(names: Iterable[str], patterns: Sequence[str]) -> frozenset[str]:
