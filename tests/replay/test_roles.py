@@ -86,6 +86,8 @@ def test_with_switches_of_its_own_a_whole_replica_follows_the_role_that_it_held(
     (cue,) = with_roles([Cue(Line("controller-crash", replica=1), leaders=recorded)], target)
     roles = Roles(3, lambda: None, lambda: {"a-leader": 0, "b-leader": 2})
     assert roles.take(cue).replica == 2
+    chassis = Cue(Line("controller-crash", replica=3), leaders=recorded)
+    assert [each.role for each in with_roles([chassis], target)] == [None]
     leave = Line("invoke", name="leave", replica=1, arguments=(("database", "a"),))
     assert [each.role for each in with_roles([Cue(leave, leaders=recorded)], target)] == [
         "a-leader"

@@ -72,6 +72,16 @@ def test_an_input_falls_between_a_call_and_its_answer_whichever_server_is_called
         assert not stage.gate.lapsed
 
 
+def test_a_clients_calls_are_counted_together_though_it_moves_to_another_server() -> None:
+    def controller(second_s: float) -> Controller:
+        return answers(call(0.002, PUT, 1), call(second_s, PUT, 2))
+
+    plan = plan_for([link_down(1), link_down(2, wait_s=0.012)], controller(0.008))
+    stage = replayed(plan, controller(0.02))
+    assert stage.heard == [0, PUT, PUT, 1]
+    assert not stage.gate.lapsed
+
+
 def test_an_answer_is_not_taken_for_its_call_within_one_replica() -> None:
     """The two have the same words, the same port and the same replica at both ends."""
 
@@ -116,7 +126,7 @@ def test_only_the_first_message_on_a_connection_is_held_since_the_others_wait_be
     plan = plan_for([link_down(1), link_down(2, wait_s=0.008)], answers(*sends))
     (held,) = [each for each in plan.edges if each.edge.rule == "before"]
     assert describe_edge(plan, held) == (
-        "link 2-6 goes down while store's \"event\" client message to replica 0's controller "
+        "link 2-6 goes down while store's \"event\" message to replica 0's controller "
         "is still on its way"
     )
 

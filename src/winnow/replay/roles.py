@@ -29,14 +29,15 @@ def with_roles(cues: Iterable[Cue], target: Target) -> Iterator[Cue]:
         # One of the target's own inputs may name the process in an argument.
         named = (line.process, *(value for _, value in line.arguments or ()))
         role = next((role_of[name] for name in named if name in role_of), None)
-        if role is None and target.openflow.own_switches and line.replica is not None:
+        if role is None and target.openflow.own_switches:
             # No master can be seen, so the replica is known by whatever it was leader of.
             held = [name for name, holder in cue.leaders.items() if holder == line.replica]
             role = next(iter(held or cue.leaders), None)
         # All that is done to a replica during an outage must reach the same one.
         earlier = (each.role for each in failures.values() if each.line.replica == line.replica)
         role = next(earlier, role)
-        cue = replace(cue, role=role if role in cue.leaders else None)
+        is_of_a_replica = line.replica in range(target.replicas)
+        cue = replace(cue, role=role if is_of_a_replica and role in cue.leaders else None)
         if line.do in RECOVERY_OF and line.replica is not None:
             failures[subject_of(line)] = cue
         elif line.do in FAILURE_OF:

@@ -79,9 +79,14 @@ def describe_event(fingerprint: Selector, master: int | None, habits: Habits) ->
 
 def _peer_noun(fingerprint: Selector) -> str:
     word, tag = (fingerprint.contains or "").strip('"'), describe_tag(fingerprint)
-    port = "" if fingerprint.channel in (None, PEER_PORT) else f"{fingerprint.channel} "
-    noun = f'"{word}" {port}message' if word else f"{port or 'peer '}message"
-    return f"{noun} of kind {tag}" if tag else noun
+    noun = f'"{word}" message' if word else "message" if tag else "peer message"
+    noun += f" of kind {tag}" if tag else ""
+    # Where the processes are named, they say more than the port.
+    is_port_telling = not fingerprint.sender_process and fingerprint.channel not in (
+        None,
+        PEER_PORT,
+    )
+    return f"{noun} on {fingerprint.channel}" if is_port_telling else noun
 
 
 def _message(noun: str, sender: str | None, receiver: str | None) -> str:

@@ -34,7 +34,11 @@ class SentMessage:
 
     @property
     def ends(self) -> Hashable:
-        return self.channel.source, self.channel.dest
+        """Its waves are counted between these. To a client, all servers of a port are one."""
+        channel, route = self.channel, self.channel.route
+        if route and route.sender != route.receiver:
+            return channel.dest if route.is_reply else channel.source, route.is_reply
+        return channel.source, channel.dest
 
     def fits(self, selector: Selector) -> bool:
         channel = self.channel
