@@ -72,7 +72,7 @@ def _without_time() -> None:
 
 
 _leave_roles_out = _setting(planner, "with_roles", lambda cues, _: cues)
-_RACE_RULES = (races.as_written, races.at_replicas, races.at_switches, races.among_reports)
+_RACE_RULES = (races.as_written, races.at_switches, races.among_reports)
 
 # Each changes the modules of the process that it is called in.
 CHANGES: dict[str, Callable[[], None]] = {
@@ -82,7 +82,6 @@ CHANGES: dict[str, Callable[[], None]] = {
     "no before": _without(cuts.before),
     "no races": _without(*_RACE_RULES),
     "no written races": _without(races.as_written),
-    "no races at replicas": _without(races.at_replicas),
     "no races at switches": _without(races.at_switches),
     "no races among reports": _without(races.among_reports),
     "no late": _setting(study, "unanswered", lambda *_: ()),

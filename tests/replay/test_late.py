@@ -25,7 +25,7 @@ from winnow.replay.derive.late import late_edges
 from winnow.replay.history import Habits
 from winnow.replay.proposals import history_of
 from winnow.replay.words import describe_edge
-from winnow.trace.events import Connection, Input, Message, MessageRoute, Settle, Trace
+from winnow.trace.events import Connection, Input, Settle, Trace
 from winnow.trace.scenarios.lines import SETTLE
 from winnow.trace.violation import Hop, Violation, Witness
 
@@ -95,29 +95,3 @@ def test_each_class_in_a_run_can_be_made_late_whoever_sends_it() -> None:
     assert describe_edge(plans[-1], plans[-1].edges[0]) == (
         "the next BARRIER_REQUEST is late: the controller does all else first"
     )
-
-
-def test_an_answer_and_a_notification_from_a_store_are_ordered_and_so_are_the_calls() -> None:
-    """They come by different connections, though between the same two processes."""
-    calls = [(MASTER, "put", 1), (BACKUP, "put", 2), (MASTER, "event", 3), (MASTER, "done", 1)]
-    sends = [Send(0.004 * at, each, each, b"x") for at, (each, _, _) in enumerate(calls, 1)]
-    trace = recording([link_down(1)], answers(*sends))
-    labels = iter(calls)
-
-    def labelled(message: Message) -> Message:
-        _, label, connection = next(labels)
-        route = MessageRoute("store", "app", "etcd", connection, is_reply=label != "put")
-        return replace(message, label=label, route=route)
-
-    records = [labelled(each) if isinstance(each, Message) else each for each in trace.records]
-    edges = (each.edge for each in plan_of(replace(trace, records=records)).edges)
-    races = {
-        ((each.first.contains, each.first.sender), (each.then.contains, each.then.sender))
-        for each in edges
-        if each.first and each.then
-    }
-    assert races >= {
-        (("put", 0), ("put", 1)),
-        (("put", 1), ("event", 0)),
-        (("event", 0), ("done", 0)),
-    }

@@ -106,15 +106,11 @@ def test_an_aimed_input_is_not_made_late_by_a_write_that_depends_on_the_path() -
     assert stage.input_s(1) < 0.005 + 4 * TICK_S
 
 
-def test_races_at_a_replica_go_as_they_went() -> None:
-    def controller(update_s: float, answer_s: float) -> Controller:
-        request = Send(answer_s, MASTER, 1, openflow("BARRIER_REQUEST"))
-        return answers(Send(update_s, BACKUP, MASTER, UPDATE), request)
-
-    for recorded_s in ((0.004, 0.012), (0.012, 0.004)):
-        heard = played([link_down(1)], controller(*recorded_s)).heard
-        plan = plan_of(recording([link_down(1)], controller(*recorded_s)))
-        assert replayed(plan, controller(*reversed(recorded_s))).heard == heard
+def test_the_order_of_deliveries_to_a_replica_is_not_enforced() -> None:
+    """It may have read them the other way round, and then that order is the one that is sound."""
+    request = Send(0.004, MASTER, 1, openflow("BARRIER_REQUEST"))
+    trace = recording([link_down(1)], answers(request, Send(0.005, BACKUP, MASTER, UPDATE)))
+    assert not plan_of(trace).edges
 
 
 def test_a_race_that_a_line_decided_itself_is_decided_so_again() -> None:
@@ -124,18 +120,6 @@ def test_a_race_that_a_line_decided_itself_is_decided_so_again() -> None:
     race = Ordering(UPDATES, Selector(type="PORT_STATUS"), since=0, within_s=0.05)
     plan = plan_of(recording([link_down(1, orderings=(race,))], controller))
     assert replayed(plan, controller).heard == [0, UPDATE, report]
-
-
-def test_a_race_is_kept_when_both_backups_answer_in_between() -> None:
-    """The second ack cannot be told from the first, so it cannot be what the request waits for."""
-    request = openflow("BARRIER_REQUEST")
-
-    def controller(request_s: float) -> Controller:
-        acks = [Send(0.006, BACKUP, MASTER, ACK), Send(0.009, OTHER, MASTER, ACK)]
-        return answers(*acks, Send(request_s, MASTER, 1, request))
-
-    heard = replayed(plan_of(recording([link_down(1)], controller(0.014))), controller(0.002)).heard
-    assert heard.index(ACK) < heard.index(request)
 
 
 def test_the_last_writer_to_a_switch_is_last_again() -> None:

@@ -33,7 +33,6 @@ BURST_RULES: list[BurstRule] = [
     cuts.after,
     cuts.before,
     races.as_written,
-    races.at_replicas,
     races.at_switches,
     races.among_reports,
     timers.wait,

@@ -1,21 +1,19 @@
-"""The rules that order messages among themselves, wherever two of them meet.
+"""The rules that order messages among themselves, where the order is known to decide something.
 
-Between two inputs a run can still go several ways, since each replica has its own timers:
-
-    at the master:   ack from a backup,  port description of switch 7    (or the other way round)
     at switch 7:     flow-mods of replica 0,  flow-mods of replica 1     (the last writer wins)
 
-Each wave is tied to the one before it at the same place. The rest follows.
+The order in which messages reach a replica is not kept, unless a line decided it. A recording shows
+the order in which they were written to its sockets, and the replica may have read them the other
+way round. Where that order matters, the search finds it (proposals.py and late.py).
 """
 
 from collections import defaultdict
 from collections.abc import Hashable, Iterator
 from itertools import pairwise
-from typing import NamedTuple
 
 from winnow.replay.derive import limits
 from winnow.replay.derive.cuts import edge_to
-from winnow.replay.derive.pruning import Expected, Window, at_any_switch
+from winnow.replay.derive.pruning import Expected, Window
 from winnow.replay.graph import Edge
 from winnow.replay.history import Habits
 from winnow.trace.scenarios.lines import Selector
@@ -37,65 +35,6 @@ def as_written(windows: list[Window], habits: Habits) -> Iterator[Edge]:
                 yield edge_to(
                     "race", windows, since, since, seconds, first=race.first, then=race.then
                 )
-
-
-def at_replicas(windows: list[Window], habits: Habits) -> Iterator[Edge]:
-    """What reaches a replica waits for what it had last heard from, or said to, someone else."""
-    for index, waves in _deliveries(windows):
-        # Only a class's first wave can be held, since the gate holds all that a selector fits.
-        firsts = {each.fingerprint: each for each in reversed(waves)}
-        dealings: dict[Hashable, list[_Dealing]] = defaultdict(list)
-        for each in waves:
-            for replica, dealing in _dealings_in(each):
-                if dealing.is_heard and firsts[each.fingerprint] is each:
-                    first = _last_with_another(dealings[replica], dealing, firsts)
-                    if first:
-                        ends = at_any_switch(first.fingerprint), each.fingerprint
-                        yield _race(windows, index, *ends, habits)
-                dealings[replica].append(dealing)
-
-
-class _Dealing(NamedTuple):
-    """A wave, as one of the replicas at its ends sees it."""
-
-    wave: Expected
-    partner: Hashable
-    is_heard: bool  # it tells the replica something, and can be held to do so later
-
-
-def _last_with_another(
-    earlier: list[_Dealing], later: _Dealing, firsts: dict[Selector, Expected]
-) -> Expected | None:
-    """The wave to tie `later` to. None if its own conversation has been tied to that already."""
-    then = later.wave
-    for dealing in reversed(earlier):
-        wave = dealing.wave
-        # What a replica says in one go, it says in that order every time.
-        is_one_go = then.fingerprint.type and wave.wave.sent_us == then.wave.sent_us
-        if firsts[wave.fingerprint] is not wave:
-            continue
-        if dealing.partner != later.partner and not is_one_go:
-            return wave
-        if dealing.partner == later.partner and dealing.is_heard:
-            return None
-    return None
-
-
-def _dealings_in(wave: Expected) -> Iterator[tuple[Hashable, _Dealing]]:
-    """A request to a switch counts as its answer, which comes at once."""
-    whole, loose = wave.wave.fingerprint, wave.fingerprint
-    if whole.type:
-        is_answered = whole.type.endswith("_REQUEST") and loose.switch is not None
-        yield whole.replica, _Dealing(wave, loose.switch, is_answered)
-    elif route := wave.wave.route:
-        # An answer and a notification come by two connections, which a client reads in any order.
-        # The servers of one port share their state, so that calls to any of them meet in one place.
-        client = whole.receiver if route.is_reply else whole.sender
-        yield client, _Dealing(wave, route.connection, is_heard=route.is_reply)
-        yield route.channel, _Dealing(wave, route.connection, is_heard=True)
-    elif not whole.state:
-        yield whole.receiver, _Dealing(wave, (loose.sender, whole.channel), is_heard=True)
-        yield whole.sender, _Dealing(wave, (loose.receiver, whole.channel), is_heard=False)
 
 
 def at_switches(windows: list[Window], habits: Habits) -> Iterator[Edge]:
@@ -129,7 +68,7 @@ def _deliveries(windows: list[Window]) -> Iterator[tuple[int, list[Expected]]]:
     waves: dict[int, list[Expected]] = defaultdict(list)
     for window in windows:
         for each in window.expected:
-            if each.wave.delivered_us is not None and not each.wave.is_anonymous:
+            if each.wave.delivered_us is not None:
                 waves[each.delivered_in].append(each)
     for index in sorted(waves):
         # In an election nobody's role is known, so no message could be told from another.
