@@ -7,6 +7,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 
 - [One causal graph](one-causal-graph.md)
 - [Late messages](late-messages.md)
+- [Replaying beside a store, and what each rule is worth](replaying-beside-a-store.md)
 - [The controller's seeds](the-controllers-seeds.md)
 - [Steering timers](steering-timers.md)
 - [Skipping idle time](skipping-idle-time.md)

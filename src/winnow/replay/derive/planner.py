@@ -27,7 +27,7 @@ from winnow.trace.topologies.topology import Topology
 
 BurstRule = Callable[[list[Window], Habits], Iterable[Edge]]
 
-# The rules that look at one burst. journal/one-causal-graph.md has the worth of each.
+# The rules that look at one burst. journal/replaying-beside-a-store.md has the worth of each.
 BURST_RULES: list[BurstRule] = [
     cuts.aim,
     cuts.after,

@@ -1,0 +1,91 @@
+# Replaying beside a store
+
+**The problem.** Replay was sound where a race is between OpenFlow messages, and poor beside a replicated store. On five of OVN's failures, as the fuzzer found them, a plan had 4,064 orderings on average,
+61% of those that came into play were given up, and the bursts took 2.5 times as long as in the recording. Four of the five came back with their orderings, and all five with none.
+
+There were three causes, and a fourth that showed only when each rule was measured.
+
+## 1. Every message looked alike
+
+A message's kind was its first word that not all messages have. In OVSDB that is `method`, `result` or `echo`. One profile served all ports, so a binary port beside a JSON one had no kinds at all.
+
+| Option | Why, or why not |
+|---|---|
+| Let the target file say where each protocol has its type | Exact, but one more thing for a user to get right. Not built |
+| In JSON, take the first string value | It needs no learning. But the order of keys is arbitrary, and a sender's name or a database's would do as well. Not built |
+| In binary, take the byte that best foretells the size | A length field does that best. Not built |
+| **Look for a tag, for each port and sender** | Chosen. In JSON it is the outer field whose value says most about the other keys. In binary it is the first byte that goes back and forth among a few values, and is neither a counter nor a length |
+
+With no knowledge of any of them, that finds OVSDB's `method`, ZooKeeper's types on its client and quorum ports, and the types of etcd's Raft messages, if their port has `http1` framing.
+ZooKeeper needed one more step. Its header begins with a counter, which is negative in a ping or a watch event, so the first tag is only a sign. The search goes on behind a byte of 00 or ff.
+
+**What failed.** We tried to read etcd's Raft port as `opaque`. It mixes two binary formats with HTTP's text, and the "kinds" were lengths and counts of entries. Such a port stays unreadable, and is all chatter.
+And a selector's `offset` first counted from the start of a chunk, whose length is written as text, so that it moved by one in a chunk of over 255 bytes. A test with made-up protocols caught that.
+
+## 2. Orderings named conversations that were chance
+
+Which member leads a store is chance, and so is the member that a client calls. An ordering named both ends, and so mostly waited for a pair that was not talking.
+
+Now a fingerprint keeps a replica's number only where a replay knows who plays which part: at the controller, and at a machine that is no replica. The other end is named by its process, which also tells a call from its answer within one replica.
+Messages between the members of a store are awaited but never held on a guess, and on a client's connection only the first message after an input is held, since the others wait behind it.
+
+**Faults follow a store's leader,** if a state pattern has `role = true`. It is not set for Osprey, where each controller calls its own member only, and a fault of that member matters because of its controller.
+
+**A trial that did not pay.** `bench/alternatives/steered_clients.py` puts each client through to the very server that it had in the recording. On 12 of Gannet's tuning traces that gave 14 hits in 24, against 7 in 12 without.
+We had expected far more. Gannet has other choices besides: which controller leads the cluster differs from run to run, and so does the order of its queues after a fault.
+
+## 3. A replay took longer than its recording
+
+| What was stretched | Why | Now |
+|---|---|---|
+| the time after a command | a wait was measured from the command's start, and played from its end | a trace records how long each input took |
+| a long wait | an event at its end got as long again to come, in case its timer was slower | a line that waited for a time goes in after that time |
+| the wait of an aimed line | it was counted in the limit for the event too | it counts once |
+
+Is it right not to wait for a slower timer? On the last two bursts of 92 failures of Kestrel and Heron, 184 replays of 276 hit with the strict limit, 178 with the lenient one, and 179 before any of this.
+
+Most of what is still given up on Osprey is a count, as in "the second transaction". We tried not to count, and to give a count no allowance: 12 hits in 20 and 6 in 12, against 18 in 20. Counts stay.
+
+## 4. What each rule is worth
+
+`python -m bench.replaying.rules run --last-bursts 2`, on 8-core VMs, with a core for each replay. Kestrel and Heron have 78 tuning failures of their ten bugs that are races, five replays each. Osprey has 13 of `early-repair`, four each.
+A difference is the mean over the traces, with its standard error.
+
+| Left out | Kestrel and Heron: 76% hit with all rules | Osprey: 35% | Verdict |
+|---|---|---|---|
+| `aim` | -8 ± 3; five traces are lost | | stays |
+| `after` | -6 ± 3; four are lost | | stays |
+| `before` | -5 ± 3; four are lost | -2 ± 13 | stays |
+| sequels | -3 ± 2; two are lost | | stays |
+| `ending` | -1 ± 2; one is lost | | stays |
+| `late`, after a crash | +2 ± 2 | -15 ± 8; two are lost | stays, and was mended |
+| **races at a replica** | -2 ± 2 | **+40 ± 11** | **deleted** |
+| **learned delays** | +2 ± 2 | +4 ± 4, with sequels and short waits | **deleted** |
+| races that a line decided | +1 ± 2 | -2 ± 3 | stays: [it was made for traces](late-messages.md) that went from 0 of 8 to 7 of 8 |
+| traps narrowed to their victim | +1 ± 2 | | stays, unproven |
+| `wait`; `pace` | 0 ± 2 each | | stay: two bursts are too short to show them. Faucet's whole traces hit 5 times in 24 without time, and 10 with it |
+| races at a switch | | | stays, unproven: 8 in 24 on Faucet without it |
+| all, but for the recorded times | -17 ± 4 | | |
+
+**The rule that ordered deliveries to a replica did harm.** A trace has the order in which Winnow wrote to the sockets. The replica may have read them the other way round, and the rule then enforced the very order that is sound.
+It also made a third of all orderings. Where such an order matters, the search finds it from hits and misses. The race of `stale-reply`, which it was extended for, still comes back 8 times in 8 from its script.
+
+**`late` held the wrong request** if the crash came in the middle of a handshake: the answer that it held was one that the replica had to have read. One trace came back with no orderings, and never with them. It now holds the next request. LATE
+
+## The figures
+
+FIGURES
+
+## Two wastes in a settle, and a majority
+
+A settle waited `startup` for a process that did not get ready, and then four times `grace` for the same process. It now gives up after the first. And it awaits no takeover after a partition of the master that lies across no connection of the run.
+It still waits all of `grace` when the store beside the master is killed and no takeover follows, since it cannot know that none will.
+
+We also built two log patterns with which a process leaves and joins its cluster, so that Winnow could count a majority by members, and took them out again. While a change is under way nobody knows whether it has been committed,
+and two states cannot say that. [OVN's own checks](ovn.md) can ask the database.
+
+## What is left
+
+- Nothing decides an election: not a store's, and not that of Gannet's controllers. That is most of what separates Gannet from its aim.
+- A fault of a store's member does not follow the client that is connected to it.
+- The fuzzer aims at a store's members by number, and its signs do not know the tags of binary messages.
