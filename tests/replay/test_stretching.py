@@ -49,6 +49,12 @@ def test_an_outage_lasts_no_longer_for_a_message_that_does_not_come() -> None:
     assert 0.3 <= replayed(plan_of(trace), answers()).input_s(1) < 0.3 + QUIET_S
 
 
+def test_an_outage_in_which_a_master_was_elected_lasts_until_one_has_been() -> None:
+    lines = [Line("partition", replica=0), Line("heal", replica=0, wait_s=0.3)]
+    trace = recording(lines, update_at(0.29, of="partition"))
+    assert replayed(plan_of(trace), update_at(0.4, of="partition")).heard == [0, UPDATE, 1]
+
+
 def test_the_wait_of_an_aimed_line_counts_once() -> None:
     aimed = link_down(2, wait_s=0.5, after=Selector(contains="update"))
     trace = recording([link_down(1), aimed], answers(Send(0.52, MASTER, BACKUP, UPDATE)))

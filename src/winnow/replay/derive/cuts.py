@@ -116,8 +116,9 @@ def after(windows: list[Window], habits: Habits) -> Iterator[Edge]:
             seconds = limits.to_await(came_after_s, last.is_sure, habits)
             if seconds < wait_s:
                 continue  # it came so early in the line's wait that it cannot be late
-            if limits.is_long_wait(wait_s, habits):
-                # A wait keeps its length. A longer outage is noticed by more of the replicas.
+            # A wait keeps its length, since a longer outage is noticed by more of the replicas. But
+            # if the recording's was noticed, the election that followed is given its time.
+            if limits.is_long_wait(wait_s, habits) and before.is_led:
                 seconds = limits.to_await(came_after_s, False, habits)
             alike = [
                 each for each in present[index - 1] if _takes_in(fingerprint, each.fingerprint)
