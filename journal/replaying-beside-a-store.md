@@ -43,6 +43,7 @@ We had expected far more. Gannet has other choices besides: which controller lea
 | the wait of an aimed line | it was counted in the limit for the event too | it counts once |
 
 Is it right not to wait for a slower timer? On the last two bursts of 92 failures of Kestrel and Heron, 184 replays of 276 hit with the strict limit, 178 with the lenient one, and 179 before any of this.
+But that average hid a loss. One whole trace of Kestrel heals a partition just after an election, and hit 26 times in 32 with the strict limit, against 32 before. So the election of a master is still given its time, and that trace is back at 32.
 
 Most of what is still given up on Osprey is a count, as in "the second transaction". We tried not to count, and to give a count no allowance: 12 hits in 20 and 6 in 12, against 18 in 20. Counts stay.
 
@@ -58,7 +59,7 @@ A difference is the mean over the traces, with its standard error.
 | `before` | -5 ± 3; four are lost | -2 ± 13 | stays |
 | sequels | -3 ± 2; two are lost | | stays |
 | `ending` | -1 ± 2; one is lost | | stays |
-| `late`, after a crash | +2 ± 2 | -15 ± 8; two are lost | stays, and was mended |
+| `late`, after a crash | +2 ± 2 | -15 ± 8; two are lost | stays |
 | **races at a replica** | -2 ± 2 | **+40 ± 11** | **deleted** |
 | **learned delays** | +2 ± 2 | +4 ± 4, with sequels and short waits | **deleted** |
 | races that a line decided | +1 ± 2 | -2 ± 3 | stays: [it was made for traces](late-messages.md) that went from 0 of 8 to 7 of 8 |
@@ -70,11 +71,28 @@ A difference is the mean over the traces, with its standard error.
 **The rule that ordered deliveries to a replica did harm.** A trace has the order in which Winnow wrote to the sockets. The replica may have read them the other way round, and the rule then enforced the very order that is sound.
 It also made a third of all orderings. Where such an order matters, the search finds it from hits and misses. The race of `stale-reply`, which it was extended for, still comes back 8 times in 8 from its script.
 
-**`late` held the wrong request** if the crash came in the middle of a handshake: the answer that it held was one that the replica had to have read. One trace came back with no orderings, and never with them. It now holds the next request. LATE
+**`late` can hold the wrong request,** if the crash came in the middle of a handshake: the answer that it holds is then one that the replica had to have read. One of Osprey's traces came back with no orderings, and never with them.
+Holding the handshake's next request mended that trace. On 34 other traces it gave 135 hits in 204, exactly as many as before, and fewer on Osprey, so we took it out again. So orderings can still do worse than none on a single trace.
 
 ## The figures
 
-FIGURES
+Whole traces on fresh seeds, as the fuzzer found them, with idle time skipped and a core for each replay: `python -m bench.found collect`, and then `python -m bench.replaying.rules run`. "Before" is the same build with the
+`derive/` and `learn/` of commit 463f99f. Faucet ran on a busy machine, and the others on 8-core VMs.
+
+| | Traces | Came back: before | With no orderings | Now | Orderings | Given up | Bursts stretched by | Outages much longer |
+|---|---|---|---|---|---|---|---|---|
+| Kestrel, seeds 3001 to 3040 | 38 | 108/114 | | 106/114 | 772 to 544 | 13% to 14% | 1.10 to 1.07 | 151 to 133, of 5,207 |
+| Heron, 3001 to 3032 | 16 | 47/48 | | 45/48 | 1,098 to 791 | 11% to 10% | 1.08 to 1.04 | 79 to 44, of 2,435 |
+| Osprey, 3001 to 3020 | 18 | 23/36 | 20/36 | 24/36 | 408 to 235 | 26% to 17% | 1.16 to 1.05 | 41 to 28, of 368 |
+| Gannet, 4001 to 4020 | 8 | 9/16 | 9/16 | 12/16 | 457 to 235 | 55% to 13% | 1.27 to 1.09 | 73 to 19, of 242 |
+| OVN, 3001 to 3020 | 12 | 8/12 | 9/12 | 9/12 | 3,912 to 437 | 62% to 7% | 1.60 to 0.97 | 132 to 4, of 177 |
+| Faucet, 3001 to 3012 | 6 | 6/24 | 7/24 | 10/24 | 631 to 558 | 18% to 20% | 1.00 to 0.99 | 21 to 22, of 632 |
+
+- **The cost of orderings fell far more than the hits rose.** No difference in hits here is beyond chance, and every controller beside a store is still well short of 95%.
+- Long traces were left out: over 700 inputs for Kestrel and Heron, and over 250 or 300 for the others. Gannet's fuzzing was stopped after 200 s, which favours early failures.
+- An outage is much longer if it lasted 1.2 times as long and 50 ms more. Those that we looked into ended with a line that was aimed at a heartbeat, or that waited for a message which did not come.
+- Faucet's row still had the rule for races at a replica.
+- Following a store's leader made no difference on Gannet: 12/16 without it. It should matter once inputs are pruned, which we did not measure. The fuzzer found only three failures of OVN's Raft in 20 runs, and they were not replayed.
 
 ## Two wastes in a settle, and a majority
 
