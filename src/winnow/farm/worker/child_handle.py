@@ -40,7 +40,8 @@ class ChildHandle:
         self._tail = b""
         self._listener = asyncio.create_task(self._keep_tail())
         self._stopped_for: Exception | None = None
-        self._watcher = asyncio.create_task(self._stop_if_harmful(sandbox))
+        self._sandbox = sandbox
+        self._watcher: asyncio.Task[None] | None = None
 
     @classmethod
     async def open(cls, sandbox: Sandbox, child: Sequence[str] = CHILD) -> "ChildHandle":
@@ -68,6 +69,8 @@ class ChildHandle:
 
     async def ask(self, request: ChildRequest, limit_s: float) -> ChildAnswer:
         """If cancelled, it returns only when the child is at rest or dead."""
+        # A spare is not watched, or it might notice a full disk in place of the child that met it.
+        self._watcher = self._watcher or asyncio.create_task(self._stop_if_harmful(self._sandbox))
         exchange = asyncio.create_task(self._exchange(request))
         try:
             await asyncio.wait([exchange], timeout=limit_s)
@@ -91,7 +94,8 @@ class ChildHandle:
         raise ChildFailedError(f"the process that ran it {trouble}. {last_words}".strip())
 
     async def close(self) -> None:
-        self._watcher.cancel()
+        if self._watcher:
+            self._watcher.cancel()
         await self._kill_and_clear_up()
 
     async def _stop_if_harmful(self, sandbox: Sandbox) -> None:
