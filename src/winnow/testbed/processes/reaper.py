@@ -10,12 +10,15 @@ Meanwhile it leads the command's connections through Winnow; see diverting.py.
 import ctypes
 import os
 import select
-import signal
 import sys
 
 TYPE_CHECKING = False  # importing `typing` would slow every start down
 if TYPE_CHECKING:
+    import signal
+
     from winnow.testbed.processes.diverting import Diverter
+else:
+    import _signal as signal  # the same without the enums, which take a fifth of a start
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
@@ -130,3 +133,4 @@ def main(command: list[str]) -> None:
 
 if __name__ == "__main__":
     main(sys.argv[1:])
+    os._exit(0)  # Winnow waits for this, and Python would first take itself apart
