@@ -19,6 +19,7 @@
 
 /* How long to wait before looking again whether all are asleep. It doubles each time. */
 #define FIRST_LOOK_NS 20000
+#define LONGEST_LOOK_NS 1000000
 /* How much more time it may spend on those looks than it has skipped, before it gives up. */
 #define MOST_LOST_NS (2 * SECOND_NS)
 
@@ -96,7 +97,10 @@ static bool pass_time(struct request request)
 {
     int64_t until_ns = now_ns() + request.longest_ns;
     int64_t real_until_ns = real_ns(CLOCK_MONOTONIC) + request.longest_real_ns;
-    int64_t look_at_ns = 0, pause_ns = FIRST_LOOK_NS;
+    /* A long spell of work, such as a start, outlasts many requests, and each look interrupts it. */
+    static int64_t first_pause_ns = FIRST_LOOK_NS;
+    int64_t look_at_ns = 0, pause_ns = first_pause_ns;
+    first_pause_ns = FIRST_LOOK_NS;
     for (;;) {
         int64_t end_ns = earlier(until_ns, real_until_ns + *lead_ns);
         if (serve_threads(winnows, earlier(look_at_ns, end_ns)))
@@ -107,10 +111,12 @@ static bool pass_time(struct request request)
         /* Nobody may be woken between the look and the skip, so the deadline is found first. */
         int64_t next_ns = wake_the_due(0);
         if (!is_still()) {
-            if (is_over)
+            if (is_over) {
+                first_pause_ns = pause_ns;
                 return false;
+            }
             look_at_ns = now_ns() + pause_ns;
-            pause_ns *= 2;
+            pause_ns = earlier(2 * pause_ns, LONGEST_LOOK_NS);
             continue;
         }
         if (has_socket_timeouts)
