@@ -1,7 +1,7 @@
 """Winnow's own CPU time in a replay, which is all but the controller's.
 
     python -m bench.own_cpu out/corpus --seed 2001
-    PYTHONPATH=../old/src python -m bench.own_cpu out/corpus --seed 2001
+    cd ../old && PYTHONPATH=. .venv/bin/python -P ../new/bench/own_cpu.py out/corpus --seed 2001
 
 It replays all of a full-size failure of Kestrel's once, and then only the inputs that cause a small
 one, many times. Every replay should reproduce the failure. Run it on one core, with `taskset`.
