@@ -12,6 +12,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [Steering timers](steering-timers.md)
 - [Skipping idle time](skipping-idle-time.md)
 - [A clock that races only when the controller is idle](racing-only-when-idle.md), which that replaced
+- [Winnow's own CPU time in a replay](winnows-own-cpu.md)
 - [Knowing when a black box has finished](knowing-when-it-is-done.md)
 - [When "no violation" means nothing](runs-with-no-verdict.md)
 - [Following one cause](following-one-cause.md)
