@@ -12,7 +12,7 @@ import json
 import os
 import subprocess
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
@@ -39,7 +39,7 @@ class _CountedProcess(subprocess.Popen[bytes]):
         return super().wait(timeout)
 
 
-def measure(replay: Callable[[], list[Attempt]], unit_s: float) -> dict[str, object]:
+def measure(replay: Callable[[], list[Attempt]], unit_s: float) -> dict[str, float]:
     _children_s.clear()
     began_s = time.process_time()
     attempts = replay()
@@ -47,8 +47,9 @@ def measure(replay: Callable[[], list[Attempt]], unit_s: float) -> dict[str, obj
     own_s["own"] = sum(own_s.values())
     own_s["with_controller"] = sum(each.cpu_s for each in attempts)
     own_s["real"] = sum(each.seconds for each in attempts)
-    outcomes = Counter(each.outcome for each in attempts)
-    return {name: round(seconds / unit_s, 1) for name, seconds in own_s.items()} | dict(outcomes)
+    hits = sum(each.outcome == "reproduced" for each in attempts)
+    row = {name: round(seconds / unit_s, 1) for name, seconds in own_s.items()}
+    return row | {"replays": len(attempts), "reproduced": hits}
 
 
 def main() -> None:
