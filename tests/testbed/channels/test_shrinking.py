@@ -8,6 +8,7 @@ from tests.cli.test_commands import as_json, winnow
 
 # Each replica has a store, and a client that dies if it loses its connection to that store. So a
 # crash of the whole replica does no harm, and only a fault that is narrowed to the store does.
+# A client that starts while its store is down waits for it, or it would have a second bug.
 TARGET = """
 replicas = 2
 command = ["{python}", "{here}/toy.py", "{replica}", "{openflow_port}", "{peer_port}", "{peers}"]
@@ -24,9 +25,10 @@ ready = { log = "serving" }
 [[process]]
 name = "client"
 needs = ["store"]
-command = ["{python}", "-c", '''import socket
+command = ["{python}", "-c", '''import socket, time
 host, port = "{store_address}".split(":")
-for line in socket.create_connection((host, int(port))).makefile(): print("connected")
+while (store := socket.socket()).connect_ex((host, int(port))): time.sleep(0.1)
+for line in store.makefile(): print("connected")
 raise SystemExit("fatal: lost the store")''']
 ready = { log = "connected" }
 """
@@ -72,9 +74,7 @@ def test_the_fuzzer_finds_that_bug_on_a_chassis_with_no_switches_and_it_has_a_pa
     own = "openflow.own_switches = true\nmachines.chassis = 2"
     (tmp_path / "target.toml").write_text(own + on_chassis)
     trace, result, page = (tmp_path / name for name in ("run.trace", "min.trace", "bug.html"))
-    # Some seeds first meet another bug, of two inputs: a client is started while its store is down.
-    fuzzing = ("fuzz", tmp_path, "-t", "none", "--seed", "1", "-o", trace)
-    found = as_json(*fuzzing, status=1)["violation"]
+    found = as_json("fuzz", tmp_path, "-t", "none", "-o", trace, status=1)["violation"]
     assert found["witnesses"][0]["text"].startswith("process client")
     assert as_json("minimize", trace, "-o", result, "--jobs", "2")["inputs"] == 1
     assert winnow("report", result, "-o", page).returncode == 0
