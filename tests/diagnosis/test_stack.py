@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from tests.diagnosis.test_pattern import crash, traceback_through
 from winnow.diagnosis.stack import stack_of
@@ -31,3 +32,10 @@ def test_an_error_that_it_lived_through_is_no_part_of_the_stack() -> None:
 )
 def test_places_in_the_source_are_read_in_other_languages(log: str, stack: list[str]) -> None:
     assert stack_of(crash(log=log)) == stack
+
+
+def test_the_same_error_in_another_replicas_log_does_not_lend_its_stack() -> None:
+    alone = crash(log=traceback_through("route"))
+    tails = (traceback_through("poll"), alone.summary.log_tails[1])
+    beside = replace(alone, summary=replace(alone.summary, log_tails=tails))
+    assert stack_of(beside) == stack_of(alone)

@@ -12,31 +12,17 @@ _FRAME = re.compile(r"[\w$-]+\.(?:c|cc|cpp|h|hpp|go|rs|java|kt|scala|js|ts|rb|er
 
 def stack_of(trace: Trace) -> list[str]:
     """Empty unless the trace ends in a crash whose error came with places in the source."""
-    violation = trace.summary.violation
-    if violation is None or violation.invariant != "crash":
+    tail, error = _log_and_error(trace)
+    if not error or error not in tail:
         return []
-    witness = violation.witnesses[0]
-    error = witness.text.partition(f"{witness.kind}: ")[2].strip()
-    for tail in trace.summary.log_tails:
-        if error and error in tail:
-            before, _, after = tail.rpartition(error)
-            return _python_frames(before) or _FRAME.findall(error + after)
-    return []
+    before, _, after = tail.rpartition(error)
+    return _python_frames(before) or _FRAME.findall(error + after)
 
 
 def crash_output_of(trace: Trace) -> tuple[list[str], list[str]]:
     """The last lines of a replica that crashed: those before its error, and those that tell it."""
-    violation = trace.summary.violation
-    if violation is None or violation.invariant != "crash":
-        return [], []
-    witness, tails = violation.witnesses[0], trace.summary.log_tails
-    who, _, error = witness.text.partition(f"{witness.kind}: ")
-    error = error.strip()
-    telling = [tail for tail in tails if error and error in tail]
-    named = [tail for at, tail in enumerate(tails) if f"replica {at} " in who]
-    lines = next(
-        iter([tail for tail in named if tail in telling] or telling or named), ""
-    ).splitlines()
+    tail, error = _log_and_error(trace)
+    lines = tail.splitlines()
     start = max(
         (at for at, line in enumerate(lines) if error and error in line), default=len(lines)
     )
@@ -44,6 +30,17 @@ def crash_output_of(trace: Trace) -> tuple[list[str], list[str]]:
     if start and lines[start - 1].startswith(" ") and lines[start:]:
         start = max((at for at in range(start) if not lines[at].startswith(" ")), default=0)
     return lines[:start], lines[start:]
+
+
+def _log_and_error(trace: Trace) -> tuple[str, str]:
+    """Of the replica that crashed. Another may have logged the same error, and lived."""
+    violation = trace.summary.violation
+    if violation is None or violation.invariant != "crash":
+        return "", ""
+    witness, tails = violation.witnesses[0], trace.summary.log_tails
+    who, _, error = witness.text.partition(f"{witness.kind}: ")
+    own = (tail for at, tail in enumerate(tails) if f"replica {at} " in who)
+    return next(own, ""), error.strip()
 
 
 def _python_frames(before_error: str) -> list[str]:
