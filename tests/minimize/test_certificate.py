@@ -1,11 +1,12 @@
 from collections.abc import Callable
 
 import pytest
-from msgspec import msgpack
+from msgspec import json, msgpack
 from msgspec.structs import replace
 
 from tests.minimize.logs import log_of
 from tests.minimize.planted import ANOTHER, RECORDED, Bug
+from winnow.cli.local.minimize import _fields_of
 from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.certificate import (
     CERTIFICATE,
@@ -148,3 +149,9 @@ def test_a_replay_that_skipped_time_has_no_place_in_a_certificate() -> None:
         claim = replace(CLAIM, attempts=(*CLAIM.attempts[:4], NumberedAttempt(4, attempt)))
         with pytest.raises(CertificateError, match=complaint):
             build_result(claim, LOGS | {4: encode_trace(log)})
+
+
+def test_an_old_certificate_that_was_earned_on_a_faster_clock_does_not_claim_real_time() -> None:
+    old = replace(CLAIM, original=replace(CLAIM.original, speed=10))
+    told = (json.decode(json.encode(_fields_of(each))) for each in (CLAIM, old))
+    assert [each["certificate"]["clock"] for each in told] == ["real", "faster"]

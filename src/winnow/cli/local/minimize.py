@@ -227,7 +227,7 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
             "replays": len(certificate.attempts),
             "reproduced": certificate.reproduced,
             "inconclusive": len(certificate.replaced),
-            "clock": "real",
+            "clock": "real" if certificate.original.speed == 1 else "faster",
             "speed": certificate.original.speed,
             "subsequence": certificate.subsequence,
         },
