@@ -47,8 +47,9 @@ def test_a_timer_that_fires_later_shows_at_a_longer_ending() -> None:
         ([DOWN, REST, {**UP, "wait": 0.4}], (0.3, 99), (1.4, 99), "times as long"),
         ([DOWN, {**UP, "wait": 0.6}], (0, 1), (0, 0.3), "0.25 times as long"),
         ([DOWN, UP], (0, 0.3), (0.05, 0.3), "more between the inputs"),
+        ([DOWN, UP], (0, 0.3), (0.24, 0.38), "more between the inputs"),
     ],
-    ids=["a longer timer", "a narrower race", "a race that has moved"],
+    ids=["a longer timer", "a narrower race", "a race that has moved", "one that has moved far"],
 )
 def test_a_window_that_has_moved_shows_at_other_waits(
     scenario: list[dict[str, object]], old: tuple[int, int], new: tuple[int, int], words: str

@@ -25,7 +25,8 @@ from winnow.trace.scenarios.lines import Line, Ordering
 # The long ending lasts this many times the longer of `grace` and the result's own longest wait.
 _ENDING_FACTOR = 30
 _STRETCHES = (0.25, 2, 4, 16)
-_DELAYS_S = (0.01, 0.1)
+# From 5 ms to 432. One of them falls in any window that opens at t and lasts for half of t.
+_DELAYS_S = tuple(round(0.005 * 1.5**step, 3) for step in range(12))
 # No neighbour waits for longer than this in all, since a controller may have to run in real time.
 _MOST_WAITING_S = 600.0
 # A trace with more inputs has not been minimized. It has hundreds of orderings and no one race.
