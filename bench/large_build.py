@@ -50,7 +50,7 @@ class Machine:
         return json.loads(done.stdout)
 
 
-def follow(folder: Path, megabytes: int, workers: int, bug: str = "takeover-gap") -> None:
+def follow(folder: Path, megabytes: int, workers: int) -> None:
     """Raises AssertionError where the build does not arrive, or arrives more than once."""
     target, trace = write_target(folder, megabytes), folder / "failing.trace"
     result, whole = folder / "result.trace", folder / "whole.trace"
@@ -63,9 +63,9 @@ def follow(folder: Path, megabytes: int, workers: int, bug: str = "takeover-gap"
         user = Machine(folder / "user", **farm)
         user.run("pack and unpack", "install", target)
         user.run("the same, unchanged", "install", target)
-        scenario = KESTREL / "triggers" / f"{bug}.jsonl"
+        scenario = KESTREL / "triggers" / "takeover-gap.jsonl"
         record = ["record", target, "-t", "leaf-spine:16", "--scenario", scenario, "-o", trace]
-        user.run("record", *record, "--env", f"KESTREL_BUGS={bug}", status=1)
+        user.run("record", *record, "--env", "KESTREL_BUGS=takeover-gap", status=1)
         assert trace.stat().st_size < 10**6
         colleague = Machine(folder / "colleague", **farm)
         refusal = colleague.run("submit without the build", "submit", trace, status=2)
