@@ -205,12 +205,15 @@ class Run:
         for number in list(self.search.ledger.running):
             self._record(Lost(number, "restarted"))
 
+    def attempt(self, started: Started) -> Attempt:
+        return self.bug.attempt(started.subsequence, self._chance)
+
     def _record(self, entry: Entry) -> None:
         self.search.record(entry)
         self.log.append(entry)
         assert len(self.search.ledger.running) <= self.slots
         if isinstance(entry, Started):
-            attempt = self.bug.attempt(entry.subsequence, self._chance)
+            attempt = self.attempt(entry)
             heapq.heappush(self._answers, (self.now_s + attempt.seconds, entry.number, attempt))
 
     def _next_answer(self) -> Ended:

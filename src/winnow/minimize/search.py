@@ -227,6 +227,13 @@ class Search:
         verdicts = [sealed for standing in missed if (sealed := standing.seal())]
         if self.ledger.best is not None:
             return [*verdicts, Finished(True, reason)]
+        attempts = (each for trial in self._evidence.leads for each in trial.attempts)
+        real = [each.outcome for each in attempts if not each.skipped_s]
+        if len(real) >= _MISSES_FOR_A_VERDICT and "reproduced" not in real:
+            reason = (
+                f"{reason}; it came back only while idle time was skipped, and in none of "
+                f"{len(real)} replays in real time, so the skipping may have caused it"
+            )
         if self.outline.doubt:
             reason = f"{reason}; {describe_doubt(self.outline.doubt)}"
         return [*verdicts, Finished(False, reason, self._certifying.uncertified(lead))]

@@ -1,0 +1,24 @@
+"""A failure that only the skipping of idle time brings about is not passed off as a flaky bug."""
+
+from msgspec.structs import replace
+
+from tests.minimize.planted import Bug, Run
+from winnow.minimize.entries import Started
+from winnow.replay.attempt import Attempt
+
+
+class FailingOnlyWhileSkipping(Run):
+    def attempt(self, started: Started) -> Attempt:
+        if self.search.ledger.needs_real_time(started.in_batch):
+            return Attempt("missed", started.subsequence.identity(), seconds=1.0)
+        return replace(super().attempt(started), skipped_s=2.0)
+
+
+def test_a_search_that_never_hit_in_real_time_says_so() -> None:
+    finished = FailingOnlyWhileSkipping(Bug(20, (frozenset([3, 9]),)), 1).until().ledger.finished
+    assert finished and "only while idle time was skipped" in finished.reason
+
+
+def test_one_that_only_hit_too_seldom_does_not() -> None:
+    finished = Run(Bug(20, (frozenset([3, 9]),), rate=0.1), 1).until().ledger.finished
+    assert finished and "skipped" not in finished.reason
