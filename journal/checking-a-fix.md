@@ -61,6 +61,7 @@ Many of those changes still fail the result itself, since a gate holds a race op
   it judges only the invariant that it seeks.
 - **A renamed message was a fix.** Heron's `thin-digest` needs a dropped message with the word "host" in it. With that word changed, nothing was dropped. We had counted awaited events and not traps,
   and one event of several was enough. Now some replay of the new build must meet what every hit of the old one met.
+- **Two delays were too few.** A race whose window had moved to between 40 and 70 ms fell between the neighbours of 10 ms and 100 ms. [There are now twelve](hunting-false-answers.md#a-controller-that-winnow-had-never-seen).
 
 ### Another bug with the same violation
 

@@ -160,3 +160,67 @@ orderings, which time the failure by the new leader's first messages.
 So one search in six gave a result that leaves the race to the machine's speed. It is won nine times in ten beside other replays, as a search measures it, and about every other time in a lone
 replay. Three misses in a row then come one time in ten. A lucky batch alone would not explain the 14 of 15. We did not find a hash seed that matters, though eight replays cannot exclude one.
 The mend is to measure a result under more than one load. Until then it is a [known defect](../docs/guarantees.md#known-defects).
+
+## A controller that Winnow had never seen
+
+The skipping clock, the seeds, the diagnosis, the one check of a fix and the search in one loop were then checked together. This is the project's own check, and none of that code came from it. It was
+kept from seeing nothing: it read the source of the clock and of the check of a fix, and aimed at what it read. What it lacked was time, since it had under an hour, and it ran only on one kernel.
+The code that it judged had not seen its controller, which is not in the repository.
+
+That controller has one replica, and routes by shortest paths in 150 lines of threaded Python. It waits on a timerfd, `setitimer`, `SO_RCVTIMEO`, locks, child processes and a file that a shell loop
+rewrites, and it exits if a child tells another time or a timer is early. It has three planted bugs: a timer that forgets that a link is down, a race with the same harm, and a set whose order hangs on the hash seed.
+Beside it ran a C program with 22 ways to wait or to read a clock, once on each clock. Its first form had a true bug that nobody had planted, since it forgot at a restart where hosts had moved. The first results showed that, and it was mended.
+
+### What was false
+
+Each is mended, and has a test.
+
+| What was seen | Why | Now |
+|---|---|---|
+| The clock ran on, while a timerfd never rang | it had been duplicated and closed, or inherited by a daemon, and the timekeeper had lost sight of it | it is followed |
+| The clock ran on, while a socket's timeout never came | `pidfd_open` was refused, as before Linux 5.3, and that went unnoticed. With `signalfd` refused, a run hung | both mean real time, with the reason |
+| `epoll_wait`, `recv` and `sigtimedwait` gave `EINTR` when a child exited | a traced process is woken even by signals that it ignores | they carry on |
+| A periodic timerfd counted 1 where real time gave 20, and `times()` stood still | they were left to the kernel | they agree with real time. `adjtimex` and `timer_getoverrun` [still do not](../docs/time.md#what-is-covered) |
+| **A race that had only moved was called fixed,** in 3 builds of 3 | a sleep of 40 ms or 200 ms in front of it put its window between or beyond the neighbours of 10 ms and 100 ms | twelve delays, from 5 ms to 432. Two of the three are now found. **The window from 200 ms to 230 still passes** |
+| **A crash had another replica's stack.** Its title named the wrong function, and its result kept a needless input under "no input can go" | the stack came from the first log that had the error's words, though that replica had lived through it. The guard against slipping then kept the input that made it log them | it comes from the replica that crashed |
+| A failure that only skipping brings about "came back in 13 of 18 replays", but "too seldom" to certify | the controller compared a file's time with its clock, which is a known limit. Nothing said that every hit had skipped | the reason says so |
+| `verify --json` said that a certificate from a clock at 10x had `"clock": "real"` | it was a constant | it says `faster` |
+
+The twelve delays took the check of a true fix of that race from 35 s to 50 s. Seven true fixes of Kestrel's races and crashes, with its other bugs on, were still called fixed. A better design would aim at the new
+build's own answer, and put the next input in just before it. That needs a plan for each build, and was not built.
+
+### What held
+
+| Tried | Came of it |
+|---|---|
+| From a fresh clone: `make install`, the README's commands, `make demo`, `make dist` | all did as the README says, and the page agreed with its certificate |
+| The wheel, as the user `nobody`, with no compiler | 15 s of the controller's took 2.6 |
+| The same with `ptrace`, `seccomp`, `shmget`, `process_vm_readv`, `process_vm_writev` or `pidfd_getfd` refused | real time, and the reason, each time |
+| A trace and a result of Faucet with `speed = 10`, and a result of Kestrel, all made at `efcab87` | they load with the note, and both results verify. They came back in 4 of 4, 6 of 6 and 5 of 5 replays, and Faucet's result was certified anew |
+| The controller with its bugs off, for 12 runs of 30 s | no alarm, and no process told another time |
+| 14 failures that the fuzzer found, with the search in one loop | 12 results, each of which came back in 6 of 6 replays in real time. Two races were not certified, and said so |
+| Seeds | all 3 results of the hash seed's bug name a seed, and none of the other 9 does |
+| Kestrel with a retirement after 5 s, or a damping of 4 s | `fixed` and `regress --times 2` found both. Their true fixes are fixed |
+| The timer at 4 s and 50 s in place of 1.5; the race's 30 ms cut to 3 and to 0.3; four other names in the set | all still there. The three true fixes are fixed |
+| A result that comes back every other time, against an unchanged build | still there, 4 times of 4. Its true fix was fixed, after 13 minutes on a busy machine |
+| `bisect --good` over nine commits, the first bad one with a longer timer | it named that commit |
+| A night with `--fail-on new`; its pages; three stores killed | the exit status, the counts of faults and the counts of serving stores agreed |
+
+### What is still soft
+
+- A timer of 100 s in place of 1.5 is called fixed, since the long ending is 60 s. So is the race with a window of no more than a switch of threads.
+- With the race and the timer both on, one search of six slipped from the first to the second. Its result said that it might have. But so did 3 of 3 results that were found with only the timer on, so the doubt is cheap.
+- A stated rate counts replays on both clocks. One race, found by the earlier search, stated 12 of 13. In real time it then came back in 1 of 6 replays, and a minute later in 16 of 20.
+- With the timer at 7 s, the fuzzer did not find it in two runs of 40 s and 4,000 inputs each. At 1.5 s, which is under `grace`, it did.
+
+### The tests that were changed
+
+Every existing test that was changed since `efcab87` was read, but for those of the farm and of `chaos/`. Two changes from just before had eased their tests, and both are undone.
+
+| Test | What had happened | Now |
+|---|---|---|
+| the fuzzer finds a bug on a chassis | its seed was pinned, because its toy had a second bug | the toy has one bug, and any seed must give one input. It then failed 4 times of 23, which found the wrong stack above. It has passed 30 times of 30 since |
+| a large build travels once | its race was swapped for a bug that is no race | it has its race back, and passed 7 times of 7 on a busy machine |
+
+The others are as strict as they were, or went with `speed`, or follow a rule that was changed on purpose and is tested in its new form. There are two of those: a fix needs seven pairs and its neighbours
+in place of ten pairs, and a fault beside three flaps of a link now makes another pattern.

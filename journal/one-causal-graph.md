@@ -148,5 +148,5 @@ there is only their test, and a measurement with ten times the replays may well 
 ## A result that did not travel
 
 In one run of the test of large builds, on a busy machine, a certified result of the scripted `takeover-gap`, with three orderings, then missed three replays of three that ran side by side.
-Every awaited event came in its order. The result was not kept, so the cause is unknown; its race is with an election's timer. That test is about the build's way to the workers, and now uses a bug that is no race.
-`python -m bench.large_build --megabytes 3` still runs the race.
+Every awaited event came in its order. The result was not kept, so the cause is unknown; its race is with an election's timer. For a while that test used a bug that is no race, which only hid the miss.
+It has its race back, and [a likely cause is known](hunting-false-answers.md#a-certified-result-that-missed-three-times).
