@@ -81,16 +81,17 @@ Whole traces on fresh seeds, as the fuzzer found them, with idle time skipped an
 
 | | Traces | Came back: before | With no orderings | Now | Orderings | Given up | Bursts stretched by | Outages much longer |
 |---|---|---|---|---|---|---|---|---|
-| Kestrel, seeds 3001 to 3040 | 38 | 108/114 | | 106/114 | 772 to 544 | 13% to 14% | 1.10 to 1.07 | 151 to 133, of 5,207 |
-| Heron, 3001 to 3032 | 16 | 47/48 | | 45/48 | 1,098 to 791 | 11% to 10% | 1.08 to 1.04 | 79 to 44, of 2,435 |
-| Osprey, 3001 to 3020 | 18 | 23/36 | 20/36 | 24/36 | 408 to 235 | 26% to 17% | 1.16 to 1.05 | 41 to 28, of 368 |
+| Kestrel, seeds 3001 to 3040 | 38 | 108/114 | | 106/114 | 772 to 544 | 13% to 13% | 1.10 to 1.07 | 151 to 132, of 5,200 |
+| Heron, 3001 to 3032 | 16 | 47/48 | | 45/48 | 1,098 to 791 | 11% to 10% | 1.08 to 1.03 | 79 to 36, of 2,435 |
+| Osprey, 4001 to 4040 | 40 | 53/80 | 51/80 | 58/80 | 689 to 366 | 28% to 18% | 1.19 to 1.12 | 148 of 1,504, to 115 of 1,585 |
 | Gannet, 4001 to 4020 | 8 | 9/16 | 9/16 | 12/16 | 457 to 235 | 55% to 13% | 1.27 to 1.09 | 73 to 19, of 242 |
 | OVN, 3001 to 3020 | 12 | 8/12 | 9/12 | 9/12 | 3,912 to 437 | 62% to 7% | 1.60 to 0.97 | 132 to 4, of 177 |
 | Faucet, 3001 to 3012 | 6 | 6/24 | 7/24 | 10/24 | 631 to 558 | 18% to 20% | 1.00 to 0.99 | 21 to 22, of 632 |
 
 - **The cost of orderings fell far more than the hits rose.** No difference in hits here is beyond chance, and every controller beside a store is still well short of 95%.
-- Long traces were left out: over 700 inputs for Kestrel and Heron, and over 250 or 300 for the others. Gannet's fuzzing was stopped after 200 s, which favours early failures.
+- Long traces were left out: over 700 inputs for Kestrel and Heron, and over 250 or 300 for Gannet, OVN and Faucet. Gannet's fuzzing was stopped after 200 s, which favours early failures.
 - An outage is much longer if it lasted 1.2 times as long and 50 ms more. Those that we looked into ended with a line that was aimed at a heartbeat, or that waited for a message which did not come.
+- Kestrel and Heron have four hits fewer. Their misses are in five traces, each of which misses with the old rules too. The trace that led to the rule for elections is one of Kestrel's 38.
 - Faucet's row still had the rule for races at a replica.
 - Following a store's leader made no difference on Gannet: 12/16 without it. It should matter once inputs are pruned, which we did not measure. The fuzzer found only three failures of OVN's Raft in 20 runs, and they were not replayed.
 
