@@ -41,7 +41,7 @@ that has been woken makes its next stop only once it has had a core, which is ju
 begins with the thread that was last found at work, and is done once for each skip and not every 2 ms. The Python version stays, for real time and for a replica that spins.
 
 Reading one thread's state takes 1.4 µs, so a look at six JVMs with 177 threads takes a quarter of a millisecond. That does not scale without end. Three toy replicas of 400 threads each, all ticking ten
-times a second, took 26 to 32 s for a scenario that takes 7 s in real time: some thread was always due before a look had ended. Now the timekeeper gives up once its looks have cost 2 s more than it has skipped, and the scenario takes 15 s.
+times a second, took 26 to 32 s for a scenario that takes 7 s in real time: some thread was always due before a look had ended. Now the timekeeper gives up once its looks have cost 2 s more than it has skipped, and the scenario takes 15 to 20 s.
 With one tick a second it takes 9 s. **Such a controller is slower than it was,** unless it is given `--real-time`.
 
 ## How far to skip
@@ -62,10 +62,10 @@ The same look hurries TCP between the run's own processes: Nagle's algorithm and
 
 ## Which replays may skip
 
-A certificate is a claim about the real thing, so its five replays skip nothing. Each attempt and each log say how much was skipped, and `verify` requires none. The kind of clock is no part of a
+A certificate is a claim about the real thing, so its five replays skip nothing. On one machine they overlap while they sleep (`minimize/local/sleepers.py`). Each attempt and each log say how much was skipped, and `verify` requires none. The kind of clock is no part of a
 subsequence's identity. One method of the search's ledger chooses it, from the recorded entries alone, so that a resumed search and another coordinator choose alike.
 
-A verdict on a fix is the same kind of claim. `regress` has no control that would show a bug to be invisible under skipping, so those replays are in real time too. That costs Faucet, whose `grace` is 80 s, ten times what it did.
+A verdict on a fix is the same kind of claim. `regress` has no control that would show a bug to be invisible under skipping, so those replays are in real time too, but for a result's neighbours. That costs Faucet, whose `grace` is 80 s, ten times what it did.
 
 ## A clock for each replica
 
@@ -82,3 +82,63 @@ It would need a lead and a rate for each machine in the shared memory, the machi
 | An independent check ran 22 ways to wait on both clocks | A timerfd never rang once its descriptor was copied and closed, or its maker had exited. An ignored signal made `epoll_wait` fail, since a tracee is sent those. A timerfd lost count. `times` and `sysinfo` stood still. Without `pidfd_open`, skipping went on half blind | Each is mended, with a test. [Time](../docs/time.md#what-is-covered) lists what still differs |
 
 We had thought that only the controller's timers needed to be exact. Any timer of Winnow's whose *order* the controller can see needs it too.
+
+## The figures
+
+"Old" is `efcab87`, with Faucet's `speed = 10`. The builds took turns on the same cores, of 8-core VMs but for Osprey's searches, which ran on a busy 32-core machine. Seeds from 2001 on had not been used in tuning.
+
+### Searches
+
+`python -m bench.clock searches`, at `7eec722`, which still had the old search, so that little but the clock differs. The old build found each failure, and both minimized it.
+Each ratio is the geometric mean over the failures that both certified. The aims were 3 and 2.
+
+| | Failures | Until the certificate starts | In all | Seconds in all, old > new |
+|---|---|---|---|---|
+| Kestrel, 16 switches | 9 of 10 | **2.5** | 2.2 | 169 > 85, 167 > 88, 176 > 144, 384 > 110, 165 > 66, 69 > 19, 160 > 66, 219 > 90, 71 > 42 |
+| Heron | 6 of 7 | **1.7** | **1.6** | 145 > 79, 471 > 305, 275 > 195, 612 > 644, 641 > 280, 235 > 113 |
+| Osprey, three cores against one | 7 of 7 | **2.4** | 2.5 | 428 > 174, 321 > 235, 346 > 81, 261 > 209, 253 > 91, 248 > 60, 315 > 103 |
+| Faucet, the scripted idle timeout | 3 of 4 | **1.1** | **1.0** | 176 > 192, 187 > 235, 344 > 223. The fourth was certified only by the new build |
+
+Neither build certified the remaining failure of Kestrel, nor that of Heron, in 700 s. Faucet's row is of `4b6533d`, with the one-loop search. Its searches of longer traces were lost with their machine.
+
+**The trial's factor of 3 to 5 did not carry over to what the fuzzer finds.** The old searches already kept their core about half busy, and the new ones keep it full, so about 2 is all that a clock can give.
+What remains is CPU, and most of that is the controller's start-up. Faucet had a fast clock before, and its certificate now waits in real time.
+
+Of the new build's 29 batches in those searches, 27 passed in real time: **93%**, where the aim was 98%. The two that failed were in the searches that ran out of time, where the old build reached no verdict. It failed 1 batch of 26.
+
+### Fuzzing
+
+`python -m bench.clock faults`, at `7eec722`: four runs of a minute on one core, with the planted bugs off.
+
+| | Inputs for each second of a core, old > new | For each second of CPU | The core is busy | Winnow's Python, of the new CPU |
+|---|---|---|---|---|
+| Kestrel | 14.5 > 66.3 | 39.7 > 67.9 | 36% > 98% | 28% |
+| Heron | 4.8 > 16.5 | 10.9 > 16.8 | 44% > 98% | 17% |
+| Osprey | 2.8 > 6.1 | 4.8 > 6.3 | 58% > 98% | 18% |
+| Three-replica Faucet | 3.1 > 5.3 | 4.4 > 5.3 | 71% > 99% | 18% |
+
+Faucet gains 1.7 times, and is bound by CPU. A night in real time ran several runs on one core, so for a night the second column is the fairer one.
+
+`python -m bench.hunting`, with `WINNOW_REAL_TIME=1` and without: one night each, of 0.9 or 1 core-hour on two cores, with seed 2611. One night is little.
+
+| Bugs found (certified) | Real time | Skipping |
+|---|---|---|
+| Kestrel, of 10 | 7 (5) | 10 (9) |
+| Heron, of 8 | 3 (3) | 5 (5) |
+| Osprey, of 4 | 3 (0) | 4 (0) |
+
+### Lost hits and false alarms
+
+`python -m bench.lost_hits`: Kestrel's ten triggers failed 193 of 200 times on each clock, and Osprey's four 72 of 80 on each. Six failures of three-replica Faucet that were found while skipping came back in 14 of 24 replays
+with it (4 were inconclusive, for reasons that were not kept), and in 7 of 12 in real time.
+
+| With the bugs off (`bench.hunting --no-bugs`) | Core-hours | Violations |
+|---|---|---|
+| Kestrel | **0.3**; a run of 5 was lost with its machine | 0 |
+| Heron | about 4 | **1** |
+| Osprey | 4.5 | 0 |
+| Gannet, before its ZooKeeper synced by whole snapshots | 5 | **1** |
+
+Heron's was certified in real time, so it was not the clock's doing. The fuzzer had moved a host at the end of a hold of heartbeats, when no replica had a majority. It no longer does, and the last 0.9 core-hours are from after that.
+Gannet's did not come back in 8 replays. Its trace shows two members of ZooKeeper in one round of an election, each waiting out a back-off that had grown to 25 s and more, so that a leader came 61 s after the last input. `grace` is 60 s.
+That looks like ZooKeeper's own behaviour, and is not mended.
