@@ -162,10 +162,10 @@ def test_an_input_that_only_makes_the_bug_dependable_is_kept() -> None:
         bug = planted(seed, size=3)
         return replace(bug, helper=min(bug.causes[0]) ^ 2, chance_of_a_free_race=0.4)
 
-    bugs = [helped(seed) for seed in range(20)]
-    results = [result_of(Run(bug, seed)) for seed, bug in enumerate(bugs)]
-    rates = [bug.true_rate(best.subsequence) for bug, best in zip(bugs, results, strict=True)]
+    runs = [Run(helped(seed), seed) for seed in range(20)]
+    rates = [run.bug.true_rate(result_of(run).subsequence) for run in runs]
     assert rates.count(1.0) >= 16
+    assert max(run.search.ledger.replays for run in runs) < 1000
 
 
 def test_a_flaky_bug_keeps_the_input_without_which_it_would_seldom_come() -> None:

@@ -75,6 +75,15 @@ class Acceptance:
         _, tries = counts_of(self._evidence.leads)
         return tries >= 2 * MOST_TRIES and self.rate + 1 / math.sqrt(tries) < LEAST_RATE
 
+    def is_misleading(self, trial: Trial) -> bool:
+        """Whether it hit on the way down to a lead that is now outdone, and proved nothing.
+
+        There are dozens of those. Their hits would clear the very input that they all lack.
+        """
+        if not (self._outdone and trial.hits) or trial.rank >= self._outdone[0].rank:
+            return False
+        return not (trial in self._outdone or self.standard_for(trial).trusts(trial))
+
     def standard_for(self, trial: Trial) -> Standard:
         """What it must show to be accepted in the place of a less simple lead."""
         standard = self.standard_for_inputs(trial.size.inputs)

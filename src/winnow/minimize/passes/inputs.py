@@ -30,6 +30,7 @@ def cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
     trials = [
         each for each in bench.evidence.trials.values() if each.hits or each.has_setting_of(lead)
     ]
+    trials = [each for each in trials if not bench.acceptance.is_misleading(each)]
     with_time = [each for each in trials if each.hits or _has_time(each, lead)]
     standard = bench.acceptance.standard_for_inputs(lead.size.inputs - 1)
     input_cost = bench.pacing.input_cost_s / bench.pacing.empty_cost_s
