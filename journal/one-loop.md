@@ -97,7 +97,7 @@ so these shares are lower than a night's.
 The search of Heron that reported for ever counts as not certified, and is not in the CPU seconds. **The aims were 98% certified and 100 core-seconds, and both are missed.** Two more results in each column could be chance; the CPU is the clearer gain.
 In the logs that we read of such searches in tuning, the first hit came late or the leads came back in a tenth to a third of their replays, and no remedy lifted that.
 
-On Osprey, with two cores and 300 s each, neither search certified either of two fresh failures. An earlier draft and `efcab87` each certified six of eight tuning failures in real time, with 0 and 36 orderings in all.
+On Osprey, with two cores and 300 s each, **neither search certified any of four fresh failures.** A hit takes 8 to 13 s there. In the two logs that we read, the new one was down to two inputs, and one had three hits of its batch when the time ran out, so the time for a certificate is set aside too late. An earlier draft and `efcab87` each certified six of eight tuning failures in real time, with 0 and 36 orderings in all.
 That is too little to say which is better there.
 
 ### Causes far apart
