@@ -80,6 +80,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [One time for the farm](one-time-for-the-farm.md)
 - [What one controller may take of a worker](limits-of-a-job.md)
 - [Breaking the farm](breaking-the-farm.md)
+- [What the check found among clocks, keys and limits](checking-clocks-keys-and-limits.md)
 - [The baseline](baseline.md)
 - [The figures of the first version](figures-of-the-first-version.md)
 - [Following the bottleneck](following-the-bottleneck.md)

@@ -1,0 +1,54 @@
+# What the check found among clocks, keys and limits
+
+The farm had gained [one time](one-time-for-the-farm.md), [a watchdog and a way to notice reverts](stuck-and-reverted-stores.md), [a key for each machine](an-identity-for-each-machine.md)
+and [limits on a job](limits-of-a-job.md), each with its own plots. An independent check listed the promises from the documents, aimed six more plots at them, and followed up two tests that had each failed once.
+[docs/guarantees.md](../docs/guarantees.md#results) has its runs.
+
+## What was wrong in the farm
+
+None lost data or gave a false result. Each has a test that fails without the cure. The check made these cures itself, so they have had no second pair of eyes.
+
+| | What happens | Cause | Cure, and its test |
+|---|---|---|---|
+| 1 | A night says "2 runs: 0 clean, 3 failing" | A crash lost a run's answer after its trace had been saved. The run was made again, failed again, and each trace was counted as a run | A night with a count counts the campaigns that failed. `test_a_run_that_was_made_again_…` |
+| 2 | `winnow stores` exits with 3 straight after `winnow up` | `up` waited for the stores to serve. One that had begun to compare its blobs before another was up was not yet whole | `up` waits for that too, for up to 15 s. `test_the_stores_are_whole_as_soon_as_up_returns` |
+| 3 | A revoked machine finishes the uploads that it has begun, and keeps their slots for as long as it likes | Its key was checked only as a request began | It is checked for every piece. `test_an_upload_that_is_under_way_…` |
+| 4 | A controller passes the limits unblamed: in a file that it has deleted, in a `memfd`, or below a path of 4,096 bytes | The worker looked only at the folder, and at mapped memory | It looks at open files too, every 2 s. A path that is too long counts as too much. `test_what_a_controller_takes_out_of_sight_…` |
+
+For 1 there were two other ways. A run whose trace is saved could be kept from starting again, but that trace may still lie in a dead worker's outbox when the run is handed out.
+Or the second trace could be refused, but it may be of another bug, and cannot be made again. So both are kept, and only the count changes.
+A night without a count has many runs to a shift. If a shift's answer is lost, its failures still count and its runs do not, so that night reports too few clean runs.
+
+For 4, open files are not read at each of the worker's four looks a second, since 400 switches make for thousands of them. What that would cost was not measured.
+A `memfd` that is also mapped counts twice. A folder that the controller has made unreadable is still not measured, and a full disk is what stops it.
+
+## Promises that had no check
+
+| Promise | Now |
+|---|---|
+| No machine makes more than two of a batch. Only the plot in which one machine is alone looked at that | `batches-are-spread`, for every result of every run |
+| Another machine checks each log of a batch | `no-machine-checks-itself` |
+| Two wrong clocks are outvoted; one is, with two stores lost | `two-wrong-clocks`, `a-wrong-clock-beside-two-lost` |
+| A revoked machine is disconnected within 5 s | `revoke-what-is-connected` |
+
+Each of the two checks catches a sabotage of its own.
+
+## Were the changed tests as strict as before?
+
+| The change | Verdict |
+|---|---|
+| `fixed-bugs-stay-fixed` now holds whatever the clocks of coordinators and workers say, and gave up for good once two stores' clocks were wrong | Stricter in the first, and looser than the documents in the second. It now holds with two as well, until a third is wrong or another fault strikes |
+| The guide's first example, which is run as a test, gained `--wait 60` | That hid 2 above. It is gone again |
+| The simulated farm trusts one machine | As strict as before, but not what a real farm does. The crash schedules now trust none wherever they have three workers. Seeds 3001 to 3400 pass, with 5,995 faults |
+| A store's "main" process is the launcher under its watchdog | As strict. The launcher is what it was before |
+| The sabotages' calm round skews a worker's clock, and no longer a store's | As strict. It is there to pass the time |
+| The test of a worker's part of the bus | Stricter: it also forges another machine's subject |
+| The writer in the test of a revert reaches the twin | As strict. The reader, who must get no answer, is unchanged |
+| Two test controllers spin where they slept | As strict. A sleep would be skipped |
+
+## Mistakes in the check
+
+- `refusal-within-5-s` took every spell but the loss of two machines for an outage, and so also the two new kinds, in which work must be accepted. No run with the deadlines had met those plots before seed 3001.
+  It names the two outages again, and the same history was judged once more.
+- `revoke-what-is-connected` first revoked a host that the farm had never heard of, and took "not found" for done. So seed 3002 said twice that a revoked key had got in, of a key that was not revoked.
+  Defect 3 is shown by its own test, and not by that run.
