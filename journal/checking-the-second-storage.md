@@ -2,7 +2,7 @@
 
 [The ledger](a-ledger-that-waits.md) and [the blobs](blobs-without-consensus.md) had passed their authors' tests, and a check that was written for the storage before them.
 An independent check then read their code, aimed new faults at it, and gave the load what the farm had gained since: nights, builds, jobs of replays and notes on bugs.
-[docs/guarantees.md](../docs/guarantees.md#results) has the promises, and the last round.
+[docs/guarantees.md](../docs/guarantees.md#results) has the promises, and later runs.
 
 ## What was wrong in the farm
 
@@ -87,6 +87,23 @@ A first start of seed 2003 was stopped after four minutes and not judged, to tak
 turn: 9 workers on 6 cores had some 40 jobs.
 
 All 27 sabotages were caught, at `176d20e` or near it. Two of them got away at first, and were caught once they were mended.
+
+## The last round
+
+No promise was broken in it. A fault is one act, on one machine or several; on the VMs, on one.
+
+| Where | Run | Commit | Faults | Traces acknowledged | Losses of two; the longest standstill |
+|---|---|---|---|---|---|
+| 12 VMs, the full load | `python -m chaos.apart`, seed 2009 | `0db7872` | 28 | 7,037 | 4; 16.6 s |
+| one machine | `python -m chaos --light --seed 2007 --minutes 13` | `0db7872` | 94 | 2,260 | 3; 15.5 s |
+| one machine, a bucket | `--light --seed 2008 --minutes 11 --bucket` | `0db7872` | 66 | 2,039 | 3; 16.8 s |
+| one machine | `--light --seed 2010 --minutes 6` | `7d27646` | 44 | 1,079 | 2; 15.9 s |
+| in all | | | 232 | 12,415 | 12; 16.8 s |
+
+The VMs had 15 power cuts, real partitions, two old and two empty stores' disks, and an operator's word across a partition. A store or a coordinator had one core,
+and nine workers had six. Such VMs differ in speed by up to a factor of two. Every refusal that was timed came within about a second.
+
+The flood was not run again in this round.
 
 ## A check with nothing at stake
 
