@@ -206,6 +206,9 @@ build's own answer, and put the next input in just before it. That needs a plan 
 | `bisect --good` over nine commits, the first bad one with a longer timer | it named that commit |
 | A night with `--fail-on new`; its pages; three stores killed | the exit status, the counts of faults and the counts of serving stores agreed |
 
+After the last changes to the clock and to replay, the C program, two of the searches and the checks of the moved race and of its true fix were run again, with the same outcomes.
+Three more runs of 150 s with the bugs off gave no alarm in 31,000 inputs.
+
 ### What is still soft
 
 - A timer of 100 s in place of 1.5 is called fixed, since the long ending is 60 s. So is the race with a window of no more than a switch of threads.
@@ -220,7 +223,7 @@ Every existing test that was changed since `efcab87` was read, but for those of 
 | Test | What had happened | Now |
 |---|---|---|
 | the fuzzer finds a bug on a chassis | its seed was pinned, because its toy had a second bug | the toy has one bug, and any seed must give one input. It then failed 4 times of 23, which found the wrong stack above. It has passed 30 times of 30 since |
-| a large build travels once | its race was swapped for a bug that is no race | it has its race back, and passed 7 times of 7 on a busy machine |
+| a large build travels once | its race was swapped for a bug that is no race | it has its race back, and passed 10 times of 10 on a busy machine |
 
-The others are as strict as they were, or went with `speed`, or follow a rule that was changed on purpose and is tested in its new form. There are two of those: a fix needs seven pairs and its neighbours
+The others are as strict as they were, or went with code that was deleted (`speed`, and two rules of replay with four tests), or follow a rule that was changed on purpose and is tested in its new form. There are two of those: a fix needs seven pairs and its neighbours
 in place of ten pairs, and a fault beside three flaps of a link now makes another pattern.
