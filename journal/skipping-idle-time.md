@@ -134,7 +134,7 @@ with it (4 were inconclusive, for reasons that were not kept), and in 7 of 12 in
 
 | With the bugs off (`bench.hunting --no-bugs`) | Core-hours | Violations |
 |---|---|---|
-| Kestrel | **0.3**; a run of 5 was lost with its machine | 0 |
+| Kestrel, at `622accc`. An earlier run was lost unread with its machine | 3.6 | 0 |
 | Heron | about 4 | **1** |
 | Osprey | 4.5 | 0 |
 | Gannet, before its ZooKeeper synced by whole snapshots | 5 | **1** |
