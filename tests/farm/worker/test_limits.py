@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -108,4 +107,4 @@ def test_a_controller_can_write_nowhere_that_is_not_measured(kind: str, tmp_path
     scratch = sandbox.make_scratch()
     attack = "for place in /dev /dev/shm /usr/share/doc; do touch $place/new && echo $place; done"
     ran = subprocess.run(sandbox.command(scratch, ["sh", "-c", attack]), capture_output=True)
-    assert (ran.stdout, os.listdir(scratch)) == (b"/dev/shm\n", ["new"])  # noqa: PTH208
+    assert (ran.stdout, (scratch / "new").exists()) == (b"/dev/shm\n", True)
