@@ -45,7 +45,8 @@ PASS_EVERY_S = 2.0
 ON_THE_WAY_S = 2.0
 # Comparing listings may take this share of the time. Fetching is not held back.
 COMPARING_SHARE = 0.05
-FETCHES_AT_ONCE = 4
+# Most blobs are small, and the time to fetch one goes on round trips and on syncing it.
+FETCHES_AT_ONCE = 16
 # A damaged copy counts as a bad disk until it is found, so all are read over and over: in this
 # share of the time, and no more often than this.
 SCRUB_SHARE = 0.05
