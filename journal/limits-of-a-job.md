@@ -34,6 +34,9 @@ To show that the new check can fail, it was run on a farm with the measuring tak
 still being retried after 20 minutes, with a sound worker idle beside it. A worker that has failed twice in a row is not believed, so that a broken one cannot fail a
 job. But the job kept going to the two workers that had its trace loaded, and so collected no failure that counted. Workers that are not believed now get a task last.
 
+A test of a disk that is full for a moment then failed one time in six. The spare child had a watch of its own, which could notice the full disk first, while the child that
+had met it heard nothing. A child is now watched only from its first task on.
+
 ## A wrong guess
 
 The limits were first to be each worker's share of its machine. On a disk of 8 GiB with eight workers, that is too little for a night's four runs of

@@ -142,3 +142,15 @@ with it (4 were inconclusive, for reasons that were not kept), and in 7 of 12 in
 Heron's was certified in real time, so it was not the clock's doing. The fuzzer had moved a host at the end of a hold of heartbeats, when no replica had a majority. It no longer does, and the last 0.9 core-hours are from after that.
 Gannet's did not come back in 8 replays. Its trace shows two members of ZooKeeper in one round of an election, each waiting out a back-off that had grown to 25 s and more, so that a leader came 61 s after the last input. `grace` is 60 s.
 That looks like ZooKeeper's own behaviour, and is not mended.
+
+The hunt was made again after the clock's last mends, at `868a1ea`, on 8-core VMs, with seeds from 2701.
+
+| With the bugs off | Core-hours | Violations |
+|---|---|---|
+| Kestrel | 1.4 | 0 |
+| Heron | 4.5 | **1** |
+| Osprey | 0.7 | 0 |
+| Gannet | 4.6 | 0. In 22 of its runs Winnow gave up skipping, because looking at the JVMs' threads cost more than it saved |
+
+Heron's was certified in real time, twice, so it too is not the clock's doing. It is a bug of Heron's that nobody planted: the master is paused, a host announces itself at its port, the host
+moves, and the old master resumes. It then reads the old announcement, stamps it with the present time, and so overrules the move for good. It is not mended.

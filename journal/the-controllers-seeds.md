@@ -34,3 +34,8 @@ as it was before it became one loop. A farm under test shared the VM during both
 | its replays for a search | 98 to 255; median 191 | 59 to 263; median 119 |
 | back in 20 further replays | 10, 10, 12, 13, 13, 15, 17 | 20 for seven; 15 for the one that kept 16 orderings |
 | `lost-update`, which needs no seed: replays | 33 to 42 | 34 to 43; none names a seed |
+
+The same traces were minimized again at `868a1ea`, with the search as one loop and with idle time skipped, on an idle VM. All eight results of `rollback-order` named a seed, after 66 to 287 replays
+(median 153), and came back in 17, 18, 19, 19, 20, 20, 20 and 20 of 20. No result of `lost-update` named one.
+
+A search that runs out of time may not have got as far as leaving the seed out. Its result then names a seed that it may not need, as it may keep an input that it does not need.
