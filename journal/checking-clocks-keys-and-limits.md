@@ -52,3 +52,16 @@ Each of the two checks catches a sabotage of its own.
   It names the two outages again, and the same history was judged once more.
 - `revoke-what-is-connected` first revoked a host that the farm had never heard of, and took "not found" for done. So seed 3002 said twice that a revoked key had got in, of a key that was not revoked.
   Defect 3 is shown by its own test, and not by that run.
+
+## After the last mends
+
+[Three more runs](../docs/guarantees.md#results) were made on the final source. A farm of 20 nodes under the full load overloads one 8-core VM, and does so more now that replays no longer sleep.
+
+**Refilling was too slow.** In `power-cut-a-return`, two wiped stores each fetched some 5,800 small blobs in two passes, at about 30 a second, and were whole after 196 s. A store fetched four at a time, and
+each fetch mostly waits. It now fetches sixteen. That is a guess at the cure: the next run did not get as far as that round.
+
+**That next run broke two other checks, and neither is explained.**
+
+- In `cripple-two`, one job stood still for 34.7 s after a store and a coordinator were half lost.
+- After two coordinators had been restarted and a third of the workers muted, the farm was not called healthy for 180 s. At the last look, the third coordinator counted 11 workers of 12, while the other two counted all. So the count may only
+  flicker while workers are passed between coordinators. But one worker's log ends with a store refusing its key during a cold start, when the store's answer to a login took over 2 s, and that worker started no replay afterwards. Begin there.

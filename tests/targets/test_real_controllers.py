@@ -49,6 +49,8 @@ def record_the_idle_timeout_crash(out: Path) -> None:
             burst = fuzzer.next_burst()
             inputs += len(burst) - 1
             yield from burst
+        # The noise may have left the talker unplugged.
+        yield Line("port-up", switch=talker.switch, port=talker.port)
         yield from [Line("host-send", host=talker.name, to=others[0].name, wait_s=4.0)] * 20
 
     summary = record(target, topology, lines, out)
