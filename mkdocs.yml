@@ -27,6 +27,7 @@ nav:
       - docs/nights.md
       - docs/morning.md
       - docs/builds.md
+      - docs/github.md
       - docs/python.md
       - docs/operations.md
       - docs/changing.md
@@ -48,6 +49,7 @@ nav:
       - docs/farm-design.md
       - docs/blobs.md
       - docs/guarantees.md
+      - docs/checking-a-farm.md
       - docs/performance.md
       - docs/architecture.md
   - Case studies:
@@ -56,6 +58,7 @@ nav:
       - docs/case-studies/faucet-reports.md
       - docs/case-studies/ovn.md
       - docs/case-studies/ovn-reports.md
+      - docs/case-studies/raft.md
   - The project:
       - CONTRIBUTING.md
       - bench/README.md

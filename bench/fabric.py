@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import pairwise, permutations
 from random import Random
 from statistics import median
 
@@ -17,6 +18,8 @@ from tests.fabric import messages as of
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.checking.paths import Paths
 from winnow.fabric.network import Network
+from winnow.fabric.view import NetworkView
+from winnow.fabric.wiring import link_between
 from winnow.trace.targets.target import Switches
 from winnow.trace.topologies.topology import Host, Topology
 from winnow.trace.topologies.topology_file import load_topology
@@ -88,6 +91,12 @@ class Bench:
             ports += [host.port for host in self.topology.hosts if host.switch == switch]
             self.send([(switch, of.flow_mod(instructions=of.apply(*map(of.output, ports))))])
 
+    def link_in_use(self) -> tuple[int, int]:
+        view = NetworkView(self.network)
+        routes = (view.follow(*pair) for pair in permutations(view.hosts, 2))
+        used = {link_between(*ends) for route in routes for ends in pairwise(route.switches)}
+        return self.random.choice(sorted(used))
+
     def check_from_scratch(self) -> None:
         incremental = self.network.paths
         self.network.paths = Paths(
@@ -130,7 +139,7 @@ def measure_checks(bench: Bench) -> None:
     with timed(first):
         assert bench.checker.check() is None
     for _ in range(FAILURES):
-        link = bench.random.choice(bench.network.links_in_use())
+        link = bench.link_in_use()
         bench.network.set_link(*link, False, 0.0)
         with timed(broken):
             bench.checker.check()

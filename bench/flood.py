@@ -4,7 +4,7 @@ With --workers it starts a farm on this machine. Without, it uses the one at WIN
 
 Every recording is of one build, with all bugs on. Every submission has bytes of its own, so that no
 cache gains from there being fewer recordings than duplicates. The flood's target gets a new name in
-each run, so the farm knows no cause of it beforehand.
+each run, so the farm knows nothing of it beforehand.
 """
 
 import argparse
@@ -60,13 +60,15 @@ class Results(Struct):
 class Flood:
     clients: list[Client]
     limit_s: float
+    is_found: bool  # as if by fuzzing, so that the farm need not minimize every duplicate
 
     def __post_init__(self) -> None:
         self.name = _new_name()
         self.duplicates: dict[str, Case] = {}
 
     def submit(self, case: Case, name: str) -> str:
-        return str(random.choice(self.clients).submit(disguised(case.path.read_bytes(), name)).job)
+        data = disguised(case.path.read_bytes(), name)
+        return str(random.choice(self.clients).submit(data, may_be_duplicate=self.is_found).job)
 
     def add_duplicate(self, case: Case) -> None:
         self.duplicates[self.submit(case, self.name)] = case
@@ -88,7 +90,7 @@ class Flood:
                 "it looks different"
             )
         answer = compare(client.fetch(job.job), case) if job.result else "none"
-        farm, why = "flooded" if behind else "idle", job.ranking.why if job.ranking else ""
+        farm, why = "flooded" if behind else "idle", job.set_aside
         wait = Wait(
             case.bug, farm, looks, job.job, behind, wait_s, answer, job.replays, job.lane, why
         )
@@ -144,7 +146,7 @@ def _new_name() -> str:
 
 
 def _fate(job: Job) -> str:
-    return f"{job.state}, {job.ranking.line if job.ranking else 'unprobed'}"
+    return f"{job.state}, {job.lane}"
 
 
 def _line(wait: Wait) -> str:
@@ -170,7 +172,7 @@ def report(results: Results) -> bool:
     ratios = [flooded_s / idle_s for flooded_s, idle_s in pairs]
     print(f"another invariant: {statistics.median(ratios):.2f} times its idle wait in the median")
     print(f"another invariant: {max(ratios):.2f} times at worst")
-    print(f"the same looks: {max(waits_s('flooded', 'same')):.0f} s at worst")
+    print(f"the same looks: {max(waits_s('flooded', 'same')):.0f} s at worst (the aim is 120)")
     answers = [each.answer for each in results.waits] + list(results.answers)
     are_right = all(each == "exact" or each.endswith(" extra") for each in answers)
     return are_right and all(each.wait_s for each in results.waits)
@@ -190,6 +192,7 @@ def main() -> None:
     add("--corpus", type=Path, default=Path("out/corpus"), help="keeps the traces")
     add("--recorders", type=int, default=3, help="traces to record at once")
     add("--limit-s", type=float, default=1200, help="for each rare bug")
+    add("--minimize-all", action="store_true", help="as if a user had submitted every duplicate")
     add("--to-the-end", action="store_true", help="let the duplicates finish too")
     add("--json", type=Path, help="write the results here too")
     arguments = parser.parse_args()
@@ -203,7 +206,8 @@ def main() -> None:
     duplicates = random.choices(common, k=arguments.duplicates)
     alike, others = rare[: len(arguments.alike)], rare[len(arguments.alike) :]
     with farm_or_local(arguments.workers):
-        flood = Flood([Client.from_environment() for _ in range(SUBMITTERS)], arguments.limit_s)
+        clients = [Client.from_environment() for _ in range(SUBMITTERS)]
+        flood = Flood(clients, arguments.limit_s, not arguments.minimize_all)
         results = measure(flood, duplicates, alike, others, arguments.to_the_end)
     if arguments.json:
         arguments.json.write_bytes(msgspec.json.format(msgspec.json.encode(results)))

@@ -218,7 +218,7 @@ def report(night: Night) -> bool:
         print(f"| {' | '.join(map(str, cells))} |")
     found = [row for row in night.rows if row.found]
     certified = [row for row in found if row.fires == row.bug]
-    lines = Counter(job.ranking.line if job.ranking else "unprobed" for _, job in night.findings)
+    lines = Counter(job.lane for _, job in night.findings)
     print(f"\n{night.workers} workers for {night.seconds:.0f} s (this machine: {machine()})")
     print(f"findings: {night.samples[-1].findings}, {dict(lines)}")
     print(f"{night.mixed_groups} groups mix bugs")

@@ -16,7 +16,6 @@ import msgspec
 
 from bench.corpus import BUGS, SIZES, Case, make_case
 from bench.farm.rig import machine
-from bench.main import choose_mix
 from tests.farm.store.memory import MemoryStorage
 from winnow.farm.messages import Outcome, Replay, Replayed, Survey, Surveyed, Task, Work
 from winnow.farm.worker.disk import Outbox
@@ -30,10 +29,11 @@ Row = dict[str, float]
 
 
 class Bench:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, idle_s: float) -> None:
         async def offer(campaign: str, trace: str) -> None:
             return None
 
+        self._idle_s = idle_s
         self.rows: dict[str, list[Row]] = {}
         self._blobs = MemoryStorage().blobs
         self._meter = Meter()
@@ -69,6 +69,7 @@ class Bench:
             self._meter.switch_to("replay")
             return math.inf
 
+        await asyncio.sleep(self._idle_s)
         self._meter.switch_to("load")
         outcome = await self.performer.perform(Task("task", job, work, 600), permit)
         timing = self._meter.end_task()
@@ -87,9 +88,9 @@ def _spelled(row: Row) -> str:
     return "  ".join(f"{name} {seconds:.2f}" for name, seconds in row.items())
 
 
-async def measure(cases: list[Case]) -> None:
+async def measure(cases: list[Case], idle_s: float) -> None:
     with tempfile.TemporaryDirectory(prefix="winnow-bench-") as folder:
-        bench = Bench(Path(folder))
+        bench = Bench(Path(folder), idle_s)
         try:
             for case in cases:
                 await bench.visit(case)
@@ -108,14 +109,13 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=6000, help="as for bench.main")
     parser.add_argument("--corpus", type=Path, default=Path("out/corpus"), help="keeps the traces")
     parser.add_argument("--core", type=int, default=max(os.sched_getaffinity(0)))
+    parser.add_argument("--idle", type=float, default=0.0, help="seconds between two tasks")
     arguments = parser.parse_args()
 
-    seeds = {
-        bug: seed for seed, bug in enumerate(choose_mix(len(BUGS), arguments.seed), arguments.seed)
-    }
+    seeds = {bug: seed for seed, bug in enumerate(sorted(BUGS), arguments.seed)}
     cases = [make_case(bug, seeds[bug], arguments.size, arguments.corpus) for bug in arguments.bugs]
     os.sched_setaffinity(0, {arguments.core})
-    asyncio.run(measure(cases))
+    asyncio.run(measure(cases, arguments.idle))
 
 
 if __name__ == "__main__":

@@ -5,10 +5,6 @@ from msgspec import Struct
 OPEN_STATES = ("queued", "running")
 
 
-class Ranking(Struct, frozen=True):
-    line: str
-
-
 class Night(Struct, frozen=True):
     most_campaigns: int | None
     runs: int
@@ -43,7 +39,7 @@ class Status(Struct, frozen=True, omit_defaults=True):
     duplicate_of: str | None = None
     owner: str | None = None
     lane: str = "ordinary"
-    ranking: Ranking | None = None
+    set_aside: str = ""
     night: Night | None = None
     part_of: str | None = None
     replaying: Replaying | None = None
@@ -55,8 +51,8 @@ class Status(Struct, frozen=True, omit_defaults=True):
 
     @property
     def is_set_aside(self) -> bool:
-        """And waits for its next turn."""
-        return self.is_open and self.owner is None and self.ranking == Ranking("set-aside")
+        """Whether the job's search was interrupted for other jobs, and waits for its turn."""
+        return self.is_open and self.owner is None and bool(self.set_aside)
 
 
 class AttemptRow(Struct, frozen=True, omit_defaults=True):
@@ -96,7 +92,7 @@ class JobLog(Struct, frozen=True):
 
 
 class ReplayLog(Struct, frozen=True):
-    """Read from the log itself. The certificate's claims about it are not taken on trust."""
+    """What one replay's log shows. It is read from the log, and not from the certificate."""
 
     number: int
     run_id: str

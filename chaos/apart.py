@@ -9,6 +9,7 @@
 The faults must be over when the load ends, and the run must be under an hour.
 coordinator.json needs a webhook with a secret, at a free port of the clients' machine.
 `winnow configure --workers` must have named the host of each workers' machine, and three at least.
+It may have been given `--tls`.
 """
 
 import argparse
@@ -43,7 +44,10 @@ _HARMS: dict[str, Callable[[Disk], None]] = {
 
 
 def serve(role: str, name: str, config: Path, disk: Disk, notes: Path) -> None:
-    """`notes` must be on a disk that the faults spare."""
+    """Runs one node for ever, and starts it again whenever it ends.
+
+    Its log and its notes of replays go to `notes`, which must be on a disk that the faults spare.
+    """
     own = config / name if role == "worker" else config
     command = [*WINNOW, role, "--name", name, "--config", str(own / f"{role}.json")]
     if role == "worker":
@@ -89,7 +93,10 @@ def clients(config: Path, folder: Path, seed: int, minutes: float) -> None:
 
 
 def merged_history(folder: Path, faults: Path) -> History:
-    """`folder` has a folder of notes from each machine; `faults` has a JSON event on each line."""
+    """Joins the clients' history, the workers' notes and the list of faults into one history.
+
+    `folder` has a folder of notes from each machine, and `faults` has a JSON event on each line.
+    """
     [path] = folder.glob(f"*/{FILE_NAME}")
     logs = folder.glob("*/*.replays.jsonl")
     lines = {line for log in logs for line in log.read_bytes().splitlines()}

@@ -62,7 +62,10 @@ class Audit:
         return statuses
 
     def await_idle_workers(self) -> None:
-        """A job that has ended may go on replaying, for its result on a smaller topology."""
+        """Waits until no worker is busy.
+
+        A job that has ended may go on replaying, to find its result on a smaller topology.
+        """
         deadline_s, idle_looks = time.monotonic() + _IDLE_PATIENCE_S, 0
         while idle_looks < _IDLE_LOOKS and time.monotonic() < deadline_s:
             idle_looks = idle_looks + 1 if self._client().sees_only_idle_workers() else 0
@@ -79,7 +82,10 @@ class Audit:
         return tuple(failed)
 
     def read_bugs(self, merged: list[str], split: list[str], taken: set[tuple[str, str]]) -> None:
-        """The webhook adds to `taken` meanwhile. A post that failed is repeated within a minute."""
+        """Reads every bug, once the webhook has had time to hear of them all.
+
+        The webhook adds to `taken` meanwhile. The farm repeats a post that failed within a minute.
+        """
         listed = self._insist(self._client().list_bugs).bugs
         due = {(bug, "new-bug") for bug in listed if bug not in split}
 
@@ -99,7 +105,11 @@ class Audit:
             time.sleep(1)
 
     def read_logs(self, statuses: tuple[Status, ...]) -> None:
-        """Comes after the workers' notes are gathered: a job that has ended may still replay."""
+        """Reads each job's history.
+
+        Call it after the workers' notes are gathered, so that every replay in those is in a
+        history.
+        """
         jobs = [status.job for status in statuses if status.kind in ("minimize", "replay")]
         self._for_each(jobs, lambda job: self._insist(lambda: self._client().inspect(job)))
         jobs = [status.job for status in statuses if status.kind == "replay"]
@@ -145,7 +155,7 @@ class Audit:
 
 
 def replay_starts(lines: Iterable[bytes]) -> list[ReplayStarted]:
-    """From workers' replays.jsonl. A power cut or a full disk may have left part of a line."""
+    """Parses the lines of workers' replays.jsonl, but for any that a power cut has cut short."""
     starts = []
     for line in lines:
         try:

@@ -60,14 +60,20 @@ class Access(NamedTuple):
     urls: tuple[str, ...]
     token: str
     webhook: Webhook
+    authority: str = ""  # under TLS, the file of the farm's certificate authority
 
 
 def read_access(config: Path) -> Access:
-    """From the folder that `winnow configure` made, with a webhook added."""
+    """Reads the farm's addresses and token from the folder that `winnow configure` made.
+
+    Its coordinator.json must have been given a webhook.
+    """
     settings = json.loads((config / "coordinator.json").read_text())
-    urls = tuple(f"http://{each['host']}:{each['port']}" for each in settings["coordinators"])
+    authority = str(config.resolve() / "authority.pem") if settings.get("identity") else ""
+    scheme = "https" if authority else "http"
+    urls = tuple(f"{scheme}://{each['host']}:{each['port']}" for each in settings["coordinators"])
     token = next(each["secret"] for each in settings["tokens"] if each["right"] == "submit")
-    return Access(urls, token, Webhook(**settings["webhook"]))
+    return Access(urls, token, Webhook(**settings["webhook"]), authority)
 
 
 def sha256(data: bytes) -> str:
@@ -75,7 +81,7 @@ def sha256(data: bytes) -> str:
 
 
 class Client:
-    """Each request goes to a coordinator drawn at random."""
+    """A user of the farm's HTTP API. Each request goes to a coordinator drawn at random."""
 
     def __init__(self, name: str, access: Access, recorder: Recorder, rng: random.Random) -> None:
         self.name = name
@@ -218,7 +224,10 @@ class Client:
         return self._noted(BuildStored(call, target, blob))
 
     def lend_build(self, request: bytes) -> object:
-        """For replays only, so it is never listed. Gives what a request for them must name."""
+        """Uploads a build that is only for replays, and so is never listed among the builds.
+
+        Gives the name by which a request for replays refers to it.
+        """
         call, body = self._send("POST", "/v1/builds?use=replays", request)
         self._noted(BuildStored(call, ""))
         return json.loads(body) if call.is_ok else None
@@ -230,7 +239,7 @@ class Client:
         return self._noted(BuildsListed(call, ours))
 
     def commonest_bug(self) -> tuple[str, dict[str, str]]:
-        """Its id, and the shape of each of its failures by job. Empty if there is none."""
+        """The id of the bug with the most failures, and the shape of each of those by its job."""
         call, body = self._send("GET", "/v1/bugs")
         listed = json.loads(body)["bugs"] if call.is_ok else []
         sizes = {each["bug"]: each["failures"] for each in listed if each["state"] != "unsorted"}
@@ -264,6 +273,7 @@ class Client:
 
     def _command(self, *arguments: str) -> tuple[Call, dict[str, Any]]:
         farm = {"WINNOW_URL": ",".join(self._access.urls), "WINNOW_TOKEN": self._access.token}
+        farm |= {"WINNOW_CA_FILE": self._access.authority} if self._access.authority else {}
         sent_s = time.time()
         done = subprocess.run(
             [*WINNOW, *arguments, "--json"], env=os.environ | farm, capture_output=True

@@ -45,19 +45,22 @@ class Disk:
         self.folder.mkdir()
 
     def back_up(self) -> None:
-        """The node must be paused or stopped."""
+        """Copies the node's folder, to be restored later. The node must be paused or stopped."""
         shutil.rmtree(self.backup, ignore_errors=True)
         # The kernel may still be removing a file for a process that has just been paused.
         subprocess.run(["cp", "-a", self.folder, self.backup], stderr=subprocess.DEVNULL)
 
     def restore(self, only: str = "") -> None:
-        """`only` is a folder within the node's."""
+        """Puts the earlier copy back: all of it, or only the subfolder that `only` names."""
         shutil.rmtree(self.folder / only)
         subprocess.run(["cp", "-a", self.backup / only, self.folder / only], check=True)
         subprocess.run(["sync", "--file-system", self.folder], check=True)
 
     def flip_a_bit(self, rng: random.Random) -> str:
-        """Half the time every byte is as likely, and half the time every file. Says which bit."""
+        """Flips one bit in one of the node's files, and says which.
+
+        Half the time every byte is as likely, and half the time every file.
+        """
         sizes = self._sizes()
         paths = sorted(path for path, size_bytes in sizes.items() if size_bytes)
         if not paths:
@@ -74,7 +77,11 @@ class Disk:
         return f"{path.relative_to(self.folder)} at {offset}"
 
     def has_unnoticed_damage(self) -> bool:
-        """Such a disk is one of the two that may be bad, though its store cannot know it yet."""
+        """Whether a blob with a flipped bit is still on the disk.
+
+        The disk then counts as one of the two that may be bad, though its store does not know it
+        yet.
+        """
         if self.flipped_blob is None:
             return False
         path, offset, byte = self.flipped_blob
@@ -83,14 +90,14 @@ class Disk:
         return False
 
     def blob_ids(self) -> set[str]:
-        """Of a store's copies, by the names that docs/blobs.md gives them."""
+        """The ids of the blobs that a store has on this disk, read from the names of its files."""
         return {path.name.partition(".")[0] for path in self.folder.glob("blobs/??/*")}
 
     def used_bytes(self) -> int:
         return sum(self._sizes().values())
 
     def _sizes(self) -> dict[Path, int]:
-        """Of the node's files, but for the notes that the check itself relies on."""
+        """The size of each of the node's files, except the notes that the check needs."""
         sizes = {}
         for folder, _, names in os.walk(self.folder):
             for path in (Path(folder, name) for name in names if "replays" not in name):
@@ -125,7 +132,10 @@ class ImageDisk(Disk):
             fcntl.ioctl(descriptor, _SHUT_DOWN, _WITHOUT_FLUSHING)
 
     def write_back_some(self, rng: random.Random) -> None:
-        """What the kernel may do at any time: of each file nothing, all, or a first part."""
+        """Writes some unsynced data to the image, as the kernel may do at any time.
+
+        Of each file it writes nothing, all, or a first part.
+        """
         write_back = ctypes.CDLL(None).sync_file_range
         for path, size_bytes in sorted(self._sizes().items()):
             written_bytes = rng.choice((0, size_bytes, rng.randint(0, size_bytes)))
@@ -143,7 +153,7 @@ class ImageDisk(Disk):
         self._mount()
 
     def stall(self, seconds: float) -> None:
-        """Every write waits."""
+        """Freezes the file system for this long, so that every write to it waits."""
         with self._opened() as descriptor:
             fcntl.ioctl(descriptor, _FREEZE)
             try:

@@ -16,7 +16,7 @@ class Edit(NamedTuple):
 
 # A takeover starts a job's turn afresh, so among faults hardly any lasts until it is set aside.
 SHORT_TURNS = (
-    Edit("farm/coordinator/tenure.py", "REPLAYS_IN_A_TURN = ", "REPLAYS_IN_A_TURN = 10  # was "),
+    Edit("farm/coordinator/backlog.py", "REPLAYS_IN_A_TURN = ", "REPLAYS_IN_A_TURN = 10  # was "),
     Edit("farm/coordinator/tenure.py", "LEAST_TURN_S = ", "LEAST_TURN_S = 3.0  # was "),
 )
 

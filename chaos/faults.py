@@ -78,7 +78,7 @@ def _empty_disk(stage: Stage, victims: Machines) -> None:
 
 
 def _old_disk(stage: Stage, victims: Machines) -> None:
-    """From a few seconds ago; or from an earlier round, if that one's backup was kept."""
+    """Restarts the machines on copies of their disks from seconds ago, or from an earlier round."""
     stage.back_up([victim for victim in victims if not victim.disk.backup.exists()])
     stage.wait(1, 6)
     with stage.killed(victims, "old-disk"):
@@ -125,7 +125,7 @@ def _slow_disk(stage: Stage, victims: Machines) -> None:
 
 
 def _skew_clocks(stage: Stage, victims: Machines) -> None:
-    """A clock stays wrong through the rounds that follow, until it is skewed again."""
+    """Sets the machines' clocks wrong. They stay so until a later round sets them again."""
     for victim in victims:
         hours = stage.rng.choice((-240, -24, -1, 0, 1, 24, 240))
         victim.skew_clock(hours * SKEW_STEP_S)

@@ -120,7 +120,7 @@ class Examined(_Event, frozen=True):
 
 
 class Regrouped(_Event, frozen=True):
-    """A merge of `bug` into another was asked for; or, if it should lead to itself, its undoing."""
+    """A client asked to merge `bug` into another, or to undo that if it should lead to itself."""
 
     call: Call
     bug: str
@@ -137,7 +137,7 @@ class Followed(_Event, frozen=True):
 
 
 class Edited(_Event, frozen=True):
-    """No text is asked for twice, but by a repeat of the same request."""
+    """A client asked to set a note on a bug. Each request has a text of its own."""
 
     call: Call
     bug: str
@@ -163,7 +163,7 @@ class BuildsListed(_Event, frozen=True):
 
 
 class SplitOff(_Event, frozen=True):
-    """A bug of this one failure was asked for."""
+    """A client asked to make one failure into a bug of its own."""
 
     call: Call
     job: str
@@ -202,7 +202,7 @@ class ReplayStarted(_Event, frozen=True):
 
 
 class ControllerStarts(_Event, frozen=True):
-    """How often a tripwire was started, by its own count."""
+    """How often the test controller of one job was started, by its own count."""
 
     label: str
     count: int
@@ -216,7 +216,7 @@ class Struck(_Event, frozen=True):
 
 
 class Spell(_Event, frozen=True):
-    """A stretch of time, through all of which something was certainly so."""
+    """A stretch of time during all of which a fault was certainly in force, such as no quorum."""
 
     kind: SpellKind
     began_s: float
@@ -318,13 +318,17 @@ class History:
         return [event.call for event in self.events if isinstance(event, Request)]
 
     def final_statuses(self) -> dict[str, Status]:
-        """From the auditor's last full list of the jobs."""
+        """Each job's status in the last full list that was read after the faults had ended."""
         lists = [each for each in self.of(Listed) if each.is_complete]
         audited = [each.statuses for each in lists if each.call.client == AUDITOR]
         return {status.job: status for status in audited[-1]} if audited else {}
 
     def final_labels(self) -> dict[str, str]:
-        """What each job was asked for as. A flood shares one target, so its bytes must tell."""
+        """The label under which each job was submitted.
+
+        The jobs of a flood all have one target name, so they are told apart by their traces'
+        hashes.
+        """
         by_hash = {each.sha256: each.label for each in self.of(Submitted)}
         by_trace = {
             each.trace: by_hash.get(each.sha256) for each in self.of(Fetched) if each.sha256
@@ -349,5 +353,8 @@ def read_events(path: Path) -> Iterator[Event]:
 
 
 def unskewed(unix_s: float, near_s: float) -> float:
-    """The true time of a node's clock reading, given one within half an hour of it."""
+    """The true time of a reading of a skewed clock.
+
+    Clocks are skewed by whole hours, so it is enough to know a true time within half an hour of it.
+    """
     return unix_s - round((unix_s - near_s) / SKEW_STEP_S) * SKEW_STEP_S

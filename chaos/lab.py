@@ -126,7 +126,10 @@ class Lab:
                 self.bucket.close()
 
     def await_health(self, recorder: Recorder, may_workers_rest: bool) -> bool:
-        """Says whether the farm is whole. If it never is, writes down why not, and gives it up."""
+        """Waits for the farm to be healthy, and says whether it became so.
+
+        If it does not in time, the reason is recorded, and no later call waits again.
+        """
         deadline_s = time.monotonic() + _HEALING_S
         well_since_s = time.monotonic()
         while not self._is_stuck:
@@ -170,7 +173,7 @@ class Lab:
         return subprocess.run(command, capture_output=True, text=True)
 
     def ledgers(self) -> dict[str, LedgerHead]:
-        """As each store that answers tells of its own."""
+        """How far each store's ledger has got, for the stores that answer."""
         rows = json.loads(self.operate("stores", "--json").stdout)["stores"]
         return {row["name"]: LedgerHead(**row["ledger"]) for row in rows if row.get("ledger")}
 
@@ -201,7 +204,7 @@ class Lab:
         (self.folder / "config" / worker.name / "machine.key").write_text(key)
 
     def store_port(self, kind: str) -> int:
-        """With a machine each, the stores all have the same."""
+        """The number of one of a store's four ports. It is the same on every store's machine."""
         return int(self.settings("store")["access"]["stores"][0][f"{kind}_port"])
 
     def leader(self) -> Machine:
@@ -262,7 +265,7 @@ def _add_setting(path: Path, key: str, value: object) -> None:
 
 
 def _free_ports() -> int:
-    """The first of a block, below those that the kernel hands out."""
+    """Finds a block of free ports, below those that the kernel hands out, and gives the first."""
     while True:
         first = random.SystemRandom().randrange(11_000, 16_000, _PORTS)
         try:

@@ -123,7 +123,7 @@ class Load:
             client.result()
 
     def pour(self, size_bytes: int, patience_s: float) -> None:
-        """Submits that much in large traces, beside the rest of the load."""
+        """Submits this many bytes in large traces, beside the rest of the load."""
         deadline_s = time.monotonic() + patience_s
 
         def upload(client: Client) -> None:
@@ -141,7 +141,7 @@ class Load:
             list(pool.map(partial(self._act, role=upload), names))
 
     def submit_job(self, specimen: Specimen, label: str) -> None:
-        """One more job, beside the rest of the load."""
+        """Submits one more job, beside the rest of the load."""
         data = self._plant(specimen, label)
 
         def submit(client: Client) -> None:
@@ -150,7 +150,7 @@ class Load:
         self._act(f"guest{next(self._guests)}", submit)
 
     def probe(self, traces: list[str], patience_s: float) -> None:
-        """Fetches each until it comes, or until nothing has come for that long."""
+        """Fetches each of these traces until it comes, or until none has come for a while."""
 
         def fetch_all(client: Client) -> None:
             left, progress_s = deque(traces), time.monotonic()
@@ -200,7 +200,7 @@ class Load:
             self._see_through(client, client.rng.choice(self._specimens), key)
 
     def _submit_long_jobs(self, client: Client) -> None:
-        """Only into a full farm: one that was admitted at once would crawl along with the rest."""
+        """Submits long searches, but only while the farm is full, so that they must queue."""
         specimen = material.tripwire_specimen(client.rng, wires=_LONG_WIRES, flaps=10)
         while len(self.jobs) < self.mix.jobs and not self._is_over.wait(1):
             pass
@@ -208,7 +208,7 @@ class Load:
             self._see_through(client, specimen, key)
 
     def _submit_variants(self, client: Client) -> None:
-        """A new target's crash is listed as a bug, and only then comes about in another way."""
+        """Submits one crash of a new target, and once that is listed, another way to it."""
         for key in self._rhythm.keys(client):
             for number, specimen in enumerate(client.rng.sample(self._specimens[:2], 2)):
                 self._see_through(client, specimen, f"{key}-{number}", f"{FLOOD_TARGET}-{key}")
@@ -249,7 +249,7 @@ class Load:
                     break
 
     def _upload(self, client: Client) -> None:
-        """In bursts, with long lulls between them."""
+        """Submits traces that need no job, in bursts with long pauses between them."""
         mean_gap_s = self.mix.uploaders / self.mix.uploads_per_s
         for key in self._rhythm.keys(client):
             data = material.bulk_trace(self._specimens[0], client.rng)
@@ -269,7 +269,11 @@ class Load:
         return answer.call
 
     def _watch(self, url: str, client: Client) -> None:
-        """Each keeps to one coordinator, so one that is frozen hides no job's being set aside."""
+        """Lists the running jobs at one coordinator, over and over.
+
+        There is one such client for each, so a frozen coordinator cannot hide that a job was set
+        aside.
+        """
         client.urls = (url,)
         while not self._is_over.wait(2):
             client.list_running_jobs()
@@ -279,7 +283,10 @@ class Load:
             client.list_bugs()
 
     def _edit_bugs(self, client: Client) -> None:
-        """Only one bug in four is ever muted, since the webhook then owes no news of it."""
+        """Sets titles, tickets and other notes on bugs.
+
+        Only one bug in four is ever muted, since the webhook need not be told of a muted bug.
+        """
         for key in self._rhythm.keys(client):
             if bugs := client.list_bugs().bugs:
                 bug = client.rng.choice(sorted(bugs)[:8])
@@ -303,7 +310,7 @@ class Load:
             self._is_over.wait(client.rng.uniform(0, 4))
 
     def _sort(self, client: Client) -> None:
-        """One client does both, so that no merge can make a split's request wrong."""
+        """Merges and splits bugs. One client does both, so that the two cannot race."""
         used: set[str] = set()
         for key in self._rhythm.keys(client):
             self._merge(client, key, used)
@@ -313,7 +320,7 @@ class Load:
             self._is_over.wait(client.rng.uniform(0, 4))
 
     def _merge(self, client: Client, key: str, used: set[str]) -> None:
-        """No bug takes part twice, so where each should lead is beyond doubt."""
+        """Merges two bugs. No bug takes part twice, so it is certain where each id should lead."""
         unused = sorted(set(client.list_bugs().bugs) - used - set(self.split_bugs))
         if len(unused) < 2:
             return
@@ -328,7 +335,7 @@ class Load:
             client.follow(bug)
 
     def _split(self, client: Client, key: str) -> None:
-        """Only a failure that has a twin, since a bug must keep one of its own."""
+        """Splits off a failure whose bug has another like it, since a bug must keep one failure."""
         bug, shapes = client.commonest_bug()
         ours = {job: shapes[job] for job in self._look_alikes if job in shapes}
         counts = Counter(ours.values())
@@ -346,7 +353,7 @@ class Load:
         return answer.call
 
     def _read(self, client: Client) -> None:
-        """Readers differ thirtyfold in pace, and crowd around the newest jobs and traces."""
+        """Reads statuses and traces, mostly the newest. Readers differ thirtyfold in their pace."""
         rng = client.rng
         mean_gap_s = rng.choice((0.1, 0.5, 1.0, 1.0, 3.0))
         while not self._is_over.wait(rng.expovariate(1 / mean_gap_s)):

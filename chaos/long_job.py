@@ -27,7 +27,7 @@ _PERMIT_S = 4
 
 
 def _await_attempts(client: Client, job: str, attempts: int) -> Status:
-    """The history is up to date, where a status may be half a minute behind."""
+    """Waits until the job has enough attempts, by its history, since its status lags behind."""
     while True:
         log, status = client.inspect(job).log, client.poll(job).status
         if status and not status.is_open:

@@ -69,7 +69,7 @@ class Machine:
         self._signal(signal.SIGCONT)
 
     def terminate(self) -> None:
-        """As systemd does: only the process that it started is told."""
+        """Sends SIGTERM to the node's first process only, as systemd does."""
         with self._lock:
             if self._process:
                 self._process.terminate()
@@ -86,7 +86,10 @@ class Machine:
             return pids_of(self._process.pid, part) if self._process else []
 
     def watch_for(self, words: bytes) -> Callable[[], bool]:
-        """Whether it has logged them since now. What a coordinator says of it is seconds old."""
+        """Gives a function that says whether the node has logged these words since now.
+
+        That is quicker than asking a coordinator, whose view of a store is seconds old.
+        """
         start = self.log.stat().st_size
 
         def has_said() -> bool:
@@ -101,7 +104,7 @@ class Machine:
             clock.write(struct.pack("q", offset_s))
 
     def keep_replay_lines(self) -> None:
-        """To be called before anything that could take them from the disk."""
+        """Copies a worker's notes of its replays. Call it before any fault that could lose them."""
         for path in self.disk.folder.glob("replays*.jsonl"):
             self.replay_lines.update(path.read_bytes().splitlines())
 
@@ -128,7 +131,7 @@ def pids_of(main_pid: int, part: Part) -> list[int]:
 
 
 def _launcher_of(pid: int) -> list[int]:
-    """A store's first process is only its watchdog, which forks the launcher."""
+    """The process id of a store's launcher, which is the child of the store's watchdog."""
     with contextlib.suppress(OSError):
         command = Path(f"/proc/{pid}/cmdline").read_bytes()
         if b"store.json" in command:

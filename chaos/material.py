@@ -33,7 +33,7 @@ class Specimen(NamedTuple):
     is_certain: bool  # the cause fails every time, and nothing else ever does
 
     def labelled(self, label: str, starts: Path, name: str | None = None) -> bytes:
-        """A copy by which its job can be told from all others. Its target's name may be shared."""
+        """A copy of the trace with a label, by which its job can be told from all others."""
         header = replace(self.trace.header, target=self.target(label, starts, name))
         return encode_trace(replace(self.trace, header=header))
 
@@ -54,7 +54,10 @@ def tripwire(name: str, wires: list[Link], chance: float = 1.0) -> Target:
 
 
 def tripwire_specimen(rng: random.Random, wires: int, flaps: int, chance: float = 1.0) -> Specimen:
-    """`wires` failures that matter, among `flaps` that do not."""
+    """A failing trace of the test controller, in which `wires` link failures cause the crash.
+
+    They are hidden among `flaps` other link failures that do not matter.
+    """
     switches = next(count for count in range(5, 100) if count * (count - 1) >= 2 * (wires + 5))
     topology = load_topology(f"mesh:{switches}")
     links = rng.sample(topology.links, len(topology.links))
@@ -85,7 +88,7 @@ def kestrel_specimen(bug: str, seed: int) -> Specimen:
 
 
 def bulk_trace(specimen: Specimen, rng: random.Random) -> bytes:
-    """Most are a few kB. One in 150 takes several of the store's chunks."""
+    """A trace padded to a random size: mostly a few kB, and one in 150 several MB."""
     is_large = rng.random() < 1 / 150
     size_bytes = rng.randrange(2**20, 9 * 2**20) if is_large else int(rng.lognormvariate(8, 1.2))
     return padded(specimen, rng, size_bytes)
@@ -112,7 +115,7 @@ def campaign_request(label: str, rng: random.Random) -> tuple[bytes, int]:
 
 
 def night_request(label: str, runs: int | None, rng: random.Random) -> bytes:
-    """Every other night finds one bug over and over, so that most failures are duplicates."""
+    """Asks for a night. Every other night finds one bug again and again, to make duplicates."""
     topology = load_topology(_CAMPAIGN_TOPOLOGY)
     request = {
         "target": tripwire(label, [rng.choice(topology.links)], chance=rng.choice((0, 1))),

@@ -58,7 +58,10 @@ def new_namespace(namespace: Path) -> tuple[str, ...]:
 
 
 def move_cable(address: str, old_namespace: Path, new_namespace: Path) -> None:
-    """The sockets of the old namespace stay as they are, and hear nothing of what follows."""
+    """Moves a machine's network interface to another namespace.
+
+    The sockets of the old namespace stay open, and are not told of anything that follows.
+    """
     _ip([f"link set eth0 netns {new_namespace}"], _inside(old_namespace))
     _take_address(address, _inside(new_namespace))
 
@@ -82,7 +85,10 @@ def _take_address(address: str, inside: tuple[str, ...]) -> None:
 
 @contextmanager
 def cut(flows: Iterable[Flow], port: int | None = None) -> Iterator[None]:
-    """Of everything, or of what is sent to one port. Cuts may overlap."""
+    """Silently drops the packets of these flows until the block ends. Cuts may overlap.
+
+    With `port`, only TCP packets to that port are dropped.
+    """
     only = f"ipproto tcp dport {port}" if port else ""
     number = next(_cut_numbers)
     rules = [f"from {source} to {dest} {only} blackhole pref {number}" for source, dest in flows]

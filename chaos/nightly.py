@@ -39,7 +39,9 @@ class Nightly:
             self._rhythm.is_over.wait(client.rng.uniform(0, 20))
 
     def replay_on_builds(self, specimen: Specimen, client: Client) -> None:
-        """One build in two is fixed. The other has the bug that the trace has, every time."""
+        """Replays a failing trace against stored builds, of which every other one has the bug
+        fixed.
+        """
         for key in self._rhythm.keys(client):
             target = specimen.target(key, self._starts)
             is_fixed = client.rng.random() < 0.5

@@ -21,7 +21,7 @@ from chaos.stage import REFUSING_S, TWO_LOST_S, Stage, image_of
 
 
 class Plot(NamedTuple):
-    """Each begins on a farm that is whole."""
+    """A sequence of faults that is aimed at one weak moment. Each begins on a healthy farm."""
 
     play: Callable[[Stage], None]
     needs_root: bool = False
@@ -87,7 +87,7 @@ def _kill_the_sources(stage: Stage) -> None:
 
 
 def _lose_the_quorum(stage: Stage) -> None:
-    """Half the time, the leader is among those that are left."""
+    """Takes three or more stores away. Half the time, the leader is among those that are left."""
     stores = stage.stores_led_by_the_leader()
     count = stage.rng.choice((3, 3, 3, 4, 5))
     lost = stage.rng.choice((stores[:count], stores[-count:]))
@@ -96,7 +96,10 @@ def _lose_the_quorum(stage: Stage) -> None:
 
 
 def _freeze_a_process_on_three(stage: Stage) -> None:
-    """Their other processes still answer, and must not be taken for a quorum."""
+    """Freezes one process on each of three stores.
+
+    Their other processes still answer, and must not be taken for a quorum.
+    """
     stores = stage.stores_led_by_the_leader()
     lost, part = stage.rng.choice((stores[:3], stores[-3:])), stage.any_part(stores[0])
     lost += stage.lab.stores[5:] if part == "blobs" else []
@@ -114,7 +117,10 @@ def _freeze_the_bucket(stage: Stage) -> None:
 
 
 def _cripple_two(stage: Stage) -> None:
-    """A machine that half works must do no more harm than one that is lost."""
+    """Freezes one process or blocks one port, on each of two machines.
+
+    A machine that half works must do no more harm than one that is lost.
+    """
     leader, follower, *_ = stage.stores_led_by_the_leader()
     lost = [
         leader,

@@ -24,7 +24,10 @@ class Rhythm:
             yield f"{client.name}-{self._seed}-{number}"
 
     def insist(self, client: Client, send: Callable[[], Call]) -> bool:
-        """Repeats a request until it is done, and says if it was. Half the refused are given up."""
+        """Repeats a request until it succeeds, and says whether it did.
+
+        Half of the requests that are refused are given up instead.
+        """
         is_in_doubt = is_done = False
         while not self.is_over.is_set():
             call = send()

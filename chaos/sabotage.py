@@ -26,7 +26,7 @@ class Sabotage(NamedTuple):
 
 _CALM = ("clock-skew:worker",) * 4
 _ANSWER_BEFORE_SAVING = (
-    Edit("farm/api/ingest.py", "await farm.prove(farm.coordinator.storage.require_writable())", ""),
+    Edit("farm/api/routing.py", "await farm.prove(farm.storage.require_writable())", ""),
     Edit(
         "farm/frontend.py",
         "blob = await self._put(msgspec.msgpack.encode(plan))",
@@ -34,10 +34,10 @@ _ANSWER_BEFORE_SAVING = (
     ),
     Edit(
         "farm/frontend.py",
-        "await self._create(jobs[0])",
-        "async def save(): await self._put(data); [await self._create(job) for job in jobs]\n"
+        "await self._create(runs[0])",
+        "async def save(): await self._put(data); [await self._create(job) for job in runs]\n"
         "        asyncio.create_task(save())\n"
-        "        return [job.job for job in jobs]",
+        "        return [job.job for job in runs]",
     ),
 )
 
@@ -106,7 +106,13 @@ SABOTAGES = {
     "an-edit-is-dropped": Sabotage(
         "edits-are-kept",
         _CALM * 4,
-        (Edit("farm/triage/states.py", "case Edited(bug, edit):", "case Edited(bug, edit) if 0:"),),
+        (
+            Edit(
+                "farm/triage/states.py",
+                "case records.Edited(bug, edit):",
+                "case records.Edited(bug, edit) if 0:",
+            ),
+        ),
     ),
     "any-failure-reopens-a-bug": Sabotage(
         "fixed-bugs-stay-fixed",
@@ -208,7 +214,7 @@ SABOTAGES = {
     "keys-are-ignored": Sabotage(
         "requests-act-once",
         _CALM * 4,
-        (Edit("farm/api/ingest.py", "key or uuid.uuid4().hex", "uuid.uuid4().hex"),),
+        (Edit("farm/api/common.py", "key or uuid.uuid4().hex", "uuid.uuid4().hex"),),
     ),
     "nobody-takes-over": Sabotage(
         "jobs-end-right",

@@ -55,7 +55,7 @@ class Stage:
         self.recorder = recorder
 
     def await_health(self) -> bool:
-        """A farm that calls itself whole is taken at its word, and its disks are looked at."""
+        """Waits until the farm calls itself healthy, and then counts the copies on its disks."""
         saved = [] if self.lab.bucket else [*self.load.traces, *self.load.builds]
         is_whole = self.lab.await_health(self.recorder, self.load.mix.may_starve)
         if is_whole:
@@ -137,7 +137,7 @@ class Stage:
         send_signal(pids, signal.SIGCONT)
 
     def kill_part(self, machines: Machines, part: Part) -> None:
-        """Its launcher starts it again; and a node that has ended is started as systemd would."""
+        """Kills one process on each machine. The node, or the lab, starts it again."""
         pids = [pid for machine in machines for pid in machine.pids_of(part)]
         send_signal(pids, signal.SIGKILL)
         if pids:
@@ -145,7 +145,7 @@ class Stage:
 
     @contextmanager
     def port_closed(self, machines: Machines) -> Iterator[None]:
-        """One of the stores' four ports: for calls to these machines, from them, or both."""
+        """Blocks one of the stores' four ports, for calls to these machines, from them, or both."""
         is_store = machines[0].role == "store"
         usable = {"coordinator": ("client", "ledger", "blob"), "worker": ("client", "blob")}
         kind = self.rng.choice(usable.get(machines[0].role, ("client", "route", "ledger", "blob")))
@@ -158,7 +158,10 @@ class Stage:
 
     @contextmanager
     def powerless(self, machines: Machines) -> Iterator[None]:
-        """Their peers hear nothing, not even that a connection has closed."""
+        """Cuts these machines' power.
+
+        Their peers are not even told that a connection has closed.
+        """
         for machine in machines:
             machine.pause()
         for machine in machines:

@@ -63,7 +63,6 @@ def figures(history: History) -> dict[str, object]:
         "jobs that reported twice": _reported_twice(history),
         "tries of what was revoked": len(history.of(Trespassed)),
         "attempts recorded": sum(len(log.attempts) for log in logs),
-        "  by probes": sum(row.is_probe for log in logs for row in log.attempts),
         "replays started": len(history.of(ReplayStarted)),
         "  seen by tripwires": sum(each.count for each in history.of(ControllerStarts)),
         "jobs by their place in line": _places(history),
@@ -87,9 +86,17 @@ def _reported_twice(history: History) -> int:
 
 
 def untried_checks(history: History) -> dict[str, str]:
-    """Those that had nothing at stake in this run, and why."""
+    """The checks that nothing in this run could have broken, each with the reason."""
     spells = {each.kind for each in history.of(Spell)}
+    probes = [each for each in history.of(Fetched) if each.call.client.startswith(PROBER)]
     stakes = {
+        "stores-have-no-holes": (probes, "no store was left to serve alone"),
+        "backups-are-complete": (history.of(BackedUp), "no backup was taken"),
+        "no-work-without-quorum": ("no-quorum" in spells, "the quorum was never lost for long"),
+        "refusal-within-5-s": (calls_to_refuse(history), "no request had to be refused"),
+        "resumption-within-30-s": ("two-lost" in spells, "two machines were never lost for long"),
+        "merges-are-kept": (history.of(Regrouped), "no bugs were merged (try --flood)"),
+        "splits-are-kept": (history.of(SplitOff), "no failure was split off (try --flood)"),
         "results-never-grow": (
             _reported_twice(history),
             "no job reported twice (try --early-results)",
@@ -108,7 +115,7 @@ def _places(history: History) -> dict[str, int]:
         (job, place)
         for job, sightings in sightings_by_job(history).items()
         for _, status in sightings
-        for place in (status.lane, status.ranking.line if status.ranking else "ordinary")
+        for place in (status.lane, "set-aside" if status.set_aside else "ordinary")
     }
     return dict(Counter(place for _, place in places if place != "ordinary"))
 

@@ -17,7 +17,10 @@ from urllib.parse import urlsplit
 
 from chaos.history import Announced, Recorder
 
-_FAILS_ONE_IN = 20  # beginning with the first
+_FAILS_ONE_IN = 20
+# A short run has few posts, and the news of a bug that is muted later need never arrive. So the
+# first few posts all fail, or a farm that never posts again could pass by luck.
+_FAILS_AT_FIRST = 4
 # So that some faults find a coordinator between its post and its note of it.
 _LONGEST_DELAY_S = 0.3
 
@@ -61,7 +64,8 @@ class Receiver:
     def _take(self, headers: Message, body: bytes) -> HTTPStatus:
         told = json.loads(body)
         bug, news = told["bug"]["bug"], told["event"]
-        is_taken = not (self.is_flaky and next(self._posts) % _FAILS_ONE_IN == 0)
+        number = next(self._posts)
+        is_taken = not (self.is_flaky and (number < _FAILS_AT_FIRST or number % _FAILS_ONE_IN == 0))
         self._recorder.add(Announced(bug, time.time(), is_taken, self._flaw(headers, body), news))
         if is_taken:
             self.taken.add((bug, news))

@@ -3,6 +3,8 @@
 Why things are as they are. Each entry has a problem and how we knew of it, the options with their numbers, and what failed.
 Its figures are those of its day; [docs/performance.md](../docs/performance.md) has the current ones.
 
+Where an entry speaks of an independent check or of a reader, that is the project's own, and no outside party. It is independent in that it had no hand in the code that it judged. A reader of pages or sentences was also kept from the source and from the answers.
+
 ## Replay
 
 - [One causal graph](one-causal-graph.md)
@@ -10,6 +12,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [Replaying beside a store, and what each rule is worth](replaying-beside-a-store.md)
 - [The controller's seeds](the-controllers-seeds.md)
 - [Steering timers](steering-timers.md)
+- [Deciding elections, and which rules of replay earn their place](deciding-elections.md)
 - [Skipping idle time](skipping-idle-time.md)
 - [A clock that races only when the controller is idle](racing-only-when-idle.md), which that replaced
 - [Winnow's own CPU time in a replay](winnows-own-cpu.md)
@@ -26,9 +29,11 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [One simplest form](one-simplest-form.md)
 - [The rounds of a search](rounds-of-a-search.md)
 - [The search as one loop](one-loop.md)
+- [The tail of the search](the-tail-of-the-search.md)
 - [Starting controllers ahead](starting-ahead.md)
 - [Two bugs, one witness](two-bugs-one-witness.md)
 - [A bug is its mistake](a-bug-is-its-mistake.md)
+- [One entry for each bug, and the night for the fuzzer](one-entry-for-each-bug.md)
 - [Hunting for false answers](hunting-false-answers.md)
 - [Checking a fix](checking-a-fix.md)
 - [Builds, and what reopens a bug](builds-and-reopening.md)
@@ -39,6 +44,8 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 
 - [A fuzzer that learns](a-fuzzer-that-learns.md)
 - [A night that goes on](a-night-that-goes-on.md)
+- [Feedback did not pay](feedback.md)
+- [Giving the night back to the fuzzer](the-fuzzers-night.md)
 - [A rare bug behind 1,000 duplicates](floods.md)
 
 ## The testbed
@@ -53,6 +60,9 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [The trace file: large blocks, and limits that are checked first](trace-file.md)
 - [A trace carries the recipe for its controller, not the software](software-that-travels.md)
 - [Large builds](large-builds.md)
+- [Less code in the switch, the users' files and the testbed](less-code-in-the-core.md)
+- [Plain words](plain-words.md)
+- [Tickets and pull requests](tickets-and-pull-requests.md)
 
 ## Controllers to test on
 
@@ -62,6 +72,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [What a second controller showed](second-controller.md)
 - [What real controllers needed that the sample did not](real-controllers.md)
 - [What OVN needed](ovn.md)
+- [Fuzzing a real Raft, and the figures on real software](fuzzing-raft.md)
 - [A controller in Java, on ZooKeeper](a-controller-in-java.md)
 
 ## Storage
@@ -81,6 +92,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [What one controller may take of a worker](limits-of-a-job.md)
 - [Breaking the farm](breaking-the-farm.md)
 - [What the check found among clocks, keys and limits](checking-clocks-keys-and-limits.md)
+- [Where recovery went slow](where-recovery-went-slow.md)
 - [The baseline](baseline.md)
 - [The figures of the first version](figures-of-the-first-version.md)
 - [Following the bottleneck](following-the-bottleneck.md)
@@ -88,6 +100,7 @@ Its figures are those of its day; [docs/performance.md](../docs/performance.md) 
 - [Gaps between a worker's tasks](gaps-between-tasks.md)
 - [Lending idle cores to a replay](lending-cores.md)
 - [Tokens, names and secrets on a running farm](operating.md)
+- [Less code in the farm](less-code-in-the-farm.md)
 
 ## The repository
 

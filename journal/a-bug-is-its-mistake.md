@@ -1,5 +1,7 @@
 # A bug is its mistake
 
+This entry tells of the first version of the diagnosis. [The next one](one-entry-for-each-bug.md) has the current design and figures.
+
 **The problem.** Winnow knew a bug by its witness and by the inputs that led to it. Three bugs of Kestrel have one witness, frames sent onto a dead link, and one's inputs can hold another's.
 So a search [could slip from a race to a timer's bug](two-bugs-one-witness.md), and [8 of 509 duplicates](a-fuzzer-that-learns.md#the-figures) seemed to be filed under the wrong bug.
 [The diagnosis](../docs/diagnosis.md) asks what the controller did wrong instead.

@@ -69,9 +69,22 @@ A neighbour keeps the result's inputs and settles, which keeps it out of most ot
 into a fix, since "at once" and "by a timer" are two diagnoses. So a hit is put down to another bug only if the old build fails in that other way there too. With Kestrel's
 `damping-expiry` mended and `lost-update` left in, the hurried neighbour of one result that the fuzzer had found met the second, and the verdict was *fixed*, with that named.
 
+### Searching for where the bug has gone
+
+An independent check still had two builds called fixed: one whose timer went from 1.5 s to 100 s, and one whose race lay between 200 and 230 ms. The longest ending was 60 s, and the delays lay a half apart.
+
+| Option | |
+|---|---|
+| Put the next input in at each moment at which one of the controller's timers fires | It needs a plan for each build. Three replicas with heartbeats have over sixty such moments in a second, so it is no cheaper than a plain sweep. Not built |
+| An ending of ten minutes for all | It takes twenty real minutes on a controller whose idle time cannot be skipped |
+| **Endings that grow fivefold while each is cheap, and 57 delays that lie a tenth apart** | Chosen. The old build replays these only when something goes wrong on the new one, and each gets a quarter of a neighbour's replays |
+
+At 7930d0a, `bench.false_fixes` on six of its results called all 6 true fixes fixed, and none of the 6 unchanged builds or the 9 other timers.
+A true fix of Kestrel's `lost-update` took 81 s where it had taken 58, two replays at a time (one run each on a busy machine, before the longer endings were given fewer replays), and its longest ending was 300 s. How far the endings reach depends on the controller and on the machine, so the verdict names the longest.
+
 ### What still passes
 
-A limit that has moved beyond the neighbours, such as a timer of an hour or a counter that overflows at 100. We did not repeat a result's inputs to reach such counters, since three flaps of a link
+A limit that has moved beyond the neighbours, such as a timer that outlasts the ending which the verdict names, or a counter that overflows at 100. We did not repeat a result's inputs to reach such counters, since three flaps of a link
 are one bug and five are another. And a bug that has become much rarer. The guide says so, and the farm shows such a bug as `came-back`.
 
 ## What went wrong in the first version

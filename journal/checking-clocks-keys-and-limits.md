@@ -2,7 +2,7 @@
 
 The farm had gained [one time](one-time-for-the-farm.md), [a watchdog and a way to notice reverts](stuck-and-reverted-stores.md), [a key for each machine](an-identity-for-each-machine.md)
 and [limits on a job](limits-of-a-job.md), each with its own plots. An independent check listed the promises from the documents, aimed six more plots at them, and followed up two tests that had each failed once.
-[docs/guarantees.md](../docs/guarantees.md#results) has its runs.
+[Its runs](#the-runs) are below.
 
 ## What was wrong in the farm
 
@@ -55,7 +55,7 @@ Each of the two checks catches a sabotage of its own.
 
 ## After the last mends
 
-[Three more runs](../docs/guarantees.md#results) were made on the final source. A farm of 20 nodes under the full load overloads one 8-core VM, and does so more now that replays no longer sleep.
+[Three more runs](#the-runs) were made on the final source. A farm of 20 nodes under the full load overloads one 8-core VM, and does so more now that replays no longer sleep.
 
 **Refilling was too slow.** In `power-cut-a-return`, two wiped stores each fetched some 5,800 small blobs in two passes, at about 30 a second, and were whole after 196 s. A store fetched four at a time, and
 each fetch mostly waits. It now fetches sixteen. That is a guess at the cure: the next run did not get as far as that round.
@@ -64,4 +64,40 @@ each fetch mostly waits. It now fetches sixteen. That is a guess at the cure: th
 
 - In `cripple-two`, one job stood still for 34.7 s after a store and a coordinator were half lost.
 - After two coordinators had been restarted and a third of the workers muted, the farm was not called healthy for 180 s. At the last look, the third coordinator counted 11 workers of 12, while the other two counted all. So the count may only
-  flicker while workers are passed between coordinators. But one worker's log ends with a store refusing its key during a cold start, when the store's answer to a login took over 2 s, and that worker started no replay afterwards. Begin there.
+  flicker while workers are passed between coordinators. But one worker's log ends with a store refusing its key during a cold start, when the store's answer to a login took over 2 s, and that worker started no replay afterwards. [The next entry](where-recovery-went-slow.md) explains all three.
+
+## The runs
+
+These are runs of the project's own check, made independently of those who wrote the farm. Each had a whole farm on **one machine**, an 8-core VM that was mostly overloaded,
+and at times shared by up to three runs. **Nothing was lost, and no result or status was false.** A fault is one act, on one machine or several, and 228 of them only set a clock.
+
+| Options of `python -m chaos` | Commit | Faults | Traces acknowledged | Losses of two; the longest standstill | Broken |
+|---|---|---|---|---|---|
+| `--seed 3001`, ten plots | `a471925` | 81 | 4,940 | 1; 15.1 s | the check's first mistake |
+| `--seed 3002 --light`, five plots | `77c6f4c` | 68 | 570 | | **`jobs-end-right`**, and the check's second mistake |
+| `--seed 3003`, thirteen rounds | `8496c35` | 114 | 5,820 | 2; 12.8 s | the check's first mistake |
+| `--seed 3004 --light`, `restart-any-three` nine times | `8496c35` | 108 | 588 | | nothing |
+| `--seed 3005 --light --early-results --minutes 8` | `8496c35` | 73 | 963 | | nothing |
+| `--seed 3006 --flood --minutes 7` | `4ebc130` | 65 | 3,704 | 1; 24.9 s | nothing |
+| `--seed 3007 --minutes 6` | `052e59c` | 28 | 2,643 | 1; 23.3 s | nothing |
+| `--seed 3008 --light --early-results --restore`, five plots | `5e38f6a` | 25 | 728 | 1; 16.6 s | nothing |
+| in all | | 562 | 19,956 | 6; 24.9 s | |
+
+In seed 3002, three controllers went past a worker's limits unseen. That is mended, and so are [three other defects](#what-was-wrong-in-the-farm), all before seed 3003.
+The check's [first mistake](#mistakes-in-the-check) was to demand refusals where there was no outage; judged again, both histories break nothing. Its second was to try a key that it had not revoked.
+No result grew, though 42 jobs reported twice. Every refusal that was timed came within a second.
+
+Three more runs followed, each alone on such a VM, and the two with the full load overloaded it. They too lost nothing and gave no false answer, but **two broke a promise of recovery**, both [since mended](where-recovery-went-slow.md).
+
+| Options of `python -m chaos` | Commit | Faults | Traces acknowledged | Losses of two; the longest standstill | Broken |
+|---|---|---|---|---|---|
+| `--seed 4002 --light --bucket`, eight plots | `868a1ea` | 54 | 1,250 | 1; 8.3 s | nothing |
+| `--seed 4001 --minutes 14` | `868a1ea` | 148 | 8,040 | 2; 26.9 s | **`farm-recovers`**: two wiped stores took 196 s to refill, where the check allows 180 |
+| the same, after refilling was made to fetch 16 blobs at a time, and not 4 | `4c7dd97`'s source | 138 | 5,904 | 1; **34.7 s** | **`resumption-within-30-s`** for one job, and **`farm-recovers`**: a coordinator counted 11 workers of 12 |
+
+The last run ended before the round that had broken the one before, so it does not show that refilling is now fast enough. [The journal](#after-the-last-mends) has what is known.
+
+**What these runs could not see.** The nodes shared one kernel and one real disk. A wrong clock reached only Python's wall clock, and not NATS or the file system. A revert was played by a frozen
+process and its twin, and not by a hypervisor. The workers ran as root, and there was no TLS and no sixth store. No run lasted over 20 minutes, so none had every plot.
+The last runs on separate machines, with a bucket or with seven stores, are [in the journal](checking-the-second-storage.md#the-runs-before-the-last-round). They came before the farm's time, the watchdog,
+the machines' keys and the present search. [The check of the first storage](checking-the-first-storage.md) is there too.

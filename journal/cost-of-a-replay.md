@@ -89,3 +89,19 @@ each), and Heron's `late-sweep`, `retired-group`, `cached-trees` and `thin-diges
 
 What it can cost: if some other input brings the violation at once in the smallest hit, where the recording needed a timer longer than
 `grace`, the result may keep that input. It is still certified.
+
+## The spare child, once idle time was skipped
+
+The spare at idle priority lived on the time in which a replay waited for timers, and [little of that is left](skipping-idle-time.md). On an overloaded machine it was also seldom ready within its 0.5 s, and was then
+killed and its imports done again. So the spare is now started at the ordinary priority when a task ends, which is the design that had lost above. It takes 50 lines fewer.
+
+`python -m bench.alternatives.humble_spare WAY --size small --idle S`, on one core of a VM each, all six at once. These are medians over ten traces, of the three replays that each came after a change of job.
+
+| Seconds to load, and for the whole task | No pause between tasks | 0.5 s between tasks |
+|---|---|---|
+| at idle priority, as before | 0.12 to 0.25; 1.00 to 1.32 | 0.02; 0.84 to 0.93 |
+| **when a task ends** | 0.20 to 0.24; 0.97 to 1.14 | 0.02; 0.76 to 0.88 |
+| no spare | 0.18 to 0.22; 0.82 to 0.97 | 0.24; 0.95 to 0.98 |
+
+With a pause, both spares save the whole start. With none, the new one saves nothing, and the old one about 0.1 s of loading, which did not show in the whole task here. In an earlier run, while other cores were being loaded,
+it did: 0.69 to 0.87 s against 0.77 to 0.84. A task that follows at once on the same job now shares its core with the spare for 0.2 s.

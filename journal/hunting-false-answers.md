@@ -227,3 +227,76 @@ Every existing test that was changed since `efcab87` was read, but for those of 
 
 The others are as strict as they were, or went with code that was deleted (`speed`, and two rules of replay with four tests), or follow a rule that was changed on purpose and is tested in its new form. There are two of those: a fix needs seven pairs and its neighbours
 in place of ten pairs, and a fault beside three flaps of a link now makes another pattern.
+
+## Results of an earlier version were called "not certified"
+
+Of 25 results that were made at efcab87, 16 no longer verified at 422eb5c, and a day's more changes made that 21. Nobody had noticed, since the earlier trial had used two results that happened to survive.
+
+| Cause | Mend |
+|---|---|
+| A certificate holds its five attempts, with the search's own notes on each, and the layout of those notes had changed | notes that this version cannot read are left out, since the check does not need them |
+| A subsequence is known by the hash of its encoding. A sixteenth field made a selector's encoding two bytes longer, even where the field was left out | if this version would encode it otherwise, the five logs must agree on their hash, and with the certificate's inputs, seeds and count of orderings |
+
+We first hashed the stored bytes, which is stricter. It still failed for 4 of 53 results, whose stored lines had a wait of zero that their hash did not. Now all 25 verify, and two of them are kept in
+`tests/minimize/earlier_results`.
+
+That mend was itself too lax, as the next check found.
+
+## A check of tickets, duplicates and the tolerant certificate
+
+This is the project's own check, and none of the code that it judged came from it. It was kept from seeing nothing: it read the source and the tests, and aimed at what it read. It had half an hour.
+It used the threaded controller of the check above, with two more planted bugs that the judged code had never met. One ignores a link's third failure if that comes right after a recovery.
+The other ignores a link's failure just after a switch has connected for the fourth time. Both do the same harm as the controller's race.
+
+### What was false
+
+Each has a test that fails without its mend.
+
+| What was seen | Why | Now |
+|---|---|---|
+| **`verify` passed a certificate whose switches, orderings, waits, rewritten lines or seeds had been changed,** or that named more inputs. With other switches, 28 results of 28 passed | a certificate that looked like another version's was excused from matching the hash in its logs, and one unknown key gave it that look. A farm's audit was not fooled, since it compares with its own certificate | the hash is taken over the stored bytes, less the waits of rewritten lines. All 505 results that were at hand match it, and none of those changes passes |
+| **The fix of one bug closed another's GitHub issue** | a merge gave the first bug the second one's ticket, and undoing the merge did not take it back | it is taken back, and an issue follows only the bug that it was filed for |
+| A live bug's issue stayed closed as a duplicate | nothing reopened it when its merge was undone | it is reopened |
+| The action passed a change that had brought a bug in, and said only that the base had the bugs too | the base had a common race, and 4 of 340 failures were bisected | **it still passes,** but says how many failures were not bisected |
+
+### What is still false or soft
+
+Three nights of five minutes on two cores each had two or three of the bugs on. From each, 50 duplicates were replayed once on builds with one bug.
+
+| Bugs on | Duplicates that only another bug brought back | Where they were counted |
+|---|---|---|
+| the race and the timer | 0 | |
+| the race and the third failure | 9 | among the unsorted failures |
+| the race, the third failure and the fourth connection | **41** | among the unsorted failures |
+
+So none was counted under a wrong bug, but each of those jobs names a wrong result in `duplicate_of`. The bug of the third failure got no result in either night.
+In the last night, the first result needed three reconnections that were long over. Faults that are over are no part of a first guess, so that result seemed to need nothing, and explained every failure with its harm.
+Only the sample can then find the other bugs, and on two cores it had no turn. A result that needed earlier faults could be made to explain nothing, but what that would cost a night was not measured.
+
+- `winnow fixed` calls a timer of 3,600 s fixed, and says that its longest run had 1,508 s more at its end. It calls a race from 100 ms to 105 fixed, since its delays are a tenth apart.
+- `verify` does not check a certificate's rates or its doubt, since no log bears on them. It does not print them either, but a result's page does.
+
+### What held
+
+| Tried | Came of it |
+|---|---|
+| The timer at 100 s and at 900 s, in place of 1.5 | still there |
+| The race from 200 ms to 230, from 500 ms to 560, and from 1.2 s to 1.5 | still there |
+| The true fixes of both | fixed, in 87 s and 77 s on one core |
+| A certificate with an input less, an attempt twice, or too few orderings counted | refused |
+| `regress` on an empty folder, a missing one, and a file that is no trace | exit status 2, on which the action fails |
+| Four sabotages whose code had moved: `a-campaign-is-accepted-on-trust`, `an-accepted-campaign-is-dropped`, `keys-are-ignored` and `an-edit-is-dropped` | each was caught by its own check |
+
+### The tests that were changed
+
+Every test and every check of `chaos/` that was changed or deleted since `422eb5c` was read. Four had been eased.
+
+| Test | What had happened | Now |
+|---|---|---|
+| rare bugs overtake a flood of submitted traces | the bug that "needs more" no longer needed what the flood does, so it was easy to tell apart | it does again. It then waited until 86 of 95 others had ended, so a submitted trace now goes early if it has a circumstance that no searched look-alike had |
+| a night's flood ends as duplicates | the same, and 50 duplicates of 60 were asked for in place of 57 | both are restored. That bug gets its result at once, but is [listed apart only at its second](../docs/diagnosis.md#limits), so the test finds it twice |
+| a hostile input number | the case of -1 was dropped, and it crashed the search | such a trace is refused when it is read |
+| a crash with no stack goes by its circumstances | a link's failure and its recovery had to give two bugs, and now only a link's failure and a host's move | not restored, since the rule was changed on purpose. It is listed among the limits |
+
+Three planted bugs of the search's tests went with the kinds of candidate that solved them: an ordering that tells hits from misses, a crash of one process, and a race that is aimed at one event alone.
+The other planted bugs are unchanged, and one limit there is tighter. The other changes are as strict as before, or went with deleted code. The sabotage that trusts one machine now gets three rounds in place of one, with the same check.

@@ -65,7 +65,7 @@ A difference is the mean over the traces, with its standard error.
 | races that a line decided | +1 ± 2 | -2 ± 3 | stays: [it was made for traces](late-messages.md) that went from 0 of 8 to 7 of 8 |
 | traps narrowed to their victim | +1 ± 2 | | stays, unproven |
 | `wait`; `pace` | 0 ± 2 each | | stay: two bursts are too short to show them. Faucet's whole traces hit 5 times in 24 without time, and 10 with it |
-| races at a switch | | | stays, unproven: 8 in 24 on Faucet without it |
+| races at a switch | | | 8 in 24 on Faucet without it; [deleted later](steering-timers.md#last-writers-without-the-roots-in-the-way) |
 | all, but for the recorded times | -17 ± 4 | | |
 
 **The rule that ordered deliveries to a replica did harm.** A trace has the order in which Winnow wrote to the sockets. The replica may have read them the other way round, and the rule then enforced the very order that is sound.
@@ -104,6 +104,8 @@ We also built two log patterns with which a process leaves and joins its cluster
 and two states cannot say that. [OVN's own checks](ovn.md) can ask the database.
 
 ## What is left
+
+[Deciding elections](deciding-elections.md) continues this entry. It measures each rule again, and deletes several that stay here.
 
 - Nothing decides an election: not a store's, and not that of Gannet's controllers. That is most of what separates Gannet from its aim.
 - A fault of a store's member does not follow the client that is connected to it.

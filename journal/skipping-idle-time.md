@@ -69,7 +69,7 @@ A verdict on a fix is the same kind of claim. `regress` has no control that woul
 
 ## A clock for each replica
 
-That is not built, but little stands in its way. Each process reaches the lead through a pointer in a page of its own (`vdso.h`), and the timekeeper owns every deadline but those of timerfds and sockets.
+That was [built later](deciding-elections.md). Little stood in its way. Each process reaches the lead through a pointer in a page of its own (`vdso.h`), and the timekeeper owns every deadline but those of timerfds and sockets.
 It would need a lead and a rate for each machine in the shared memory, the machine's number in `adopt` and in each thread, and that number in `now_ns` and `deadline_at`.
 
 ## What went wrong once it ran
@@ -153,4 +153,4 @@ The hunt was made again after the clock's last mends, at `868a1ea`, on 8-core VM
 | Gannet | 4.6 | 0. In 22 of its runs Winnow gave up skipping, because looking at the JVMs' threads cost more than it saved |
 
 Heron's was certified in real time, twice, so it too is not the clock's doing. It is a bug of Heron's that nobody planted: the master is paused, a host announces itself at its port, the host
-moves, and the old master resumes. It then reads the old announcement, stamps it with the present time, and so overrules the move for good. It is not mended.
+moves, and the old master resumes. It then reads the old announcement, stamps it with the present time, and so overrules the move for good. It [has since been mended](the-fuzzers-night.md).

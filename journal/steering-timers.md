@@ -1,7 +1,7 @@
 # Steering timers
 
 **The problem.** Only 38% of the fuzzer's whole traces of three-replica Faucet [come back](one-causal-graph.md#why-faucet-misses). The aim is 85%.
-This entry sorts the misses by cause, and tells of a trial that removes the first cause and uncovers a second. **Replay itself is unchanged.**
+This entry sorts the misses by cause, and tells of a trial that removes the first cause and uncovers a second. [A second look](#a-second-look-with-a-clock-for-each-replica) tried what that trial had proposed, and gained nothing either.
 
 All figures are from 28 failures of tuning seeds 200 to 243, as they came, with replay as in `fda9a1d`. Each replay had one core of a busy machine.
 Twelve *short* traces (14 to 32 s) were replayed twice, and the trial was designed on those. The other 16, the *long* ones (27 to 78 s), were replayed once. These are few runs.
@@ -72,10 +72,45 @@ of one switch can have different last writers. And it holds for a fixed time, af
 It has not been shown to bring more failures back. It cannot be written in a scenario, so an export would be less dependable than its result. It works only with `speed_when = "idle"`, and takes replicas by their numbers.
 And a clock that falls behind is a fault that the recording did not have: with no mended Faucet at hand, we have not shown that it never makes a sound controller fail.
 
-## What to build
+## A second look, with a clock for each replica
 
-1. **Last writers, entry by entry.** Hold the writer at the flow-mod that decides an entry on the witness's path, until the others' writes *to that entry* are in, and not for a time.
-   Measure it with the trial's clocks on, since without them the roots hide its effect.
-2. **A line that slows one replica's clock,** and one that restores it, derived as edges. They can then be exported, counted, and dropped by the search. First measure each rule alone, and keep the fewest.
-3. **Outages no longer than they were recorded:** `cap`, or fewer waits that lapse.
-4. A check for false hits, on a target with this clock and a bug that can be switched off.
+The first trial ended with a plan: hold the last writer entry by entry, and make a replica's clock something that a scenario can slow. Replay has since got [such clocks](../docs/time.md#deciding-an-election), to decide elections.
+So we tried both. `python -m bench.alternatives.equal_replicas TRACE` has the two trials. **Neither brought more failures back, and neither is in replay.** One rule was deleted.
+
+### Where the replays part from their recordings
+
+We replayed 11 failures of tuning seeds 200 to 213 as they came, 16 times in all, and 6 replays hit. In all 10 misses, some replica had noticed an outage that it had slept through in the
+recording, or the reverse, and 8 of them ended with other roots than were recorded. Two of the hits came long before the last input, by another way.
+
+### Last writers, without the roots in the way
+
+To measure the order of writes alone, we gave replica 0 the opposite preference of root in a copy of the target, so that the replicas always disagree. The fuzzer then fails within a few dozen inputs. These are seven of its failures, replayed four times each.
+
+| Replay | Hits |
+|---|---|
+| as it was: the last writer's flow-mods are held once, for about 3 s, and every round of writes to every switch is ordered too | 23 of 28 |
+| **the hold alone** | **22 of 28** |
+| a *standing* ordering in place of both: the last writer's flow-mods always wait until the controller is idle | 22 of 28 |
+| the same for every switch on the failing frame's path, without looking whether the writes differed | 23 of 28 |
+| none of these | 14 of 25 |
+
+So the order of writes matters, and the hold that replay already had gets as much out of it as anything that we tried. We had expected the standing ordering to win. The hold also delays that replica's LLDP probes, and in one log
+that plainly caused a fresh round of writes. On one trace of another set the standing ordering did hit 5 times in 5, against none. But it loses where another replica writes *alone* a second later, when its own LLDP timer fires, and there a long hold helps.
+
+We did not go on to single entries. Faucet rewrites all flood entries of a switch in one go, so two entries of one switch have different last writers only when two replicas write within the same millisecond.
+
+**The rule that ordered every round of writes is gone.** It made a quarter of the orderings in Faucet's replays, and the search had to get rid of each. On the 18 failures of Heron and Osprey in whose last three bursts it made an ordering at all,
+replays of those bursts hit 38 times in 85 with it, and 39 in 88 without. On 18 of Kestrel's it made one ordering in all.
+
+### Stopping the clocks
+
+A replica's root depends only on the last time that its timer found the old root unhealthy. So we ran each replica's clock fast just where it had last changed its root, and then nearly stopped it. The roots ended as recorded in 7 replays of 13, and 3 of the 13 hit.
+An earlier version, with the standing ordering too, hit 4 times in 9. Plain replay hit 6 times in 16.
+
+It cannot work, for a reason that we saw too late. Faucet proves its links with LLDP probes, which a timer sends, so at least one replica's timers must run. That replica then notices outages by chance, just as before.
+The timer that sends the probes and the one that checks the root are in one process, and from outside they cannot be told apart.
+
+### What is left
+
+These failures toss a coin: Faucet draws each period of that timer from `random.random()`. We know of no way to bring 85% of them back from outside. A result can still be dependable if its replicas are set apart by a restart or a long outage,
+as in [the scenario that was written by hand](../docs/case-studies/two-roots.jsonl). The search does not look for such a way on purpose. A first step would be to keep the burst before each replica's last change of state in its first guesses.

@@ -42,7 +42,9 @@ A VM that is reverted with its memory is a voter that has forgotten. `--seed 302
 The peers' clocks do what the wall clock would, and at the right moment: the two laggards that a reverted store needs for a quorum are the ones that show it the jump. Noticing must come before voting, so a peer counts only once it has answered a fresh greeting, and a store
 without two such peers applies nothing. NATS cannot be told to wait, and may order a few writes with the reverted server's vote. So the reverted store says a last word, and those that had no other quorum leave with it. Without that, the model finds a fork that outranks the good ledgers.
 
-Some reverts are exactly like a pause to all three, and [the guarantees](../docs/guarantees.md) list them. For those there is a second rule. A copy that is no beginning of the one that replaces it used to be kept only after an operator's word, and is now always kept.
+Some reverts are exactly like a pause to all three stores. The store's monotonic clock must have kept real time, and two lagging stores must have lost touch with it within a second of the snapshot.
+Or it went back by less than 3 s, or by less than a hundredth of the time that those two had been away. Or the snapshot was taken in the second in which it returned, or both have restarted since without meeting it.
+For those there is a second rule. A copy that is no beginning of the one that replaces it used to be kept only after an operator's word, and is now always kept.
 The store goes on, and says so. With the witnesses taken out, `revert-a-store` ended with both good ledgers set aside. Refusing to go on would leave the farm one or two stores short, and would not bring the writes back.
 
 No real VM has been reverted. The first sign is tested on real stores, and the other two only on the pure core, with simulated clocks.

@@ -108,3 +108,43 @@ The reading also found things on the pages that were false or misleading. They w
 Two things remain. The result of `tenth-move` holds one passing run, which has no input at all, so its page compares nothing: the host that moves is not in that run's network.
 It seems that without its first move, the search starts the host on a switch that was pruned. And where the only passing run goes without a
 fault, as for `inherited-key`, the differences are the whole recovery, and the page cannot tell which part of it is wrong.
+
+## From the log to the code
+
+Three of the four wrong answers had the right race and the wrong fault inside, which cannot be seen from outside. But a trace carries the controller's files, and for a script those are its source.
+
+| Way to find the statement that printed a line | |
+|---|---|
+| Hook the language's logging, as `logging.setLogRecordFactory` would | exact, but for one language, and it changes the controller that is being tested |
+| Parse the source | a parser for each language |
+| **Match the quoted text of each statement that may log, with its holes left open** | chosen. It takes 90 lines for any language. Where two statements match equally well, there is no link |
+
+Two things on the pages misled, and are mended:
+
+- **A loop's page marked an entry that was right.** The witness has the entry of the hop at which the walk noticed the loop, which is chance. The page now rebuilds the tables, and shows the entry at the switch
+  of the loop that is nearest to the addressee, since that one must lead the frame away. For `stuck-handover` it is the entry that should have gone. Our first thought was to take the oldest entry of the loop,
+  but a route that was right all along is older still.
+- **For a bug of a timer, the run that "passed" had only stopped before the timer fired.** Whatever the failing run does after the passing one has ended is now left out of the comparison, and a run that leaves nothing else to compare is not shown.
+
+A planted bug stands behind a switch that names it, so the code on a page would give the answer away. `bench.morning.blind` therefore replaces each switch by the branch that it takes, and leaves out the comments.
+
+## The third reading
+
+**10 of 10, and 7 of 8 more.** The readers were the project's own, and were kept from the repository, the controllers' READMEs and the key. The fuzzer found 20 bugs of three controllers on seeds from 6001. We shuffled
+the bugs, and minimized the failure with the lowest seed of each. The first ten made the measure, at 7930d0a. That draw happened to lack all three bugs whose inner fault had been missed before, so another reader got the rest.
+Two of those (`thin-digest` and `rollback-order`) had no result within their five or seven minutes, and so no page.
+
+| | Bugs |
+|---|---|
+| right, of the first ten | `retired-group`, `early-repair`, `half-handshake`, `stale-retirement`, `cached-trees`, `stale-reply`, `tenth-move`, `late-watch`, `assumed-master`, `early-move` |
+| right, of the other eight | `takeover-gap`, `late-sweep`, `inherited-key`, `lost-update`, `torn-write`, `single-claim`, `damping-expiry` |
+| **wrong** | `stuck-handover`. The answer had the right entry, and that neither handover ever ends, but not that this is because the host is back where it began |
+
+The second reader needed the code on the page for three of the eight, and it helped with two more. A reader could see the code on one page while judging another of the same controller, which may flatter the score; the first said that it did so twice.
+Against that, a mistake of ours showed the first reader Heron's code with its bugs switched *off*. The reader noticed that the code could not have given the trace, and was right all the same.
+
+One statement on a page was false, and is mended: a write was put down to a timer although the replica's own store had just answered. These remain:
+
+- The sentence on the controller's mistake misled on five pages. It says "while replicas are out of touch" also when one has only lost its watch or has just rejoined, and it called `tenth-move` a race.
+- Code that logs nothing is not shown, and that is often where the fault is.
+- A passing run that lacks the fault tells nothing, and its "differences" are noise.

@@ -60,7 +60,7 @@ async def _measure(world: World, seed: int, jobs: int, apart_s: float) -> tuple[
     for number in range(jobs):
         suspects = chance.sample(range(200), 20)
         bug = Bug(200, (frozenset(suspects[:3]),), rate=RATES[number % len(RATES)])
-        hints = {} if number % 2 else dict.fromkeys(suspects, "link-down")
+        hints = () if number % 2 else tuple(suspects)
         planted = Planted(bug, chance.uniform(2, 5), load_s=1.0, suspects=hints)
         searches.append(_minimize(world, number, planted, number * apart_s))
     waits_s = await asyncio.gather(*searches)

@@ -1,7 +1,8 @@
-"""Ways to group results by their diagnoses that lost to `Diagnosis.pattern`."""
+"""Ways to group results by their diagnoses that lost to `diagnosis/pattern.py`."""
 
 from collections.abc import Callable
 
+from winnow.diagnosis.pattern import pattern_of
 from winnow.diagnosis.record import Diagnosis
 
 _OF_THE_NEWS = ("same-thing-changing", "other-thing-changing")
@@ -22,7 +23,7 @@ def by_circumstances_alone(found: Diagnosis) -> object:
     """Takes it for granted that a bug which needs a fault loses any news, with any harm."""
     faults = [each for each in found.circumstances if each not in _OF_THE_NEWS]
     is_by_a_fault = faults and found.invariant != "crash" and found.course != "undone"
-    return tuple(faults) if is_by_a_fault else found.pattern()
+    return tuple(faults) if is_by_a_fault else pattern_of(found)
 
 
 PATTERNS: dict[str, Callable[[Diagnosis], object]] = {

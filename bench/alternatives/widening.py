@@ -21,9 +21,10 @@ from bench.diagnosis.collect import BUGS
 from bench.diagnosis.failures import seeds_in
 from bench.diagnosis.grouping import bug_of, diagnosis_of, results_in
 from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.pattern import pattern_of
 from winnow.diagnosis.record import Diagnosis
+from winnow.diagnosis.road import road_of
 from winnow.report.scenario import scenario_of
-from winnow.report.shape import shape_of
 from winnow.testbed.recorder import record
 from winnow.trace.events import Trace
 from winnow.trace.file import read_trace
@@ -80,7 +81,7 @@ def _widen(path: Path) -> Widened:
                     swapped.append(found)
                     break
     harms = [(each.harm, each.circumstances) for each in swapped]
-    print(f"{path.stem} {bug_of(path)}: {shape_of(result)} -> {harms}", flush=True)
+    print(f"{path.stem} {bug_of(path)}: {road_of(result)} -> {harms}", flush=True)
     return Widened(target.name, bug_of(path) or "", own, swapped, runs)
 
 
@@ -104,7 +105,7 @@ def _entries(
     entries: list[tuple[set[str], set[str]]] = []
     for each in results:
         joining = (other for other in each.swapped if rule(each.own, other))
-        patterns, bugs = {found.pattern() for found in (each.own, *joining)}, {each.bug}
+        patterns, bugs = {pattern_of(found) for found in (each.own, *joining)}, {each.bug}
         for entry in [entry for entry in entries if entry[0] & patterns]:
             entries.remove(entry)
             patterns, bugs = patterns | entry[0], bugs | entry[1]

@@ -1,23 +1,26 @@
 """Groups results in several ways, and compares that with the bugs that they are known to be.
 
-It reads the results of `slips`, and those of `bench.found` that have been audited.
+It reads the results of `slips`, those of `bench.found` that have been audited, and those that
+`bench.nightly --keep-traces` has kept.
 """
 
 import argparse
 import json
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
-from bench.alternatives.forms import form_of
 from bench.alternatives.other_patterns import PATTERNS
 from bench.diagnosis.failures import seeds_in
+from bench.found.subjects import UNKNOWN
 from winnow.diagnosis.diagnose import diagnose
-from winnow.diagnosis.record import Diagnosis, usual_diagnosis
+from winnow.diagnosis.pattern import pattern_of, usual_diagnosis
+from winnow.diagnosis.record import Diagnosis
+from winnow.diagnosis.road import road_of
 from winnow.diagnosis.wording import sentence_of
 from winnow.minimize.certificate import verified
-from winnow.report.shape import shape_of
 from winnow.trace.events import Trace
 from winnow.trace.file import read_trace
 
@@ -30,7 +33,14 @@ class Grouped(NamedTuple):
     keys: dict[str, object]  # by the way of grouping
 
 
+@cache
+def _truth_of(night: Path) -> dict[str, str]:
+    return dict(json.loads(night.read_text())["truth"]) if night.exists() else {}
+
+
 def bug_of(result: Path) -> str | None:
+    if (known := _truth_of(result.with_name("night.json")).get(result.stem, UNKNOWN)) != UNKNOWN:
+        return known
     for suffix, key in ((".json", "is_of"), (".audit.json", "bug")):
         if (record := result.with_suffix(suffix)).exists():
             bug: str | None = json.loads(record.read_text()).get(key)
@@ -41,7 +51,8 @@ def bug_of(result: Path) -> str | None:
 def results_in(folders: list[Path], seeds: range) -> list[Path]:
     """Those whose bug is known."""
     paths = [path for folder in folders for path in sorted(folder.glob("*.result")) if bug_of(path)]
-    return [path for path in paths if int(path.stem.rpartition("-")[2]) in seeds]
+    seed_of = {path: path.stem.rpartition("-")[2] for path in paths if "-" in path.stem}
+    return [path for path in paths if path not in seed_of or int(seed_of[path]) in seeds]
 
 
 def diagnosis_of(result: Trace) -> Diagnosis:
@@ -56,11 +67,11 @@ def diagnosis_of(result: Trace) -> Diagnosis:
 def _grouped(path: Path) -> Grouped:
     result = read_trace(path)
     diagnosis = diagnosis_of(result)
-    keys: dict[str, object] = {"form": form_of(result)}
+    keys: dict[str, object] = {"road": road_of(result)}
     keys |= {name: key_of(diagnosis) for name, key_of in PATTERNS.items()}
-    keys["pattern"] = diagnosis.pattern()
+    keys["pattern"] = pattern_of(diagnosis)
     name, bug = result.header.target.name, bug_of(path) or ""
-    return Grouped(name, bug, shape_of(result), sentence_of(diagnosis), keys)
+    return Grouped(name, bug, road_of(result), sentence_of(diagnosis), keys)
 
 
 def _groups(results: list[Grouped], way: str) -> list[list[Grouped]]:

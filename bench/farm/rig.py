@@ -15,8 +15,9 @@ import msgspec
 
 from bench.farm.fleet import Sighting
 from winnow.farm.client import Client
-from winnow.farm.operate import configure, readiness
+from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm, Node
+from winnow.farm.service import write_private
 
 WORKERS_IN_A_FLEET = 250
 
@@ -63,8 +64,8 @@ class Rig:
     def _config_of_fleet(self, number: int) -> Path:
         farm, path = self.farm.config(), self.farm.folder / f"worker-of-fleet{number}.json"
         if not farm.worker.access.password:
-            farm = configure.with_one_key(farm)
-        configure.write_private(path, msgspec.json.encode(farm.worker))
+            farm.worker.access = farm.new_worker_access()
+        write_private(path, msgspec.json.encode(farm.worker))
         return path
 
     def sightings(self) -> list[Sighting]:
@@ -91,16 +92,16 @@ def local_farm(workers: int, tls: bool = False, coordinators: int = 3) -> Iterat
 
 
 @contextmanager
-def farm_or_local(workers: int | None) -> Iterator[None]:
+def farm_or_local(workers: int | None) -> Iterator[Rig | None]:
     """With a number of workers, starts a farm here and points the environment at it."""
     if workers is None:
-        yield
+        yield None
         return
     with local_farm(workers) as rig:
         config = rig.farm.config()
         address = {"WINNOW_URL": ",".join(config.urls), "WINNOW_TOKEN": config.token("admin")}
         with patch.dict(os.environ, address):
-            yield
+            yield rig
 
 
 @contextmanager

@@ -23,7 +23,7 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--schedules", type=int, default=2000)
     parser.add_argument("--processes", type=int, default=4)
-    parser.add_argument("--flooded", action="store_true", help="with probes, and too little room")
+    parser.add_argument("--flooded", action="store_true", help="with too little room")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.schedules)
     with ProcessPoolExecutor(arguments.processes) as pool:
@@ -34,7 +34,7 @@ def main() -> None:
     print(
         f"{len(seeds)} schedules, {len(failures)} failed. The others had "
         f"{sum(each.faults for each in tallies)} faults, "
-        f"{sum(each.ranked for each in tallies)} jobs probed or set aside, "
+        f"{sum(each.ranked for each in tallies)} jobs moved up or set aside, "
         f"{sum(each.takeovers for each in tallies)} takeovers and "
         f"{sum(each.replays for each in tallies)} replays."
     )

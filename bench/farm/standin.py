@@ -14,16 +14,17 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tests.minimize.planted import Bug
+from winnow.diagnosis.record import FIRST_GUESS, Diagnosis
 from winnow.farm import messages
 from winnow.farm.messages import Outcome, Replay, Task
 from winnow.farm.store.interface import Blobs
 from winnow.farm.worker.node import Permit
-from winnow.fuzz.knowledge import Knowledge, Reached
+from winnow.fuzz.knowledge import Knowledge
 from winnow.minimize.outline import Outline
 from winnow.minimize.scheduler import Ask
 from winnow.minimize.search import Search, SearchPlan
 from winnow.night.book import pack
-from winnow.night.shift import Lesson
+from winnow.night.shift import ShiftCounts
 from winnow.replay.attempt import Gap, Subsequence
 from winnow.trace.events import Header, Summary, Trace
 from winnow.trace.file import encode_trace, parse_cover
@@ -41,20 +42,17 @@ class Planted(Struct, frozen=True):
     bug: Bug
     replay_s: float  # each takes this long, give or take a fifth
     load_s: float = 0.0  # for a worker that has not parsed the trace
-    # The kinds of a few inputs, by number, which are then suspect too. Without, it is never probed.
-    suspects: dict[int, str] = {}
+    suspects: tuple[int, ...] = ()  # the inputs that the search is told to suspect
+    mistake: Diagnosis | None = None  # of each replay that hits
+    first_guess: Diagnosis | None = None  # of the trace
 
     def outline(self) -> Outline:
         outline = self.bug.outline()
-        if not self.suspects:
-            return outline
         inputs = (
-            replace(each, kind=self.suspects[each.number], suspicion=0.5)
-            if each.number in self.suspects
-            else replace(each, kind="noise", suspicion=each.suspicion / 4)
+            replace(each, suspicion=0.5 if each.number in self.suspects else each.suspicion / 4)
             for each in outline.inputs
         )
-        return replace(outline, inputs=tuple(inputs))
+        return replace(outline, inputs=tuple(inputs)) if self.suspects else outline
 
 
 def standin_trace(planted: Planted, look: str, run_id: str, padding: bytes = b"") -> bytes:
@@ -62,6 +60,7 @@ def standin_trace(planted: Planted, look: str, run_id: str, padding: bytes = b""
     violation = Violation("loop", (Witness(look, "link 1-2", "a frame goes round"),))
     summary = Summary(0, 0, 1.0, 0.1, 0.01, violation)
     attachments = {"planted": msgspec.msgpack.encode(planted), "padding": padding}
+    attachments[FIRST_GUESS] = msgspec.msgpack.encode(planted.first_guess)
     return encode_trace(
         Trace(Header(run_id, "fuzz", 0.0, TARGET, TOPOLOGY), [], summary, attachments)
     )
@@ -94,16 +93,18 @@ class StandinPerformer:
             case messages.Assemble(certificate, logs):
                 for blob in logs.values():
                     await self._blobs.get(blob)
-                return messages.Assembled(await self._blobs.put(msgspec.json.encode(certificate)))
+                blob = await self._blobs.put(msgspec.json.encode(certificate))
+                return messages.Assembled(blob, "planted" if certificate.diagnosis else "")
             case messages.Audit():
                 return await self._audit(task.work)
             case messages.Fuzz(book=str(), seconds=seconds):
                 self.warm_job = None
                 await asyncio.sleep(seconds)
-                knowledge = Knowledge({f"hold {task.job} | after link-down": Reached(times=1)})
-                lesson = Lesson(task.job, knowledge, runs=1, seconds=seconds)
+                knowledge = Knowledge({f"hold {task.job} | after link-down": 1})
+                lesson = ShiftCounts(task.job, knowledge, runs=1, seconds=seconds)
                 log = await self._blobs.put(_clean_log(0, None)) if task.work.is_one_run else None
-                return messages.Fuzzed(0, lesson=await self._blobs.put(pack(lesson)), log=log)
+                saved = await self._blobs.put(pack(lesson))
+                return messages.Fuzzed(0, lesson=saved, clean_runs=1, log=log)
             case messages.Fuzz(campaign):
                 self.warm_job = None
                 await asyncio.sleep(self._campaign_s)
@@ -136,6 +137,8 @@ class StandinPerformer:
             self._watch("end", job, replay)
         attempt = planted.bug.attempt(replay.subsequence, self._chance)
         attempt = replace(attempt, run_id=f"{self._chance.getrandbits(64):x}", seconds=seconds)
+        if attempt.outcome == "reproduced":
+            attempt = replace(attempt, diagnosis=planted.mistake)
         log = await self._blobs.put(msgspec.json.encode(attempt)) if replay.keep_log else None
         return messages.Replayed(attempt, log)
 

@@ -13,8 +13,10 @@ cores. Tune on one range of seeds, and report on another. To compare builds, giv
 import argparse
 import multiprocessing
 import os
+import random
 import shlex
 import sys
+from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from functools import partial
@@ -28,7 +30,8 @@ from bench.found.tables import print_tables, rows_of
 
 def main() -> None:
     arguments = _parse()
-    bench = Bench(arguments.winnow, arguments.folder.resolve(), arguments.label)
+    settings = arguments.audits_per_core, arguments.fixed_build, arguments.without
+    bench = Bench(arguments.winnow, arguments.folder.resolve(), arguments.label, *settings)
     bench.folder.mkdir(parents=True, exist_ok=True)
     first, _, last = arguments.seeds.partition("-")
     seeds = range(int(first), int(last or first) + 1)
@@ -39,6 +42,11 @@ def main() -> None:
         and each.seed in seeds
         and (not arguments.bugs or each.bug in arguments.bugs)
     ]
+    failures = [each for each in failures if not arguments.only or each.name in arguments.only]
+    if arguments.count:
+        failures = _first_of(failures, arguments.count)
+    if arguments.sample:
+        failures = random.Random(0).sample(failures, min(arguments.sample, len(failures)))
     work: list[tuple[str, Callable[[], object]]]
     match arguments.step:
         case "collect":
@@ -75,12 +83,28 @@ def _parse() -> argparse.Namespace:
     add("--times", type=int, default=3, help="replays of each whole trace")
     add("--options", default="", help="for `winnow minimize`: --options='--max-seconds 600'")
     add("--audit", action=argparse.BooleanOptionalAction, default=True, help="of each result")
+    add("--audits-per-core", type=int, default=1, help="more, for audits with WINNOW_REAL_TIME=1")
+    add("--fixed-build", type=Path, help="an audit also replays with this folder first in PATH")
+    add("--only", nargs="+", metavar="NAME", help="only these failures, such as heron-7")
+    add("--count", type=int, help="only the first so many failures, at most a fifth of one bug")
+    add("--without", default="", metavar="KIND,KIND", help="kinds of candidate to leave out")
+    add("--sample", type=int, help="only so many of the failures, drawn at random")
     add("--cores-each", type=int, default=1, help="cores for each failure")
     add("--shard", default="0/1", help="I/N: this is machine I of N, counting from 0")
     arguments = parser.parse_args()
     if arguments.step == "collect" and arguments.seeds == parser.get_default("seeds"):
         parser.error("collect needs --seeds")
     return arguments
+
+
+def _first_of(failures: list[Fuzzed], count: int) -> list[Fuzzed]:
+    seen: Counter[str] = Counter()
+    chosen = []
+    for each in failures:
+        seen[each.bug] += 1
+        if seen[each.bug] <= count // 5:
+            chosen.append(each)
+    return chosen[:count]
 
 
 def _minimize(bench: Bench, options: list[str], should_audit: bool, failure: Fuzzed) -> str:

@@ -5,6 +5,7 @@ import json
 import os
 import resource
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Sequence
@@ -21,7 +22,6 @@ EXPORT_RUNS = 5
 REPLAYS_WITHOUT_BUG = 3
 # Done, a violation was seen, and not certified. Any other status is a fault of the command.
 _ANSWERS = (0, 1, 4)
-_ONE_CORE = Path(__file__).with_name("one_core.py")
 
 
 class CommandFailedError(Exception):
@@ -39,6 +39,9 @@ class Bench:
     winnow: Path  # the command under test
     folder: Path
     label: str
+    audits_per_core: int = 1  # replays at a time. One in real time sleeps for most of it
+    fixed_build: Path | None = None  # a folder of programs that mend a bug which has no switch
+    without: str = ""  # kinds of candidate that its searches leave out, with commas between
 
     def path(self, failure: Fuzzed, suffix: str) -> Path:
         return self.folder / self.label / f"{failure.name}.{suffix}"
@@ -107,12 +110,16 @@ class Bench:
         subject = SUBJECTS[failure.subject]
         with tempfile.TemporaryDirectory() as scratch_name:
             scratch = Path(scratch_name)
-            further = self._replay(result, FURTHER_REPLAYS, env=subject.noting(scratch / "notes"))
+            noting = subject.noting(scratch / "notes")
+            further = self._replay(result, FURTHER_REPLAYS, env=noting, is_audit=True)
             bug = subject.culprit(failure.seed, failure.invariant or "", scratch / "notes")
             without_bug = None
             if bug != UNKNOWN:
                 mended = subject.write_target(scratch / "mended", failure.seed, without=bug)
                 without_bug = self._replay(result, REPLAYS_WITHOUT_BUG, "--target", mended)
+            elif self.fixed_build:
+                path = {"PATH": f"{self.fixed_build.resolve()}:{os.environ['PATH']}"}
+                without_bug = self._replay(result, REPLAYS_WITHOUT_BUG, env=path, is_audit=True)
             failing = self._run_export(failure, result, scratch)
             switches = len(json.loads((scratch / "topology.json").read_text())["switches"])
         audited = Audited(further, bug, switches, EXPORT_RUNS, failing, without_bug)
@@ -126,7 +133,7 @@ class Bench:
         scenario, topology = scratch / "scenario.jsonl", scratch / "topology.json"
         self._ask("export", result, "--format", "scenario", "-o", scenario)
         self._ask("export", result, "--format", "topology", "-o", topology)
-        cores = sorted(os.sched_getaffinity(0))
+        cores = sorted(os.sched_getaffinity(0)) * self.audits_per_core
 
         def count_failing(place: int) -> int:
             program = ("taskset", "-c", cores[place], self.winnow)
@@ -141,11 +148,20 @@ class Bench:
             return sum(threads.map(count_failing, range(len(cores))))
 
     def _replay(
-        self, trace: Path, times: int, *options: object, env: dict[str, str] | None = None
+        self,
+        trace: Path,
+        times: int,
+        *options: object,
+        env: dict[str, str] | None = None,
+        is_audit: bool = False,
     ) -> Replayed:
         with tempfile.TemporaryDirectory() as logs:
             words = ("replay", trace, "--times", times, "--logs", logs, *options)
-            answer = self._ask_on_all_cores(*words, env=env)
+            if is_audit and self.audits_per_core > 1:
+                jobs = self.audits_per_core * len(os.sched_getaffinity(0))
+                answer = self._ask(*words, "-j", jobs, env=env)
+            else:
+                answer = self._ask_on_all_cores(*words, env=env)
         counts = (answer.fields[key] for key in ("replays", "reproduced", "inconclusive"))
         replays, reproduced, inconclusive = counts
         return Replayed(replays, reproduced, inconclusive, answer.core_s)
@@ -154,17 +170,15 @@ class Bench:
         return self.folder / f"{failure.name}.trace"
 
     def _ask_on_all_cores(self, *words: object, env: dict[str, str] | None = None) -> Answer:
-        """With a replay on each of this failure's cores."""
+        """With as many replays at a time as this failure has cores."""
         cores = len(os.sched_getaffinity(0))
-        if cores == 1:
-            return self._ask(*words, env=env)
-        with tempfile.TemporaryDirectory() as locks:
-            program = (self.winnow.with_name("python"), _ONE_CORE, locks)
-            return self._ask(*words, "-j", cores, env=env, program=program)
+        return self._ask(*words, *(("-j", cores) if cores > 1 else ()), env=env)
 
     def _ask(
         self, *words: object, env: dict[str, str] | None = None, program: Sequence[object] = ()
     ) -> Answer:
+        if self.without and words[0] == "minimize":
+            program = (sys.executable, "-m", "bench.found.without", self.without)
         command = [str(word) for word in (*(program or [self.winnow]), *words, "--json")]
         began_s, began_core_s = time.monotonic(), _children_core_s()
         run = subprocess.run(

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from bench.corpus.catalogue import BUGS as KESTREL_BUGS
 from bench.second_controller.cases import Case
+from winnow.trace.violation import Violation
 
 TARGETS = Path(__file__).parents[2] / "targets"
 UNKNOWN = "unknown"
@@ -87,7 +88,7 @@ class NotingSubject(Subject):
 
 @dataclass(frozen=True)
 class Heron(Subject):
-    """Keeps no notes, so each run has one bug on. The seed chooses it, and Heron's options."""
+    """Each run has one bug on. The seed chooses it, and Heron's options."""
 
     def write_target(self, folder: Path, seed: int, without: str | None = None) -> Path:
         bug = self._bug_of(seed)
@@ -97,6 +98,30 @@ class Heron(Subject):
     def culprit(self, seed: int, invariant: str, notes: Path, hurt: Collection[str] = ()) -> str:
         bug = self._bug_of(seed)
         return bug if self.bugs[bug].invariant == invariant else UNKNOWN
+
+    def noting(self, notes: Path) -> dict[str, str]:
+        return {"HERON_NOTES": str(notes)}
+
+    def culprit_among_all(self, violation: Violation, notes: Path) -> str:
+        """For a run with every bug on: the one that was doing this kind of harm at the end."""
+        witness = violation.witnesses[0]
+        by_symptom = {"crash": "torn-write", "one-master": "single-claim"}
+        if violation.invariant in by_symptom or witness.kind == "drop-entry":
+            return by_symptom.get(violation.invariant, "retired-group")
+        lines = notes.read_text().splitlines() if notes.exists() else []
+        states = {(bug, subject): state for bug, subject, state in map(json.loads, lines)}
+        active = {key for key, state in states.items() if state}
+        bugs = {bug for bug, _ in active}
+        on_the_path = {("stale-barrier", f"switch {hop.switch}") for hop in witness.path}
+        views = {states.get(("thin-digest", f"replica {number}")) for number in range(3)}
+        suspects = {
+            "early-move": witness.kind == "leak" and "early-move" in bugs,
+            "late-sweep": witness.kind == "no-entry" and ("late-sweep", witness.place) in active,
+            "stale-barrier": bool(on_the_path & active),
+            "cached-trees": witness.kind.startswith(("dead", "no-")) and "cached-trees" in bugs,
+            "thin-digest": len(views) > 1,
+        }
+        return next((bug for bug, is_suspect in suspects.items() if is_suspect), UNKNOWN)
 
     def _bug_of(self, seed: int) -> str:
         return list(self.bugs)[seed % len(self.bugs)]
@@ -147,4 +172,5 @@ SUBJECTS: dict[str, Subject] = {
     ),
     "faucet": Subject("real", "faucet/three-replicas.toml", "leaf-spine:6", 300_000),
     "ovn": Subject("real", "ovn/target.toml", "none", 60_000),
+    "ovsdb": Subject("real", "ovn/database.toml", "none", 20_000),
 }

@@ -68,6 +68,7 @@ def _figures(rows: list[Row]) -> dict[str, str]:
     ]
     return {
         "Failures": str(len(rows)),
+        "Of over 10,000 events": str(sum(row.failure.events > 10_000 for row in rows)),
         "Whole replays that hit": _hits(wholes),
         "Certified": _share(each.is_certified for each in searches),
         "Back in 18 of 20": _share(each.further.reproduced >= 18 for each in audits),

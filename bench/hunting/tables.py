@@ -1,147 +1,87 @@
 """The figures of some hunts, and their plot."""
 
-import math
 from collections import Counter, defaultdict
 from pathlib import Path
 from statistics import geometric_mean
 
-from bench.hunting.hunts import Failure, Outcome
-
-Firsts = dict[str, float]
+from bench.hunting.hunts import Outcome
 
 
-def first_found(outcome: Outcome, fuzzing_alone: bool = False) -> Firsts:
-    """Core-seconds, by bug. Heron keeps no notes, so its failures count only with a result."""
-    firsts: Firsts = {}
-    for failure in sorted(outcome.failures, key=lambda each: each.found_core_s):
-        bug = failure.noted if failure.noted in outcome.bugs else failure.certified
-        if bug in outcome.bugs:
-            firsts.setdefault(bug, failure.found_core_s - fuzzing_alone * failure.settling_core_s)
-    return firsts
+def first_found(outcome: Outcome) -> dict[str, float]:
+    """The core-seconds until the first failure of each planted bug that was found."""
+    latest_first = sorted(outcome.failures, key=lambda each: -each.found_core_s)
+    return {each.noted: each.found_core_s for each in latest_first if each.noted in outcome.bugs}
 
 
 def print_tables(outcomes: list[Outcome]) -> None:
-    heads = [
-        "Subject",
-        "Fuzzer",
-        "Seed",
-        "Core-hours",
-        "Found",
-        "Certified",
-        "Listed",
-        "Entries",
-        "Failures",
-    ]
-    heads += ["Duplicates (wrongly)", "Repeats", "Not certified", "Waiting", "Time on duplicates"]
-    _print_table([*heads, "Time fuzzing", "Situations"], [_row_of(each) for each in outcomes])
-    for subject in dict.fromkeys(each.subject for each in outcomes if each.bugs):
-        by_fuzzer = _by_fuzzer([each for each in outcomes if each.subject == subject and each.bugs])
-        bugs = next(iter(by_fuzzer.values()))[0].bugs
+    heads = ["Subject", "Fuzzer", "Seed", "Core-hours", "Of them fuzzing", "Faults", "Failures"]
+    _print_table([*heads, "Bugs found"], [_row_of(each) for each in outcomes])
+    for subject, by_fuzzer in _grouped([each for each in outcomes if each.bugs]).items():
+        groups = by_fuzzer.values()
         rows = [
             [
                 bug,
-                *(
-                    ", ".join(_rounded(first_found(each).get(bug)) for each in some)
-                    for some in by_fuzzer.values()
-                ),
+                *(", ".join(_rounded(first_found(it).get(bug)) for it in some) for some in groups),
             ]
-            for bug in bugs
+            for bug in next(iter(groups))[0].bugs
         ]
-        for name, alone in (("geometric mean", False), ("the same, of fuzzing alone", True)):
-            rows.append([name, *(_rounded(_mean(some, alone)) for some in by_fuzzer.values())])
-        print(f"Core-seconds until first found, {subject}:\n")
+        rows.append(["geometric mean", *(_rounded(_mean_first_s(some)) for some in groups)])
+        rows.append(["failures a core-hour", *(_rounded(_mean_rate(some)) for some in groups)])
+        print(f"Core-seconds until first found, {subject}. The last row is of the mean bug:\n")
         _print_table(["Bug", *by_fuzzer], rows)
 
 
-def _mean(outcomes: list[Outcome], fuzzing_alone: bool) -> float:
+def _mean_first_s(outcomes: list[Outcome]) -> float:
     """A bug that was not found counts as found at the end, which flatters whoever finds less."""
-    times_s = []
-    for outcome in outcomes:
-        firsts, coverage = first_found(outcome, fuzzing_alone), outcome.coverage
-        end_s = coverage.fuzzing_s if coverage and fuzzing_alone else outcome.core_s
-        times_s += [firsts.get(bug, end_s) for bug in outcome.bugs]
-    return geometric_mean(times_s)
+    return geometric_mean(
+        first_found(each).get(bug, each.core_s) for each in outcomes for bug in each.bugs
+    )
 
 
-def _listed(outcome: Outcome) -> set[str]:
-    """The bugs that have an entry in the list to themselves, and so cannot be overlooked."""
-    by_entry = defaultdict(set)
-    for failure in outcome.failures:
-        if failure.certified in outcome.bugs:
-            by_entry[failure.listed_as].add(failure.certified)
-    return {bug for bugs in by_entry.values() if len(bugs) == 1 for bug in bugs}
+def _mean_rate(outcomes: list[Outcome]) -> float:
+    """The geometric mean over the bugs. Each gets half a failure more, so that none has zero."""
+    times = Counter(failure.noted for each in outcomes for failure in each.failures)
+    hours = sum(each.core_s for each in outcomes) / 3600
+    return geometric_mean((times[bug] + 0.5) / hours for bug in outcomes[0].bugs)
 
 
 def _row_of(outcome: Outcome) -> list[str]:
-    failures, coverage = outcome.failures, outcome.coverage
-    row = [outcome.subject, outcome.fuzzer, outcome.seed, f"{outcome.core_s / 3600:.1f}"]
-    row += [f"{len(first_found(outcome))} of {len(outcome.bugs)}"]
-    if coverage is None:
-        return [*map(str, row), "", "", "", str(len(failures)), *[""] * 7]
-    by_name, ways = (
-        {each.name: each for each in failures},
-        Counter(each.settlement for each in failures),
-    )
-
-    def is_misfiled(failure: Failure) -> bool:
-        bugs = {failure.noted, by_name[failure.duplicate_of or failure.name].certified}
-        return failure.settlement == "duplicate" and len(bugs.intersection(outcome.bugs)) > 1
-
-    # By the truth, and not by the list: all that went to a planted bug that had been found before.
-    seen: set[str] = set()
-    spent_s = 0.0
-    for failure in sorted(
-        failures, key=lambda each: (not each.shape, each.settled_core_s or math.inf)
-    ):
-        bug = failure.certified or failure.noted
-        is_known = bug in seen or failure.settlement in ("duplicate", "repeat")
-        spent_s += failure.worker_s * is_known
-        seen |= {bug}.intersection(outcome.bugs) if failure.shape else set()
-    row += [
-        len({each.certified for each in failures}.intersection(outcome.bugs)),
-        len(_listed(outcome)),
-        len({each.listed_as for each in failures if each.shape}),
-        len(failures),
-        f"{ways['duplicate']} ({sum(map(is_misfiled, failures))})",
-        ways["repeat"],
-        ways["not-certified"],
-        ways[""],
-        f"{spent_s / outcome.core_s:.0%}",
-        f"{coverage.fuzzing_s / outcome.core_s:.0%}",
-        coverage.situations,
-    ]
-    return list(map(str, row))
+    row = [outcome.subject, outcome.fuzzer, str(outcome.seed), f"{outcome.core_s / 3600:.2f}"]
+    row += [f"{outcome.fuzzing_s / outcome.core_s:.0%}", f"{outcome.faults:,}"]
+    return [*row, str(len(outcome.failures)), f"{len(first_found(outcome))} of {len(outcome.bugs)}"]
 
 
 def plot(outcomes: list[Outcome], path: Path) -> None:
     from matplotlib.figure import Figure
     from matplotlib.ticker import FormatStrFormatter
 
-    figure = Figure(figsize=(9, 4.5), layout="constrained")
-    axes = figure.subplots()
-    for number, (fuzzer, some) in enumerate(_by_fuzzer(outcomes).items()):
-        end_h = max(each.core_s for each in some) / 3600
-        firsts_h = [sorted(at_s / 3600 for at_s in first_found(each).values()) for each in some]
-        for outcome, hours in zip(some, firsts_h, strict=True):
-            counts = [*range(len(hours) + 1), len(hours)]
-            steps_h = [0, *hours, outcome.core_s / 3600]
-            axes.step(steps_h, counts, f"C{number}", where="post", alpha=0.25, lw=1)
-        hours = sorted(hour for each in firsts_h for hour in each)
-        means = [count / len(some) for count in [*range(len(hours) + 1), len(hours)]]
-        axes.step([0, *hours, end_h], means, f"C{number}", where="post", lw=2.5, label=fuzzer)
-    axes.set(xscale="log", xlim=(0.005, None), ylim=(0, len(outcomes[0].bugs) + 0.3))
-    axes.set(xlabel="Core-hours", ylabel="Distinct bugs found")
-    axes.set_title(f"{outcomes[0].subject}, with all its bugs on: the mean, and each seed")
-    axes.xaxis.set_major_formatter(FormatStrFormatter("%g"))
-    axes.grid(alpha=0.3)
-    axes.legend(loc="lower right")
+    subjects = _grouped(outcomes)
+    figure = Figure(figsize=(4 * len(subjects), 4), layout="constrained")
+    figure.suptitle("With all bugs on: the mean, and each seed")
+    (row,) = figure.subplots(1, len(subjects), squeeze=False)
+    for axes, (subject, by_fuzzer) in zip(row, subjects.items(), strict=True):
+        end_s = max(each.core_s for some in by_fuzzer.values() for each in some)
+        for number, (fuzzer, some) in enumerate(by_fuzzer.items()):
+            firsts_s = [sorted(first_found(each).values()) for each in some]
+            for times_s in firsts_s:
+                counts = [*range(len(times_s) + 1), len(times_s)]
+                axes.step([0, *times_s, end_s], counts, f"C{number}", where="post", alpha=0.25)
+            times_s = sorted(at_s for each in firsts_s for at_s in each)
+            means = [count / len(some) for count in [*range(len(times_s) + 1), len(times_s)]]
+            axes.step([0, *times_s, end_s], means, f"C{number}", where="post", lw=2.5, label=fuzzer)
+        axes.set(xscale="log", xlim=(10, None), ylim=(0, len(some[0].bugs) + 0.3), title=subject)
+        axes.set(xlabel="Core-seconds", ylabel="Distinct bugs found")
+        axes.xaxis.set_major_formatter(FormatStrFormatter("%g"))
+        axes.grid(alpha=0.3)
+        axes.legend(loc="lower right")
     figure.savefig(path, dpi=100)
 
 
-def _by_fuzzer(outcomes: list[Outcome]) -> dict[str, list[Outcome]]:
-    groups = defaultdict(list)
+def _grouped(outcomes: list[Outcome]) -> dict[str, dict[str, list[Outcome]]]:
+    """By subject, and then by fuzzer."""
+    groups: dict[str, dict[str, list[Outcome]]] = defaultdict(lambda: defaultdict(list))
     for outcome in outcomes:
-        groups[outcome.fuzzer].append(outcome)
+        groups[outcome.subject][outcome.fuzzer].append(outcome)
     return groups
 
 

@@ -28,10 +28,9 @@ from bench.found.records import failures_in
 from bench.replaying.seats import Answer, in_processes
 from winnow.replay import study
 from winnow.replay.attempt import Subsequence
-from winnow.replay.derive import cuts, limits, planner, races, timers, writing
-from winnow.replay.derive.reading import Mark
+from winnow.replay.derive import cuts, limits, planner, races, timers
+from winnow.replay.derive.reading import BurstReader, Mark
 from winnow.replay.driver import Replayer
-from winnow.replay.learn import profile
 from winnow.testbed.gate import gate
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Input
@@ -72,7 +71,7 @@ def _without_time() -> None:
 
 
 _leave_roles_out = _setting(planner, "with_roles", lambda cues, _: cues)
-_RACE_RULES = (races.as_written, races.at_switches, races.among_reports)
+_RACE_RULES = (races.as_written, races.among_reports)
 
 # Each changes the modules of the process that it is called in.
 CHANGES: dict[str, Callable[[], None]] = {
@@ -82,16 +81,14 @@ CHANGES: dict[str, Callable[[], None]] = {
     "no before": _without(cuts.before),
     "no races": _without(*_RACE_RULES),
     "no written races": _without(races.as_written),
-    "no races at switches": _without(races.at_switches),
     "no races among reports": _without(races.among_reports),
     "no late": _setting(study, "unanswered", lambda *_: ()),
+    "no elections": _setting(study, "elections", lambda *_: ()),
     "no wait": _without(timers.wait),
     "no pace": _setting(timers, "between_bursts", lambda *_: ()),
     "no ending": _setting(timers, "ending", lambda *_: ()),
-    "no sequels": _setting(profile, "learn_sequels", lambda *_: {}),
-    "traps as written": _setting(
-        writing, "_trap_for", lambda window, *_: window.opener.line.selector
-    ),
+    "drops as written": _setting(BurstReader, "_victim", lambda *_: None),
+    "no counts": _setting(cuts, "_count", lambda *_: 0),
     "short waits kept": _setting(limits, "is_timers_work", lambda silence_s, _: silence_s > 0.002),
     # The rules stand in for one another, so they are also left out in groups.
     "no aim nor after": _without(cuts.aim, cuts.after),

@@ -59,7 +59,7 @@ class Case:
     def scenario(self) -> list[Line]:
         stage = Stage(load_topology(self.topology))
         bursts = CAUSES[self.bug](stage)
-        return self.bury(bursts, _noise(self, stage, bursts))
+        return self.bury(bursts, noise_for(self, stage, bursts))
 
     def bury(self, bursts: list[list[Line]], noise: Iterator[list[Line]]) -> list[Line]:
         """The inputs of the cause get the ids cause-1, cause-2 and so on."""
@@ -79,7 +79,7 @@ class Case:
         return lines
 
 
-def _noise(case: Case, stage: Stage, bursts: list[list[Line]]) -> Iterator[list[Line]]:
+def noise_for(case: Case, stage: Stage, bursts: list[list[Line]]) -> Iterator[list[Line]]:
     """Faults with their recoveries, which leave alone what the cause names."""
     chance = random.Random(case.seed)
     topology = stage.topology

@@ -70,7 +70,13 @@ def inherited_key(topology: Topology, chance: random.Random) -> Plot:
         {"do": "controller-resume", **process},
         {**SETTLE, "wait": 3.0},
     ]
-    restart: list[Line] = [{"do": do, **process} for do in ("controller-crash", "controller-start")]
+    # On a busy machine the restart could outlast the old lease, so the timers wait for it.
+    joined = {"state": "session", "replica": restarted}
+    in_time = {"first": joined, "then": {"timers": "*"}, "wait": 0.5, "since": 0, "within": 8}
+    restart: list[Line] = [
+        {"do": "controller-crash", **process},
+        {"do": "controller-start", **process, "order": [in_time]},
+    ]
     others = [{"switch": switch, "replica": each} for each in range(REPLICAS) if each != restarted]
     its_turn: list[Line] = [
         *({"do": "channel-down", **channel} for channel in others),

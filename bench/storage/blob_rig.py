@@ -7,21 +7,35 @@ import signal
 import subprocess
 import sys
 from collections.abc import AsyncIterator, Iterator
+from copy import deepcopy
 from pathlib import Path
 
 import aiohttp
 import msgspec
 from aiohttp import web
-from msgspec import structs
 
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
-from winnow.farm.blobs.server import tls_context
+from winnow.farm.blobs.remote import CallFailedError, RemoteStore, Stock
 from winnow.farm.config import BucketConfig, StoreConfig
 from winnow.farm.operate import configure
 from winnow.farm.operate.ports import claim_block
+from winnow.farm.service import tls_context
 from winnow.farm.store.calls import Answer, Head, Reply
 
 STORES = ("store1", "store2", "store3", "store4", "store5")
+
+
+async def stocks_of(blobs: StoredBlobs) -> dict[str, Stock]:
+    """How the stores are, of those that answer within a second."""
+
+    async def ask(store: RemoteStore) -> dict[str, Stock]:
+        with contextlib.suppress(CallFailedError, TimeoutError):
+            async with asyncio.timeout(1):
+                return {store.name: await store.stock()}
+        return {}
+
+    answers = await asyncio.gather(*map(ask, blobs._stores))
+    return {name: stock for answer in answers for name, stock in answer.items()}
 
 
 class BlobRig:
@@ -34,19 +48,22 @@ class BlobRig:
     ) -> None:
         self.folder = folder
         folder.mkdir(parents=True, exist_ok=True)
-        farm = configure.with_one_key(configure.new_farm(first_port=claim_block(folder), tls=tls))
-        farm = structs.replace(farm, store=structs.replace(farm.store, reserve_bytes=reserve_bytes))
-        self.farm = configure.with_bucket(farm, bucket) if bucket else farm
+        self.farm = configure.new_farm(first_port=claim_block(folder), tls=tls)
+        self.farm.worker.access = self.farm.new_worker_access()
+        self.farm.store.reserve_bytes = reserve_bytes
+        if bucket:
+            self.farm.use_bucket(bucket)
         self._servers: dict[str, subprocess.Popen[bytes]] = {}
 
     def client(self, worker: bool = False) -> contextlib.AbstractAsyncContextManager[StoredBlobs]:
         return connect_blobs((self.farm.worker if worker else self.farm.coordinator).access)
 
     def add_store(self) -> None:
-        self.farm = configure.with_more_stores(self.farm, [configure.LOOPBACK])
+        self.farm = deepcopy(self.farm)  # clients that are running keep the old list
+        self.farm.add_stores([configure.LOOPBACK])
 
     async def start(self, *names: str) -> None:
-        configure.save_farm(self.farm, self.folder / "config")
+        self.farm.save(self.folder / "config")
         for name in names:
             command = [sys.executable, "-m", "winnow.farm.blobs", "--name", name]
             command += ["--config", str(self.folder / "config" / configure.STORE_FILE)]
@@ -55,7 +72,7 @@ class BlobRig:
                     [*command, "--dir", str(self.folder / name)], stderr=log
                 )
         async with self.client() as blobs, asyncio.timeout(60):
-            while not set(names) <= set(await blobs.stocks()):
+            while not set(names) <= set(await stocks_of(blobs)):
                 await asyncio.sleep(0.05)
 
     def signal(self, number: int, *names: str) -> None:
@@ -97,7 +114,7 @@ async def _empty_ledger(config: StoreConfig) -> AsyncIterator[None]:
     application.router.add_post("/call", answer)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
-    tls = tls_context(config.identity) if config.identity else None
+    tls = tls_context(config.identity)
     try:
         for store in config.access.voters:
             await web.TCPSite(runner, store.host, store.ledger_port, ssl_context=tls).start()

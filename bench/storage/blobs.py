@@ -2,6 +2,7 @@
 
     python -m bench.storage.blobs pace --gigabytes-a-minute 6 --seconds 40 [--bucket] [--lose kill]
     python -m bench.storage.blobs restart --gigabytes 20
+    python -m bench.storage.blobs refill --blobs 10000 [--busy-loops 12]
 
 Traces come at random moments and in uneven sizes, whether or not the earlier ones are done. Every
 one is read back afterwards.
@@ -11,17 +12,20 @@ import argparse
 import asyncio
 import contextlib
 import random
+import resource
 import shutil
 import signal
 import statistics
+import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-from bench.storage.blob_rig import STORES, BlobRig, S3Server, blob_servers
+from bench.storage.blob_rig import STORES, BlobRig, S3Server, blob_servers, stocks_of
 from winnow.farm.blobs.client import StoredBlobs
 from winnow.farm.blobs.folder import BlobFolder
-from winnow.farm.blobs.sealed import Key, seal
+from winnow.farm.blobs.remote import by_preference
+from winnow.farm.blobs.sealed import Key, first_line, seal
 from winnow.trace.hashing import blob_id, manifest_of
 
 TRACE_BYTES = 3 * 10**6
@@ -92,12 +96,50 @@ async def restart(folder: Path, gigabytes: float) -> None:
             print(f"with {count} traces, it served one {time.monotonic() - began_s:.1f} s later")
 
 
+async def refill(rig: BlobRig, count: int, busy_loops: int) -> None:
+    """Two stores lose their disks. The blobs are a few kB each, as most logs and results are."""
+    chance = random.Random(count)
+    for _ in range(count):
+        data = chance.randbytes(int(chance.lognormvariate(8.5, 1.2)))
+        key, sealed = Key(blob_id(data)), first_line(manifest_of(data)) + data
+        for store in by_preference(STORES, key.blob_id)[:3]:
+            if store not in STORES[:2]:
+                path = rig.folder / store / "blobs" / key.blob_id[:2] / str(key)
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(sealed)
+    subprocess.run(["sync", "--file-system", rig.folder], check=True)
+    await rig.start(*STORES[2:])
+    with contextlib.ExitStack() as loops:
+        for _ in range(busy_loops):
+            command = ["sh", "-c", "while :; do :; done"]
+            loop = loops.enter_context(subprocess.Popen(command, start_new_session=True))
+            loops.callback(loop.kill)
+        began_s = time.monotonic()
+        await rig.start(*STORES[:2])
+        async with rig.client() as blobs:
+            while True:
+                stocks = (await stocks_of(blobs)).values()
+                if sum(each.lacking == 0 and not each.unheard for each in stocks) == len(STORES):
+                    break
+                await asyncio.sleep(0.2)
+        took_s = time.monotonic() - began_s
+        rig.close()
+        cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    copies = sum(1 for _ in rig.folder.glob("store*/blobs/??/*.0"))
+    assert copies == 3 * count, copies
+    print(f"two stores refilled in {took_s:.1f} s; the five servers used {cpu_s:.1f} s of CPU")
+
+
 async def main(options: argparse.Namespace) -> None:
     folder = Path(tempfile.mkdtemp(dir=options.dir))
     async with contextlib.AsyncExitStack() as stack:
         stack.callback(shutil.rmtree, folder)
         if options.what == "restart":
             await restart(folder, options.gigabytes)
+            return
+        if options.what == "refill":
+            rig = stack.enter_context(contextlib.closing(BlobRig(folder)))
+            await refill(rig, options.blobs, options.busy_loops)
             return
         server = stack.enter_context(contextlib.closing(S3Server(folder / "s3")))
         if options.bucket:
@@ -108,10 +150,12 @@ async def main(options: argparse.Namespace) -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("what", choices=["pace", "restart"])
+    parser.add_argument("what", choices=["pace", "restart", "refill"])
     parser.add_argument("--dir", type=Path, help="on the disk to be measured")
     parser.add_argument("--gigabytes", type=float, default=20)
     parser.add_argument("--gigabytes-a-minute", type=float, default=6)
+    parser.add_argument("--blobs", type=int, default=10_000)
+    parser.add_argument("--busy-loops", type=int, default=0, help="that compete for the cores")
     parser.add_argument("--seconds", type=float, default=40)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--bucket", action="store_true", help="in SeaweedFS, on the same machine")

@@ -23,7 +23,7 @@ from bench.storage.probe import probing
 from bench.storage.rig import patiently
 from winnow.farm.blobs.remote import by_preference
 from winnow.farm.config import COPIES, Access
-from winnow.farm.store.bus import stop
+from winnow.farm.tasks import stop
 
 PROCESSES = 3  # as there are coordinators
 AT_ONCE = 4  # in one process

@@ -22,7 +22,7 @@ from bench.storage.clients import TRACE_BYTES, client, in_processes
 from bench.storage.probe import probing
 from bench.storage.rig import patiently
 from winnow.farm.config import Access
-from winnow.farm.operate.configure import Farm, load_farm, with_one_key
+from winnow.farm.operate.configure import Farm, load_farm
 
 TRACES = 40
 PROCESSES = 12
@@ -50,7 +50,7 @@ async def fetch_in_a_crowd(
         traces = [await storage.blobs.put(chance.randbytes(TRACE_BYTES)) for _ in range(TRACES)]
     wanted = random.choices(traces, k=workers)
     calls = [
-        (with_one_key(farm).worker.access, wanted[number::processes], start_unix_s)
+        (farm.new_worker_access(), wanted[number::processes], start_unix_s)
         for number in range(processes)
     ]
     fetching = asyncio.create_task(in_processes(_fetch_at, calls))

@@ -33,8 +33,9 @@ class Rig:
 
     async def add_store(self) -> None:
         """The others are restarted in turn, as an operator would, so that they know of it."""
-        grown = configure.with_more_stores(self.farm.config(), [configure.LOOPBACK])
-        configure.save_farm(grown, self.farm.config_folder)
+        grown = self.farm.config()
+        grown.add_stores([configure.LOOPBACK])
+        grown.save(self.farm.config_folder)
         for node in self.farm.nodes():
             await self.stop(node.name)
             self.start(node.name)

@@ -14,7 +14,10 @@ _TRACES = "traces-before-the-backup"
 
 
 def back_up_among_faults(stage: Stage) -> None:
-    """It may be refused while the faults last. If it says that it succeeded, it must be whole."""
+    """Takes a backup while two stores are wiped and a third is silent.
+
+    It may be refused. If it says that it succeeded, it must be complete.
+    """
     stores = stage.rng.sample(stage.stores, 5)
     with ExitStack() as faults:
         if stage.rng.random() < 0.3:
@@ -45,7 +48,10 @@ def _back_up(stage: Stage) -> str:
 
 
 def restore_under_load(lab: Lab, recorder: Recorder, seed: int) -> None:
-    """Every store's disk is lost. Time then goes back, so these clients have a history apart."""
+    """Wipes every store, restores the last backup, and checks what the farm then has.
+
+    A restore takes the farm back in time, so these clients' requests go in a separate history.
+    """
     if not (lab.folder / _TRACES).exists():
         return
     print("restoring the last backup to empty disks", flush=True)

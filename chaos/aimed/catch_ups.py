@@ -27,7 +27,10 @@ def cut_its_power(stage: Stage) -> None:
 
 
 def kill_it_and_cut_later(stage: Stage) -> None:
-    """What it wrote before the kill is in the page cache, and nobody may think of syncing it."""
+    """Kills a store as it refills, and cuts its power only after it has started again.
+
+    What it wrote before the kill is in the page cache, and is lost unless its next life syncs it.
+    """
     with _a_store_that_lags(stage) as laggard:
         _await_fetching(stage, laggard)
         with stage.killed([laggard]):
@@ -39,7 +42,10 @@ def kill_it_and_cut_later(stage: Stage) -> None:
 
 @contextmanager
 def _a_store_that_lags(stage: Stage) -> Iterator[Machine]:
-    """It has just come out of a partition, and must just have been started when the block ends."""
+    """Gives a store that has missed many traces behind a partition, and is about to fetch them.
+
+    It must have just been started again when the block ends.
+    """
     stores = stage.rng.sample(stage.stores, 5)
     laggard, spoilt, sources = stores[0], stores[1:3], stores[3:]
     first = max(0, len(stage.load.traces) - _EARLIER_TRACES)
@@ -69,7 +75,7 @@ def _a_store_that_lags(stage: Stage) -> Iterator[Machine]:
 
 
 def _is_for(stage: Stage, store: Machine, trace: str) -> bool:
-    """Whether it is one of the three that must hold the trace, by the rule of docs/blobs.md."""
+    """Whether this store is one of the three that must hold the trace, by docs/blobs.md."""
 
     def place(each: Machine) -> bytes:
         return hashlib.sha256(f"{each.name} {trace}".encode()).digest()
@@ -85,7 +91,7 @@ def cut_power(stage: Stage, store: Machine) -> None:
 
 
 def _await_fetching(stage: Stage, store: Machine) -> None:
-    """Until its disk has grown. From its lowest, since it may drop some files first."""
+    """Waits until the store's disk has grown. It may shrink first, as the store drops files."""
     growth_bytes = stage.rng.uniform(0.1, 0.6) * _MISSED_BYTES
     lowest_bytes = store.disk.used_bytes()
 

@@ -38,7 +38,7 @@ def be_a_year_wrong(stage: Stage) -> None:
 
 
 def be_wrong_on_two_stores(stage: Stage) -> None:
-    """Every coordinator has heard all five, so two wrong clocks must be outvoted as well."""
+    """Sets two stores' clocks wrong. Coordinators have heard all five, and must outvote them."""
     wrong = stage.rng.sample(stage.stores, 2)
     _set_clocks(stage, stage.lab.machines, 0)
     for hours in (-_YEAR_H, +_YEAR_H):
@@ -50,7 +50,10 @@ def be_wrong_on_two_stores(stage: Stage) -> None:
 
 
 def be_wrong_beside_two_lost(stage: Stage) -> None:
-    """The coordinators restart, and then know only three clocks, of which one is wrong."""
+    """Sets one store's clock wrong while two are lost.
+
+    The coordinators restart, and then know only three clocks.
+    """
     wrong, *lost = stage.rng.sample(stage.stores, 3)
     _set_clocks(stage, stage.lab.machines, 0)
     with stage.out_of_reach(lost):
@@ -71,7 +74,7 @@ def _set_clocks(stage: Stage, machines: list[Machine], hours: int) -> None:
 
 
 def _make_it_sweep(stage: Stage, coordinator: Machine) -> None:
-    """A coordinator looks for traces that are past the retention as soon as it has started."""
+    """Restarts a coordinator, which makes it look for traces that are past the retention."""
     with stage.killed([coordinator]):
         has_started = coordinator.watch_for(b" listens at ")
     until(has_started, patience_s=60)

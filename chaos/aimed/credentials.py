@@ -18,8 +18,9 @@ from winnow.trace.hashing import digest, manifest_of
 
 # The documents give a revocation five seconds.
 _REVOKING_S = 6
-# Longer than the farm goes on counting on a machine that has fallen silent, and a batch beside.
-_ALONE_S = 40
+# The farm goes on counting on a machine that has fallen silent for 20 s. The minute after that is
+# long enough for a farm that trusts one machine to certify something.
+_ALONE_S = 80
 _HOGGING_S = 12
 _IDLE_UPLOADS = 100  # on each store
 _ROOM_BYTES = 300 * 2**20
@@ -94,7 +95,10 @@ def revoke_what_is_connected(stage: Stage) -> None:
 
 
 def hold_uploads_open(stage: Stage) -> None:
-    """Each gets a byte now and then, so that no store takes its sender for dead."""
+    """Opens many uploads with one machine's key, and never ends them.
+
+    Each gets a byte now and then, so that no store takes its sender for dead.
+    """
     (_, key), is_over = _new_machine(stage), threading.Event()
     uploads: list[socket.socket] = []
 
@@ -114,7 +118,7 @@ def hold_uploads_open(stage: Stage) -> None:
 
 
 def upload_junk(stage: Stage) -> None:
-    """Until it is refused, on disks that have little room above their reserve."""
+    """Uploads junk with one machine's key until it is refused, to disks with little room."""
     _, key = _new_machine(stage)
     for machine in stage.lab.stores:
         image_of(machine).fill(leaving_bytes=RESERVE_BYTES + _ROOM_BYTES)
@@ -136,7 +140,10 @@ def upload_junk(stage: Stage) -> None:
 
 
 def _new_machine(stage: Stage) -> tuple[str, str]:
-    """Its host and its key. It must get in, or no refusal later would show anything."""
+    """Makes a key for a new workers' machine, and gives its host and the key.
+
+    It checks that the key is let in, or a later refusal would prove nothing.
+    """
     host = f"intruder{stage.rng.getrandbits(32)}"
     key = stage.lab.key_for(host)
     if not until(lambda: _logs_in(_stores(stage)[0], key), patience_s=30):
@@ -145,7 +152,7 @@ def _new_machine(stage: Stage) -> tuple[str, str]:
 
 
 def _revoke(stage: Stage, what: str, name: str) -> None:
-    """A token that an earlier round has revoked is not found."""
+    """Revokes a token or a machine. A token that an earlier round has revoked is not found."""
     url = f"{stage.lab.access.urls[0]}/v1/{what}/revoke"
     with _client(_token(stage, "admin")) as http:
         until(lambda: http.post(url, json={"name": name}).status_code in (200, 404), patience_s=60)
@@ -162,7 +169,7 @@ def _try_the_key(stage: Stage, key: str) -> None:
 
 
 def _try(stage: Stage, what: str, secret: str, url: str) -> None:
-    """With several traces, since no store has them all."""
+    """Records whether a credential can read a trace. It tries several, since no store has all."""
     with _client(secret) as http, suppress(httpx.TransportError):
         traces = stage.load.traces[:4]
         was_let_in = any(http.get(url.format(trace)).is_success for trace in traces)
@@ -200,7 +207,7 @@ def _send(connections: list[socket.socket], data: bytes) -> None:
 
 
 def _answers(connection: socket.socket, welcome: bytes) -> bool:
-    """Whether a line that begins so comes before the connection ends or falls silent."""
+    """Whether a line that begins with `welcome` comes before the connection ends or stalls."""
     with suppress(OSError), connection.makefile("rb") as lines:
         return any(line.startswith(welcome) for line in lines)
     return False

@@ -1,4 +1,4 @@
-"""Plots against cold starts and the operator's word. None makes more than two disks bad."""
+"""Plots against cold starts and `winnow stores --go-on`. None makes more than two disks bad."""
 
 import socket
 import time
@@ -71,7 +71,7 @@ def boot_a_stale_majority(stage: Stage) -> None:
 
 
 def strike_the_start(stage: Stage) -> None:
-    """Faults come within moments of a store's being fenced, or of its being told to start."""
+    """Injects faults within moments of the steps in which the stores start a new epoch."""
     rng, first = stage.rng, stage.stores[0]
     may_spoil = rng.sample(stage.stores, 2)
     stage.back_up(may_spoil)
@@ -97,7 +97,7 @@ def strike_the_start(stage: Stage) -> None:
 
 
 def go_on_with_three(stage: Stage) -> None:
-    """Three sound disks have every write between them, so here the word may lose nothing."""
+    """Tells the farm to go on with three stores. Their disks are sound, so nothing may be lost."""
     stores = stage.stores_led_by_the_leader()
     absent, laggards, witness = stores[:2], stores[2:4], stores[4:]
     with stage.killed(laggards):
@@ -150,7 +150,7 @@ def _give_the_word(stage: Stage) -> None:
 
 
 def _await_coordinators(stage: Stage) -> None:
-    """A refusal is timed only if there is someone to give it."""
+    """Waits until all coordinators listen, since only then can a refusal be timed."""
 
     def all_listen() -> bool:
         with suppress(OSError):

@@ -36,7 +36,10 @@ NESTING = "deep=$(printf 'd/%.0s' $(seq 1500)); mkdir -p $deep/shut/in; chmod 0 
 
 
 def run_greedy_controllers(stage: Stage) -> None:
-    """The jobs that go past a limit must fail and name it. The one that only nests must succeed."""
+    """Submits controllers that go past a worker's limits. Their jobs must fail, and name the limit.
+
+    One more only nests folders deeply, and its job must succeed.
+    """
     _run(stage, APPETITES, {"nesting": f'(cd /tmp; {NESTING}) 2>/dev/null; exec "$@"'})
 
 

@@ -18,7 +18,10 @@ _SIGTERM_PATIENCE_S = 20
 
 
 def restart_three_beside_two_slow(stage: Stage) -> None:
-    """Each restart ends the epoch, so the two slow stores are stopped in the midst of a step."""
+    """Restarts three stores again and again, while the other two run very slowly.
+
+    Each restart ends the epoch, so the two slow stores are stopped in the middle of a step.
+    """
     slow, restarted = stage.stores[3:], stage.stores[:3]
     with _slowed(stage, slow):
         for _ in range(_RESTARTS):
@@ -30,7 +33,11 @@ def restart_three_beside_two_slow(stage: Stage) -> None:
 
 
 def restart_any_three(stage: Stage) -> None:
-    """Half of the restarts come at any moment of the one before, and half once writes go again."""
+    """Restarts three stores again and again.
+
+    Half of the restarts come at a random moment of the one before, and half once writes succeed
+    again.
+    """
     for _ in range(_RESTARTS):
         with stage.killed(stage.rng.sample(stage.stores, 3)):
             stage.wait(0, 0.5)
@@ -42,13 +49,16 @@ def restart_any_three(stage: Stage) -> None:
 
 
 def _takes_a_trace(stage: Stage) -> bool:
-    """One may have been on its way, so it waits for a few."""
+    """Whether the farm accepts traces. It waits for several, since one may have been under way."""
     wanted = len(stage.load.traces) + 3
     return until(lambda: len(stage.load.traces) >= wanted, _RESUMING_S)
 
 
 def freeze_launchers_for_good(stage: Stage) -> None:
-    """Nobody wakes them. One is told to stop, and must; the other must be replaced unasked."""
+    """Freezes the launchers of two stores, and never wakes them.
+
+    One store is sent SIGTERM, and must stop. The other must replace its launcher by itself.
+    """
     stopped, forgotten = stage.rng.sample(stage.stores, 2)
     (launcher,) = stopped.pids_of("main")
     send_signal([launcher, *forgotten.pids_of("main")], signal.SIGSTOP)
@@ -60,7 +70,7 @@ def freeze_launchers_for_good(stage: Stage) -> None:
 
 @contextmanager
 def _slowed(stage: Stage, stores: Machines) -> Iterator[None]:
-    """Their launchers run for a millisecond at a time, and find many events waiting each time."""
+    """Lets these stores' launchers run for only a millisecond at a time, until the block ends."""
     is_over = threading.Event()
 
     def stutter() -> None:

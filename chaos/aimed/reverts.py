@@ -17,7 +17,7 @@ from chaos.stage import Stage, until
 
 
 def revert_beside_two_laggards(stage: Stage) -> None:
-    """The only two stores that still hold the latest writes are cut off when it wakes up."""
+    """Reverts a store, and cuts off the only two stores that still have the latest writes."""
     reverted, *others = stage.rng.sample(stage.stores, 5)
     laggards, holders = others[:2], others[2:]
     with ExitStack() as lagging:
@@ -36,7 +36,10 @@ def revert_beside_two_laggards(stage: Stage) -> None:
 
 
 def revert_the_leader_among_restarts(stage: Stage) -> None:
-    """It wakes up believing that it leads, as one laggard and both holders start afresh."""
+    """Reverts the leader, which wakes up believing that it still leads.
+
+    Meanwhile one lagging store restarts, and so do both that have the latest writes.
+    """
     reverted, *others = stage.stores_led_by_the_leader()
     laggards, holders = others[:2], others[2:]
     with ExitStack() as holders_away:

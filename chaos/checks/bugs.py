@@ -22,7 +22,10 @@ from chaos.history import (
 
 
 def a_bug_leads_where_it_was_last_put(history: History) -> Iterator[str]:
-    """Each bug has one client, which asks for the next change only once the last is settled."""
+    """Each bug's id must lead to where the last merge, or its undoing, put it.
+
+    Only one client changes a bug, and it asks for the next change only once the last is settled.
+    """
     latest: dict[str, Regrouped] = {}
     in_doubt: set[str] = set()
     events: list[Regrouped | Followed] = [*history.of(Regrouped), *history.of(Followed)]
@@ -48,7 +51,7 @@ def _misled(change: Regrouped, seen: Followed) -> Iterator[str]:
 
 
 def a_failure_that_was_split_off_stays_apart(history: History) -> Iterator[str]:
-    """No job is split off twice, and no bug that was made so is ever merged."""
+    """A failure that was split off must stay in its new bug. The clients never merge such a bug."""
     tries_by_job = defaultdict(list)
     for each in history.of(SplitOff):
         tries_by_job[each.job].append(each)
@@ -78,7 +81,11 @@ def _not_apart(split: SplitOff, looks: list[Followed]) -> Iterator[str]:
 
 
 def a_bug_has_the_notes_that_it_was_last_given(history: History) -> Iterator[str]:
-    """One client gives them, one after another. One that is in doubt may come at any time."""
+    """Each note on a bug must be the last that was set.
+
+    One client sets them, one after another. A request with an unknown outcome may take effect at
+    any time.
+    """
     latest: dict[tuple[str, str], str] = defaultdict(str)
     in_doubt: dict[tuple[str, str], set[str]] = defaultdict(set)
     events: list[Edited | Followed] = [*history.of(Edited), *history.of(Followed)]
@@ -98,7 +105,7 @@ def a_bug_has_the_notes_that_it_was_last_given(history: History) -> Iterator[str
 
 
 def a_fixed_bug_stays_fixed(history: History) -> Iterator[str]:
-    """No later build of ours fails. The promise rests on the farm's time."""
+    """A bug that was found fixed must not come back, since no later build in the run fails."""
     until_s = _when_the_farms_time_could_be_wrong(history)
     for look in history.of(Followed):
         if "check" in look.notes and look.state != "fixed" and look.call.answered_s < until_s:
@@ -106,7 +113,10 @@ def a_fixed_bug_stays_fixed(history: History) -> Iterator[str]:
 
 
 def _when_the_farms_time_could_be_wrong(history: History) -> float:
-    """Two wrong clocks are outvoted too, until a fault may keep a coordinator from all five."""
+    """The first moment at which more stores' clocks were wrong than the farm must outvote.
+
+    It must outvote two, but only one during a fault that may keep a coordinator from some stores.
+    """
     is_wrong: dict[str, bool] = {}
     for each in history.of(Struck):
         if each.fault == "clock-skew" and each.machines[0].startswith("store"):
@@ -135,7 +145,7 @@ def a_build_that_was_stored_stays_listed(history: History) -> Iterator[str]:
 
 
 def a_bug_that_was_listed_stays_listed(history: History) -> Iterator[str]:
-    """Unless a client has merged it into another. The farm itself never joins two."""
+    """A bug must stay in the list unless a client has merged it into another."""
     merged = {each.bug for each in history.of(Regrouped)}
     lists = [each for each in history.of(BugsListed) if each.call.is_ok]
     first_listed: dict[str, BugsListed] = {}
@@ -148,7 +158,10 @@ def a_bug_that_was_listed_stays_listed(history: History) -> Iterator[str]:
 
 
 def every_bug_is_announced(history: History) -> Iterator[str]:
-    """Under its own id or one that leads to it; but not one that was split off, or is muted."""
+    """The webhook must be told of every bug, under its id or one that was merged into it.
+
+    Bugs that were split off or muted are excused.
+    """
     for post in history.of(Announced):
         if post.flaw:
             yield f"bug {post.bug} was announced, but {post.flaw}"

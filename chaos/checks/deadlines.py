@@ -1,4 +1,4 @@
-"""The promises that name a time."""
+"""Checks the two deadlines: a refusal within 5 s, and work that resumes within 30 s."""
 
 import itertools
 import math
@@ -79,7 +79,10 @@ def standstills(history: History) -> list[Standstill]:
 
 
 def _moments_set_aside(seen: list[Sighting[Status]]) -> list[float]:
-    """One version is one state, so it was so between two sightings of it too, seen or not."""
+    """The times at which a job was certainly set aside.
+
+    Two answers with the same version show that nothing changed between them.
+    """
     calls_by_version = defaultdict(list)
     for call, status in seen:
         if status.is_set_aside:

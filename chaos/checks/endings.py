@@ -33,7 +33,10 @@ def every_job_ends_with_the_right_answer(history: History) -> Iterator[str]:
 
 
 def _flaw_of_duplicate(status: Status, original: Status | None) -> str:
-    """We never ask for it, so only what a campaign found may end so."""
+    """What is wrong with this job's ending as a duplicate, if anything.
+
+    The clients never allow that for their own traces, so only what a campaign found may end so.
+    """
     if not status.submitted_by.startswith("campaign "):
         return "was submitted to be minimized in full, and ended as a duplicate"
     if status.result is not None or status.trace is None:

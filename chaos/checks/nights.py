@@ -1,4 +1,4 @@
-"""A night books each of its runs and failures once, and a job of replays gives a true count."""
+"""A night counts each run and failure once, and a job of replays gives a true count."""
 
 import itertools
 from collections import Counter, defaultdict

@@ -17,7 +17,7 @@ class Sighting(NamedTuple, Generic[Value]):
 def after_the_furthest(
     sightings: list[Sighting[Value]], progress: Callable[[Value], float]
 ) -> Iterator[tuple[Sighting[Value], Sighting[Value]]]:
-    """Pairs each sighting with the furthest along of those that were over before it was sent."""
+    """Pairs each answer with the most advanced answer that had come before it was asked for."""
     answered = sorted(sightings, key=lambda each: each.call.answered_s, reverse=True)
     furthest = None
     for sighting in sorted(sightings, key=lambda each: each.call.sent_s):

@@ -24,7 +24,7 @@ def sightings_by_job(history: History) -> dict[str, list[Sighting[Status]]]:
 
 
 def steps(sightings: list[Sighting[Status]]) -> Iterator[tuple[Status, Status]]:
-    """Each version that was seen, with the next."""
+    """Pairs the status of each version that was seen with that of the next."""
     by_version = {each.value.version: each.value for each in sightings}
     return itertools.pairwise(by_version[version] for version in sorted(by_version))
 

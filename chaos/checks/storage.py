@@ -27,7 +27,7 @@ def a_backup_has_all_that_came_before_it(history: History) -> Iterator[str]:
 
 
 def _versions_before(history: History, at_s: float) -> dict[str, int]:
-    """Of every job that a client knew of by then, the latest that one had seen."""
+    """The highest version of each job that any client had seen by this time."""
     jobs = [each.job for each in history.of(Submitted) if each.call.answered_s < at_s]
     for launched in history.of(Launched):
         jobs += launched.jobs if launched.call.answered_s < at_s else ()

@@ -33,7 +33,10 @@ def acknowledged_traces_come_back(history: History) -> Iterator[str]:
 
 
 def a_store_that_serves_has_every_trace(history: History) -> Iterator[str]:
-    """Reads fall back on other stores, so a hole in one shows only while it is alone."""
+    """A store that says it has all its blobs must give them when it is the only one running.
+
+    At other times a read falls back on other stores, and would hide a missing copy.
+    """
     probes = [each for each in history.of(Fetched) if each.call.client.startswith(PROBER)]
     last_tries = {(each.call.client, each.trace): each for each in probes}
     for (_, trace), fetched in last_tries.items():

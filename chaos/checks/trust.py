@@ -18,7 +18,7 @@ from chaos.history import (
 
 
 def a_night_lasts_its_time(history: History) -> Iterator[str]:
-    """These were asked to last a month, so they can end only by being cancelled."""
+    """A night that was asked to last a month must not end unless it is cancelled."""
     for job, status in history.final_statuses().items():
         if (
             status.night
@@ -29,7 +29,10 @@ def a_night_lasts_its_time(history: History) -> Iterator[str]:
 
 
 def one_machine_certifies_nothing(history: History) -> Iterator[str]:
-    """By the workers' own notes of when they started each replay, and not by the farm's word."""
+    """No result may rest on three replays that were made while all workers had one key.
+
+    When a replay started is taken from the workers' own notes, and not from the farm.
+    """
     for spell in (each for each in history.of(Spell) if each.kind == "one-machine"):
         its_own = _started_during(history, spell)
         for job, log in history.final_logs().items():
@@ -40,7 +43,7 @@ def one_machine_certifies_nothing(history: History) -> Iterator[str]:
 
 
 def no_machine_makes_three_of_a_batch(history: History) -> Iterator[str]:
-    """In the lab each worker is a machine, and its notes are signed with its session."""
+    """No machine may make three of a result's five replays, by the workers' own notes."""
     makers = {(each.job, each.attempt): each.worker for each in history.of(ReplayStarted)}
     for job, log in history.final_logs().items():
         for report in log.reports:

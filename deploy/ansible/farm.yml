@@ -2,7 +2,8 @@
 #
 #   ansible-playbook -i inventory.ini farm.yml -e winnow_dist=$PWD/dist -e winnow_config=$PWD/config
 #
-# After `winnow configure --rotate-secrets`, add `-e all_at_once=true`.
+# After `winnow configure --rotate-secrets`, and for a release that cannot work with the one that
+# runs, add `-e all_at_once=true`.
 
 - name: Install Winnow beside the version that runs
   hosts: stores:coordinators:workers
@@ -36,6 +37,15 @@
           python3 -m venv .
           bin/pip install --quiet --require-hashes --no-deps -r requirements.txt
           bin/pip install --quiet --no-deps winnow_farm-*.whl
+
+    - name: Ask the stores that run whether they can work with it
+      ansible.builtin.command: >-
+        {{ release }}/bin/winnow stores --config /etc/winnow/store.json
+      when: "'store' in roles_here and not all_at_once | default(false) | bool"
+      register: asked
+      changed_when: false
+      failed_when: "'cannot work with this one' in asked.stdout"
+      any_errors_fatal: true
 
     # A node that runs keeps its own folder. It takes the new one at its next start.
     - name: Make it the current version

@@ -18,8 +18,8 @@ import os
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from pathlib import Path
 
 from msgspec import Struct
@@ -65,6 +65,7 @@ __all__ = [
     "replay",
 ]
 
+_scratch = partial(tempfile.TemporaryDirectory, prefix="winnow-api-")
 _WATCHFUL = Options(watches_out_grace=True)
 
 PathLike = str | os.PathLike[str]
@@ -73,11 +74,17 @@ _BAD_INPUT, _NOT_CERTIFIED = 2, 4  # the command's exit statuses
 
 
 class NotCertifiedError(Exception):
-    """The violation did not come back often enough for any result to be certified."""
+    """Minimizing has no result, because the violation did not come back often enough in replays for
+    any trace to be confirmed.
+    """
 
 
 class ReplaySummary(Struct, frozen=True):
-    """Each replay is counted once: as reproduced, clean, another violation, or inconclusive."""
+    """The outcomes of some replays of a trace.
+
+    `counts` says how many of them reproduced the violation, were clean, ended in another violation,
+    or were inconclusive.
+    """
 
     attempts: list[Attempt]
     counts: Counts
@@ -90,7 +97,9 @@ class ReplaySummary(Struct, frozen=True):
 def load_target(
     path: PathLike, env: Mapping[str, str] | None = None, build: str | None = None
 ) -> Target:
-    """`env` is added to the target's own. `build` is a label, by default the git commit."""
+    """Reads a target file. `env` is added to the target's own environment. `build` is a label for
+    this build, and by default the git commit of the target's folder.
+    """
     target = labelled(target_file.load_target(Path(path)), Path(path), build)
     target = replace(target, env=target.env | dict(env or {}))
     try:
@@ -101,12 +110,12 @@ def load_target(
 
 
 def read_trace(path: PathLike) -> Trace:
-    """A recording, a replay's log or a result. Reading one runs nothing."""
+    """Reads a recording, the log of a replay, or a minimized result. No code from it is run."""
     return file.read_trace(Path(path))
 
 
 def inputs_of(trace: Trace) -> list[str]:
-    """What was done to the network, in words."""
+    """Describes each input of a trace in words, as in "link 7-9 goes down"."""
     return [describe_line(each.line) for each in steps_of(trace) if isinstance(each, Input)]
 
 
@@ -116,7 +125,9 @@ def record(
     scenario: PathLike | Iterable[Mapping[str, object]],
     out: PathLike | None = None,
 ) -> Trace:
-    """Runs a scenario, from its file or as a list of its lines, up to the first violation."""
+    """Runs a scenario until the first violation, and returns the trace. The scenario is the path of
+    a file, or a list of its lines as dictionaries.
+    """
     target, network = _target(target), load_topology(os.fspath(topology))
     lines = _lines_of(scenario, target, network)
     return _traced(out, lambda path: recorder.record(target, network, lines, path, _WATCHFUL))
@@ -129,7 +140,9 @@ def fuzz(
     events: int = 200_000,
     out: PathLike | None = None,
 ) -> Trace:
-    """Throws faults at the controller, up to the first violation or about `events` events."""
+    """Injects random faults until the first violation, or for about `events` events, and returns
+    the trace.
+    """
     target, network = _target(target), load_topology(os.fspath(topology))
     return _traced(out, lambda path: campaign.fuzz(target, network, seed, events, path, _WATCHFUL))
 
@@ -140,9 +153,11 @@ def replay(
     target: Target | PathLike | None = None,
     jobs: int = 1,
 ) -> ReplaySummary:
-    """Replays a failing trace on the build that it carries, or on `target`, `jobs` at a time.
+    """Replays a failing trace `times` times, on the build that it carries or else on `target`.
 
-    Another build is judged by the trace's invariants and grace, whatever its own file says.
+    Another build is judged by the trace's invariants and its `grace`, the time that the controller
+    gets to mend a violation, and not by those in the build's own target file. Otherwise it could
+    pass merely by checking less.
     """
     if isinstance(trace, Trace):
         failing = FailingTrace("the trace", file.encode_trace(trace))
@@ -159,14 +174,19 @@ def minimize(
     jobs: int | None = None,
     max_seconds: float | None = None,
 ) -> Trace:
-    """Shrinks a failing trace, and gives the certified result. Raises NotCertifiedError."""
-    with _scratch() as folder:
-        source = folder / "failure.trace" if isinstance(trace, Trace) else Path(trace).absolute()
+    """Shrinks a failing trace to a small one with the same violation, and returns it once fresh
+    replays have confirmed it. Raises NotCertifiedError if the violation does not come back often
+    enough.
+    """
+    with _scratch() as name:
+        source = (
+            Path(name) / "failure.trace" if isinstance(trace, Trace) else Path(trace).absolute()
+        )
         if isinstance(trace, Trace):
             source.write_bytes(file.encode_trace(trace))
-        result = Path(out).absolute() if out is not None else folder / "minimal.trace"
-        # In a process of its own, as the command: a search forks hundreds of times, and the caller
-        # may be large and have threads.
+        result = Path(out).absolute() if out is not None else Path(name) / "minimal.trace"
+        # The search runs in a process of its own, because it forks hundreds of times, and the
+        # caller may be large or have threads.
         command = [sys.executable, "-m", "winnow", "minimize", str(source), "-o", str(result)]
         command += ["--json", *(["--jobs", str(jobs)] if jobs else [])]
         command += [] if max_seconds is None else ["--max-seconds", str(max_seconds)]
@@ -186,24 +206,17 @@ def _target(target: Target | PathLike) -> Target:
 def _lines_of(
     scenario: PathLike | Iterable[Mapping[str, object]], target: Target, topology: Topology
 ) -> list[Line]:
-    with _scratch() as folder:
-        path = folder / "scenario"  # so that an error names the line, as in "scenario:3"
+    with _scratch() as name:
+        path = Path(name) / "scenario"  # so that an error names the line, as in "scenario:3"
         if isinstance(scenario, str | os.PathLike):
             path = Path(scenario)
         else:
             path.write_text("".join(f"{json.dumps(dict(line))}\n" for line in scenario))
-        states = [state.name for state in target.states]
-        return load_scenario(path, topology, target.replicas, states, target)
+        return load_scenario(path, topology, target.replicas, target=target)
 
 
 def _traced(out: PathLike | None, run: Callable[[Path], object]) -> Trace:
-    with _scratch() as folder:
-        path = folder / "run.trace" if out is None else Path(out)
+    with _scratch() as name:
+        path = Path(name) / "run.trace" if out is None else Path(out)
         run(path)
         return file.read_trace(path)
-
-
-@contextmanager
-def _scratch() -> Iterator[Path]:
-    with tempfile.TemporaryDirectory(prefix="winnow-api-") as folder:
-        yield Path(folder)

@@ -1,4 +1,5 @@
-"""Runs results and scenarios as ordinary tests. It does nothing until a target is named.
+"""A pytest plugin that runs minimized traces and scenario files as ordinary tests. It does nothing
+until the project names its controller's target file:
 
     [tool.pytest.ini_options]
     winnow_target = "controller/target.toml"
@@ -49,7 +50,7 @@ def pytest_collect_file(file_path: Path, parent: pytest.Collector) -> pytest.Col
 
 @pytest.fixture(scope="session")
 def winnow_target(pytestconfig: pytest.Config) -> "Target":
-    """The build under test, for tests that use `winnow.api` themselves."""
+    """The target that is being tested, for tests that call `winnow.api` themselves."""
     return _target(pytestconfig)
 
 
@@ -65,7 +66,9 @@ class WinnowFile(pytest.File):
 
 class _WinnowTest(pytest.Item):
     def repr_failure(self, excinfo: pytest.ExceptionInfo[BaseException], style: Any = None) -> Any:
-        """Winnow's own stack would tell the controller's author nothing."""
+        """Shows only the text of a mistake in a user's file. Winnow's own traceback would
+        not help.
+        """
         from winnow.trace.errors import BadInputError
 
         if isinstance(excinfo.value, BadInputError):
@@ -77,7 +80,10 @@ class _WinnowTest(pytest.Item):
 
 
 class ResultTest(_WinnowTest):
-    """As `winnow regress` judges it."""
+    """A test that replays a minimized trace on the controller, and fails if its bug is back.
+
+    It decides that by the same rule as `winnow regress`.
+    """
 
     def runtest(self) -> None:
         from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance

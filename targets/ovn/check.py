@@ -1,4 +1,7 @@
-"""OVN's invariants. Usage: check.py FUNCTION [ARGUMENT]. If one fails, it says why."""
+"""Judges OVN's invariants. Usage: check.py FUNCTION [ARGUMENT]
+
+If the invariant of that name is violated, this prints why and exits with 1.
+"""
 
 import os
 import re
@@ -7,6 +10,7 @@ import time
 from pathlib import Path
 
 import cluster
+import writes
 from sockets import DATABASES, NoAnswerError, call, leader_of, members_of, select
 
 _SYNC_S = 1.0  # Winnow tries again for as long as `grace` lasts
@@ -25,16 +29,18 @@ _INCIDENTAL = re.compile(r"(duration|n_packets|n_bytes|cookie)=\S+ |(?<=reg8=0x)
 
 
 def leader(db="nb"):
-    """Prints where to send a change. An election takes a moment."""
+    """Prints the address of the database's leader. It waits a second, in case an election is on."""
     print(leader_of(db, patience_s=1.0))
 
 
 def first_use():
+    """Waits until ovn-northd has written the first row of the southbound database."""
     while not select(leader_of("sb", patience_s=_SYNC_S), "OVN_Southbound", "SB_Global"):
         time.sleep(0.02)
 
 
 def members():
+    """Every change of members has ended, and every member is connected to its cluster."""
     for db, name in DATABASES.items():
         if problem := cluster.unfinished_change(db):
             return problem
@@ -44,21 +50,32 @@ def members():
 
 
 def leaders():
-    """A partition cannot be seen from here, and a cluster of two members can spare neither."""
+    """Every database has a leader."""
     for db in DATABASES:
-        if not cluster.is_changing(db):
-            leader_of(db)
+        leader_of(db)
+
+
+def available():
+    """The northbound database has a leader, which confirms a write."""
+    writes.write(leader_of("nb"), _SYNC_S)
+
+
+def data():
+    """Every member has every write that was confirmed, and they all have the same rows."""
+    members = [server for server in cluster.servers_of("nb") if not server.change()]
+    copies = [writes.rows_at(writes.address_of(server.replica)) for server in members]
+    if any(writes.confirmed_rows() - rows for rows in copies):
+        return "a member lacks a write that was confirmed"
+    return None if all(rows == copies[0] for rows in copies) else "the members' rows differ"
 
 
 def northd():
-    """Winnow counts a majority of the replicas. While members are out, we count by members."""
-    is_owed = all(cluster.has_majority(db) for db in DATABASES if cluster.is_changing(db))
-    if not is_owed or _catches_up("sb_cfg"):
-        return None
-    return "no ovn-northd passes a change on"
+    """A change to the northbound database reaches the southbound one."""
+    return None if _catches_up("sb_cfg") else "no ovn-northd passes a change on"
 
 
 def sync():
+    """A change to the northbound database reaches every chassis, and each has flows."""
     if not _catches_up("hv_cfg"):
         return "a change does not reach every chassis"
     # A newer ovn-controller says that it is up to date even while it has lost its switch.
@@ -66,7 +83,10 @@ def sync():
 
 
 def _catches_up(counter):
-    """What `ovn-nbctl --wait=sb sync` and `--wait=hv sync` do."""
+    """Raises the sequence number nb_cfg, and says whether `counter` follows it within a second.
+
+    That is how `ovn-nbctl --wait=sb sync` and `--wait=hv sync` work.
+    """
     address = leader_of("nb")
     raising = {
         "op": "mutate",
@@ -85,7 +105,7 @@ def _catches_up(counter):
 
 
 def _all_have_joined():
-    """OVN does not wait for a chassis that it has never heard of."""
+    """Whether every chassis has registered. OVN does not wait for one that it does not know."""
     return len(select(leader_of("sb"), "OVN_Southbound", "Chassis_Private")) == len(_chassis())
 
 
@@ -100,7 +120,10 @@ def reach():
 
 
 def recompute():
-    """Both daemons update their flows step by step. From scratch they must come to the same."""
+    """Has ovn-northd and ovn-controller compute everything afresh, and compares the flows.
+
+    Both normally update their output step by step, and that must give the same flows.
+    """
     try:
         before = _steady_flows()
         for socket in Path().glob("central*/northd.ctl"):
@@ -140,12 +163,18 @@ def _table_of(flow):
 
 
 def _stage_of(table):
-    """In words, because Winnow tells violations apart by their words and not by their numbers."""
+    """Names the part of OVN's pipeline that an OpenFlow table belongs to.
+
+    Winnow ignores numbers when it tells one violation from another, so the message needs a name.
+    """
     return [name for first, name in _STAGES.items() if table >= first][-1]
 
 
 def _steady_flows():
-    """One change leads to another: a chassis claims a port, and ovn-northd adds flows for it."""
+    """Returns all flows, once two readings in a row agree.
+
+    One change may lead to another: a chassis claims a port, and ovn-northd then adds flows for it.
+    """
     flows, earlier = _flows(), None
     while flows != earlier:
         if problem := sync():
@@ -165,13 +194,14 @@ def _flows_of(chassis):
 
 
 def _in_order(flow):
-    """The order of a flow's conjunctions means nothing."""
+    """Sorts the `conjunction` actions of a flow, since their order means nothing and may change."""
     match, *conjunctions = flow.split("conjunction")
     return "conjunction".join([match, *sorted(each.rstrip(",") for each in conjunctions)])
 
 
 if __name__ == "__main__":
-    functions = (leader, first_use, leaders, northd, members, sync, reach, recompute)
+    of_databases = (leader, first_use, leaders, members, available, data)
+    functions = (*of_databases, northd, sync, reach, recompute)
     if sys.argv[1] in os.environ["UNCHECKED"].split(","):
         sys.exit(0)
     try:

@@ -1,26 +1,30 @@
-"""Changes who is in a database's cluster, as ovsdb(7) says. Usage: cluster.py FUNCTION nb|sb ...
+"""Changes who is in a database's cluster, as the manual ovsdb(7) says an operator should.
 
-The manual sets two conditions for a removal, and so do we: most members are up, and one remains.
-Any fault may then hold a change up. So each is written down, as `nb.changes/2` for replica 2, until
-that replica's new server has joined. `carry_on` does the next step of each, as an operator would
-who comes back to it:
+Usage: cluster.py FUNCTION nb|sb [ARGUMENT]
+
+The manual allows a member to be removed if most members are up and at least one remains. A fault
+may then hold the change up for any length of time. So each change is written to a file, such as
+`nb.changes/2` for replica 2, which stays until that replica's new server has joined. `carry_on`
+does the next step of every unfinished change, as an operator would who comes back to it:
 
     leave or kick   ->   the removal is confirmed   ->   join   ->   the new server is connected
 """
 
 import json
+import os
 import re
-import subprocess
 import sys
 import time
 from contextlib import suppress
+from itertools import combinations
 from pathlib import Path
 
 from sockets import DATABASES, NoAnswerError, call
 
 REPLICAS = ("0", "1", "2")
+_USES_WORKAROUNDS = os.environ["WORKAROUNDS"] == "yes"
 _ANSWER_S = 0.2  # a paused server takes the call and says nothing
-_JOINING_S = 1.0
+_REMOVAL_S = 1.0  # how long a join waits for the removal of the old server
 
 
 class Server:
@@ -33,14 +37,14 @@ class Server:
         self.change_file = Path(f"{db}.changes", replica)
 
     def control(self, command, *arguments):
-        """None if the server is down, or refuses."""
+        """Sends the server an ovs-appctl command. Returns None if it is down or refuses."""
         with suppress(NoAnswerError):
             socket = f"central{self.replica}/{self.db}.ctl"
             return call(socket, command, *arguments, timeout_s=_ANSWER_S)
         return None
 
     def status(self):
-        """The lines of `cluster/status` by their headings, and under "Servers" the members' ids."""
+        """The output of `cluster/status`, by heading. It is empty if the server does not answer."""
         text = self.control("cluster/status", DATABASES[self.db]) or ""
         status = dict(re.findall(r"^(\w[\w ]*): (.*)$", text, re.MULTILINE))
         return status and status | {
@@ -48,12 +52,26 @@ class Server:
         }
 
     def server_id(self):
-        return _tool("db-sid", self.file)[:4]
+        """The four digits by which `cluster/status` names it. None while its file is being made."""
+        found = re.search(r'"server_id":"(\w{4})', self._log())
+        return found and found[1]
 
     def has_left(self):
-        return 'note: "left"' in _tool("show-log", self.file)
+        return '"note":"left"' in self._log()
+
+    def _log(self):
+        """The server's file is text. Reading it is far quicker than starting ovsdb-tool."""
+        with suppress(FileNotFoundError):
+            return Path(self.file).read_text()
+        return ""
+
+    def is_refusing_its_file(self):
+        """The process runs, but serves no database: it was restarted in the middle of its join."""
+        served = self.control("ovsdb-server/list-dbs")
+        return served is not None and DATABASES[self.db] not in served
 
     def change(self):
+        """The unfinished removal or replacement of this server, or None if there is none."""
         return json.loads(self.change_file.read_text()) if self.change_file.exists() else None
 
     def note_change(self, change):
@@ -61,24 +79,19 @@ class Server:
         self.change_file.write_text(json.dumps(change))
 
     def is_renewed(self):
-        """It has an empty file with a new id. A server that has left gets one when it restarts."""
+        """Whether the old server has been replaced by a new one, with a new file and a new id."""
         return self.server_id() != self.change()["id"]
-
-
-def _tool(*words):
-    return subprocess.run(["ovsdb-tool", *words], capture_output=True, text=True).stdout
 
 
 def servers_of(db):
     return [Server(db, replica) for replica in REPLICAS]
 
 
-def is_changing(db):
-    return any(Path(f"{db}.changes").glob("*"))
-
-
 def _leader(db):
-    """Gives the server and its status, or None twice. One that was cut off may not know better."""
+    """Returns the leader and its status, or None twice if there is none.
+
+    A server that has been cut off may still think that it leads, so only the latest term counts.
+    """
     answers = [(server, status) for server in servers_of(db) if (status := server.status())]
     # A server that was kicked out unawares calls election after election, and the others ignore it.
     terms = [int(status["Term"]) for _, status in answers if status["Role"] != "candidate"]
@@ -89,7 +102,11 @@ def _leader(db):
 
 
 def _is_removed(server):
-    """A server that has left says so itself. One that was kicked out may never have heard."""
+    """Whether the old server is certainly out of the cluster.
+
+    One that has left says so in its file. One that was kicked out may not know, so we ask the
+    leader.
+    """
     if server.is_renewed() or server.has_left():
         return True
     _, status = _leader(server.db)
@@ -109,13 +126,16 @@ def kick(db, replica):
 
 
 def join(db, replica):
+    """Starts the new server, and does not wait for it, so that a fault can come while it joins."""
     server = Server(db, replica)
-    if server.change():
-        server.note_change(server.change() | {"is_wanted_back": True})
-    deadline_s = time.monotonic() + _JOINING_S
-    while server.change() and time.monotonic() < deadline_s:
+    if not server.change():
+        return
+    server.note_change(server.change() | {"is_wanted_back": True})
+    deadline_s = time.monotonic() + _REMOVAL_S
+    while not _is_removed(server) and time.monotonic() < deadline_s:
         _carry_on_with(server)
-        time.sleep(0.02)
+        time.sleep(0.05)
+    _carry_on_with(server)
 
 
 def leave_and_join(db, replica):
@@ -124,14 +144,17 @@ def leave_and_join(db, replica):
 
 
 def election_timer(db, milliseconds):
-    """It is refused if it more than doubles the timer, or while another change is under way."""
+    """Changes the election timeout of the cluster.
+
+    The leader refuses if that more than doubles it, or while another change is under way.
+    """
     leader, _ = _leader(db)
     if leader:
         leader.control("cluster/change-election-timer", DATABASES[db], milliseconds)
 
 
 def reload(db, replica):
-    """Closes the database and opens it again. A leader hands over as it closes."""
+    """Has a server close its database and open it again. A leader first hands its office on."""
     server = Server(db, replica)
     if server.status():
         server.control("ovsdb-server/remove-db", DATABASES[db])
@@ -139,11 +162,23 @@ def reload(db, replica):
 
 
 def _remove(server, how):
+    _note_who_has_joined(server.db)
     remaining = [each for each in servers_of(server.db) if not each.change()]
     is_possible = how == "kick" or server.status()
-    if is_possible and len(remaining) > 1 and not server.change() and _leader(server.db)[0]:
+    if (
+        is_possible
+        and len(remaining) > 1
+        and not server.change()
+        and _are_most_members_up(server.db)
+    ):
         server.note_change({"how": how, "id": server.server_id(), "is_wanted_back": False})
         _carry_on_with(server)
+
+
+def _note_who_has_joined(db):
+    for server in servers_of(db):
+        if server.change() and server.is_renewed():
+            _carry_on_with(server)
 
 
 def carry_on(db):
@@ -155,38 +190,68 @@ def carry_on(db):
 def _carry_on_with(server):
     change, name = server.change(), DATABASES[server.db]
     if server.is_renewed():
-        if server.status().get("Status") == "cluster member":
+        status = server.status()
+        if status.get("Status") == "cluster member":
             server.change_file.unlink()
+        elif _USES_WORKAROUNDS and not status and server.is_refusing_its_file():
+            server.note_change({"how": "kick", "id": server.server_id(), "is_wanted_back": True})
     elif not _is_removed(server):
         # A request may be lost with a leader, or forgotten in a restart, so it is made again.
         if change["how"] == "leave":
             server.control("cluster/leave", name)
-        elif leader := _leader(server.db)[0]:
-            leader.control("cluster/kick", name, change["id"])
+        else:
+            _ask_leader_to_kick(server.db, change["id"])
     elif change["is_wanted_back"] and server.control("ovsdb-server/list-dbs") is not None:
         server.control("ovsdb-server/remove-db", name)
-        subprocess.run(["sh", "database.sh", "renew", server.db, server.replica], check=True)
+        if os.system(f"sh database.sh renew {server.db} {server.replica}"):
+            sys.exit("the new server's file could not be made")
         server.control("ovsdb-server/add-db", server.file)
+
+
+def _ask_leader_to_kick(db, server_id):
+    """Has the leader remove a server.
+
+    With the workarounds, the leader must still list that server. A cluster of one member that is
+    told to kick out an unknown server removes its only member instead.
+    """
+    leader, status = _leader(db)
+    if leader and (server_id in status["Servers"] or not _USES_WORKAROUNDS):
+        leader.control("cluster/kick", DATABASES[db], server_id)
 
 
 # What the invariants may ask of a cluster
 
 
-def has_majority(db):
-    """Whether most members run, however the changes that are under way turn out."""
-    running = missing = 0
-    for server in servers_of(db):
-        is_running = bool(server.status())
-        if not server.change():
-            running += is_running
-            missing += not is_running
-        elif server.is_renewed() or not _is_removed(server):
-            missing += not is_running
-    return running > missing
+def possible_memberships(db):
+    """Yields each set of servers that may be the cluster just now.
+
+    While a server is leaving or joining, nobody knows whether that change has been committed.
+    """
+    certain = [server for server in servers_of(db) if not server.change()]
+    changing = [server for server in servers_of(db) if server.change()]
+    uncertain = [server for server in changing if server.is_renewed() or not _is_removed(server)]
+    for count in range(len(uncertain) + 1):
+        for some in combinations(uncertain, count):
+            yield [*certain, *some]
+
+
+def voters():
+    """Prints the possible memberships, so that Winnow can tell whether a majority is healthy."""
+    for db in DATABASES:
+        for members in possible_memberships(db):
+            print(*(server.replica for server in members))
+
+
+def _are_most_members_up(db):
+    memberships = possible_memberships(db)
+    return all(2 * sum(bool(each.status()) for each in some) > len(some) for some in memberships)
 
 
 def unfinished_change(db):
-    """Says what is wrong with the cluster's members, when all is up. None if nothing is."""
+    """Finishes the changes of members, and says what is then wrong with them, or returns None.
+
+    Call it only when every machine is up.
+    """
     carry_on(db)
     name, members = DATABASES[db], set()
     for server in servers_of(db):
@@ -210,5 +275,5 @@ def member_count(db):
 
 
 if __name__ == "__main__":
-    functions = (leave, kick, join, leave_and_join, election_timer, reload)
+    functions = (leave, kick, join, leave_and_join, election_timer, reload, voters)
     {each.__name__: each for each in functions}[sys.argv[1]](*sys.argv[2:])

@@ -5,7 +5,9 @@ import os
 import socket
 import time
 
-DATABASES = {"nb": "OVN_Northbound", "sb": "OVN_Southbound"}
+_NAMES = {"nb": "OVN_Northbound", "sb": "OVN_Southbound"}
+# database.toml runs only one of the two.
+DATABASES = {db: name for db, name in _NAMES.items() if f"OVN_{db.upper()}_DB" in os.environ}
 # A paused server takes the call and says nothing.
 _PROBE_S = 0.1
 

@@ -1,6 +1,7 @@
 """Each check passes a good history, and fails it once it is doctored in the matching way."""
 
 from collections.abc import Callable
+from typing import Literal
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,6 @@ from chaos.answers import (
     AttemptRow,
     JobLog,
     Night,
-    Ranking,
     Replayed,
     Replaying,
     ReplayLog,
@@ -406,11 +406,23 @@ def test_a_run_in_which_no_job_reported_twice_says_that_it_shows_nothing_about_g
     assert "results-never-grow" not in untried_checks(History([*GOOD.values(), twice]))
 
 
+@pytest.mark.parametrize(
+    ("check", "spell"),
+    [("resumption-within-30-s", "two-lost"), ("no-work-without-quorum", "no-quorum")],
+)
+def test_a_run_without_the_fault_that_a_promise_is_about_does_not_call_it_kept(
+    check: str, spell: Literal["two-lost", "no-quorum"]
+) -> None:
+    calm = [event for event in GOOD.values() if not isinstance(event, Spell)]
+    assert check in untried_checks(History(calm))
+    assert check not in untried_checks(History([*calm, Spell(spell, 50, 86)]))
+
+
 @pytest.mark.parametrize(("owner", "is_late"), [(None, False), ("coordinator", True)])
 def test_a_job_that_was_set_aside_may_wait_only_until_it_is_taken_up(
     owner: str | None, is_late: bool
 ) -> None:
-    status = replace(RUNNING, owner=owner, ranking=Ranking("set-aside"))
+    status = replace(RUNNING, owner=owner, set_aside="it had its turn")
     events: list[Event] = [Spell("two-lost", 50, 86)]
     for at_s in range(45, 95, 5):
         events += [Polled(call(at_s), "job", status), Launched(call(at_s), f"{at_s}", "other", 1)]
@@ -422,7 +434,7 @@ def test_a_job_that_was_set_aside_may_wait_only_until_it_is_taken_up(
 def test_a_job_that_nobody_saw_for_a_while_was_set_aside_only_if_its_version_is_the_same(
     later_version: int, is_late: bool
 ) -> None:
-    status = replace(RUNNING, version=2, ranking=Ranking("set-aside"))
+    status = replace(RUNNING, version=2, set_aside="it had its turn")
     events: list[Event] = [Spell("two-lost", 50, 86), Polled(call(49), "job", status)]
     events.append(Polled(call(87), "job", replace(status, version=later_version)))
     for at_s in range(45, 95, 5):
@@ -436,7 +448,7 @@ def test_a_job_that_nobody_saw_for_a_while_was_set_aside_only_if_its_version_is_
 def test_a_request_that_hung_does_not_prove_when_a_job_was_set_aside(
     took_s: float, is_late: bool
 ) -> None:
-    set_aside = replace(RUNNING, version=3, ranking=Ranking("set-aside"))
+    set_aside = replace(RUNNING, version=3, set_aside="it had its turn")
     events: list[Event] = [Spell("two-lost", 50, 86), Polled(call(49), "job", RUNNING)]
     events.append(Polled(call(65, took_s=took_s), "job", set_aside))
     events.append(Polled(call(87), "job", replace(RUNNING, version=4)))

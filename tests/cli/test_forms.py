@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from bench.corpus import kestrel
-from bench.farm.rig import local_farm
+from bench.farm.rig import local_farm, wait_until
 from tests.cli.test_commands import as_json
 from tests.fixes.toy_builds import toy_build
 from winnow import api
@@ -59,7 +59,6 @@ def test_a_fix_is_checked_on_every_shape_of_a_bug(tmp_path: Path) -> None:
         job = as_json("submit", tmp_path / "trace")["job"]
         assert as_json("status", job, "--wait")["state"] == "done"
         jobs.add(job)
-    as_json("merge", *(bug["bug"] for bug in as_json("bugs")["bugs"]))
     (bug,) = as_json("bugs")["bugs"]
 
     mended = toy_build(tmp_path / "mended")
@@ -67,3 +66,32 @@ def test_a_fix_is_checked_on_every_shape_of_a_bug(tmp_path: Path) -> None:
     (other,) = jobs - {bug["job"]}
     assert check["comparisons"][-1]["trace"] == f"result of job {other}"
     assert check["comparisons"][-1]["new"]["clean"] > 0
+
+
+@pytest.mark.usefixtures("farm")
+def test_what_still_fails_after_a_fix_becomes_a_bug_of_its_own(tmp_path: Path) -> None:
+    """The toy crashes at any port's change. Half mended, it does so only for a link's port."""
+    old, half = toy_build(tmp_path / "old", "crash"), toy_build(tmp_path / "half", "crash")
+    read = "await reader.readexactly(length - 8)"
+    source = (half / "toy.py").read_text().replace(read, f"body = {read}")
+    source = source.replace("== PORT_STATUS", "== PORT_STATUS and body[11] < 3")
+    (half / "toy.py").write_text(source)
+
+    def found(fault: dict[str, object], times: int = 1) -> list[str]:
+        jobs = []
+        for _ in range(times):
+            assert api.record(old, "ring:4", [fault], tmp_path / "trace").summary.violation
+            jobs.append(as_json("submit", tmp_path / "trace", "--allow-duplicate")["job"])
+        return [as_json("status", job, "--wait")["state"] for job in jobs]
+
+    found({"do": "port-down", "switch": 1, "port": 3})
+    assert {*found({"do": "link-down", "a": 1, "b": 2}, times=4)} == {"done", "duplicate"}
+    (both,) = as_json("bugs")["bugs"]
+    assert (both["failures"], both["shapes"]) == (5, 2)
+
+    check = ("fixed", both["bug"], "--target", half, "-j", "2")
+    assert as_json(*check, status=1)["verdict"] == "still-there"
+    wait_until(lambda: as_json("bugs", both["bug"])["bug"]["failures"] == 1, 120)
+    assert as_json(*check)["verdict"] == "fixed"
+    listed = {bug["shape"]: bug["state"] for bug in as_json("bugs")["bugs"] if bug["shape"]}
+    assert listed == {"an edge port of switch A down": "fixed", "link A down": "new"}

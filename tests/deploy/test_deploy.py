@@ -42,7 +42,7 @@ def test_the_alerts_fire_when_they_should_and_name_real_metrics() -> None:
     source = (TOP / "src/winnow/farm/api/metrics.py").read_text()
     rules = (DEPLOY / "prometheus/alerts.yml").read_text()
     for name in re.findall(r"\bwinnow_(\w+)", rules):
-        assert re.search(rf'"(winnow_)?{name.removesuffix("_total")}"', source), name
+        assert re.search(rf'add\("{name}"', source), name
 
 
 def test_the_demo_finds_its_controller_in_a_checkout_too() -> None:

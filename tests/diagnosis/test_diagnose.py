@@ -11,7 +11,7 @@ from tests.diagnosis.runs import (
     Run,
     after_a_failure,
 )
-from winnow.diagnosis.record import Diagnosis, compare
+from winnow.diagnosis.record import Diagnosis, difference
 from winnow.diagnosis.wording import sentence_of
 from winnow.trace.scenarios.lines import Action, Line
 from winnow.trace.violation import Witness
@@ -32,9 +32,9 @@ def takeover(fault: Action = "controller-crash") -> Diagnosis:
     return run.role(3, replica=1, generation=2).on_the_dead_link()
 
 
-def hidden(*words: str) -> Diagnosis:
+def hidden(*words: str, after_s: float = 0) -> Diagnosis:
     """No route used the link until another change came."""
-    run = after_a_failure().do(UP, DOWN)
+    run = after_a_failure().do(UP, DOWN).wait(after_s)
     for word in words:
         run.say(word).say("down", link="1-4")
     return run.settle().do(ELSEWHERE).write(OVER_THE_LINK).on_the_dead_link()
@@ -48,11 +48,21 @@ def test_three_mistakes_with_one_witness_get_three_sentences() -> None:
     ]
 
 
+def test_a_long_run_of_changes_that_is_never_answered_is_not_called_a_race() -> None:
+    found = replace(race(), course="never-mended", repeats=10)
+    assert sentence_of(found) == "A link that fails again and again is never routed round"
+
+
+def test_a_result_that_needs_a_fault_of_one_process_has_a_trait_that_others_lack() -> None:
+    store, agent = (replace(race(), processes=(name,)) for name in ("store", "agent"))
+    assert store.signature == agent.signature and not store.traits <= agent.traits
+
+
 def test_they_differ_whichever_of_them_was_recorded() -> None:
     mistakes = race(), timer(), takeover()
     for recorded in mistakes:
         for seen in mistakes:
-            assert compare(recorded, seen) == ("same" if seen == recorded else "different")
+            assert bool(difference(recorded, seen)) == (seen != recorded)
 
 
 @pytest.mark.parametrize("fault", ["controller-pause", "partition"])
@@ -68,24 +78,39 @@ def test_time_for_which_a_message_was_held_is_no_timer() -> None:
 def test_a_timer_that_fires_just_after_the_news_is_not_taken_for_a_race() -> None:
     run = after_a_failure().do(UP).wait(0.95).do(DOWN).wait(0.05).write(OVER_THE_LINK)
     recorded = run.on_the_dead_link()
-    assert [compare(recorded, seen) for seen in (timer(), race())] == ["unsure", "different"]
+    assert not recorded.is_course_certain
+    assert not difference(recorded, timer()) and difference(recorded, race())
 
 
 def test_harm_that_lay_hidden_says_nothing_of_when_it_was_done() -> None:
-    assert [compare(hidden(), seen) for seen in (timer(), race())] == ["unsure", "unsure"]
+    assert (hidden().course, hidden().is_course_certain) == ("unclear", False)
+    assert not any(difference(hidden(), seen) for seen in (timer(), race()))
 
 
 def test_but_the_controllers_own_state_changes_do() -> None:
     run = after_a_failure().do(UP).say("damped").do(DOWN).wait(1).say("up")
     seen = run.write(OVER_THE_LINK).on_the_dead_link()
     assert seen.said == ("link damped", "link up")
-    assert compare(hidden("damped", "up"), seen) == "same"
-    assert compare(hidden("down", "up"), seen) == "different"
+    assert not difference(hidden("damped", "up", after_s=0.5), seen)
+    assert difference(hidden("down", "up", after_s=0.5), seen)
+
+
+def test_a_race_with_an_update_that_a_timer_set_off_is_not_that_timers_own_bug() -> None:
+    """The words are the same, but in the race they come the moment that the link has failed."""
+
+    def failing(after_s: float, said_after_s: float) -> Diagnosis:
+        run = after_a_failure().do(UP).say("damped").settle().wait(after_s).do(DOWN)
+        return run.wait(said_after_s).say("up").wait(0.7).write(OVER_THE_LINK).on_the_dead_link()
+
+    in_a_race, by_the_timer = failing(0.995, 0.005), failing(0.1, 0.9)
+    assert (in_a_race.course, in_a_race.said) == (by_the_timer.course, by_the_timer.said)
+    assert "as in a race" in difference(in_a_race, by_the_timer)
+    assert in_a_race.signature != by_the_timer.signature
 
 
 def test_what_was_said_of_a_host_is_not_held_against_a_replay_in_which_it_never_moves() -> None:
     seen = Diagnosis("blackhole", "no-entry", "host h2", "link-up", course="answered-wrongly")
-    assert compare(replace(seen, history=(7,), said=("host", "host")), seen) == "same"
+    assert not difference(replace(seen, history=(7,), said=("host", "host")), seen)
 
 
 def test_a_reboot_at_either_end_is_a_change_to_the_link() -> None:
@@ -128,7 +153,7 @@ def test_a_switch_with_no_master_goes_by_what_became_of_the_last_request() -> No
         "A switch is left with no master, because a lost role request is not repeated",
         "A switch that loses its master while a replica restarts is never claimed again",
     ]
-    assert compare(lost, unasked) == "different"
+    assert difference(lost, unasked)
 
 
 def test_a_users_own_invariant_has_its_news_and_circumstance_without_any_tables() -> None:

@@ -2,6 +2,7 @@ from msgspec.structs import replace
 
 from tests.report.examples import trace_of
 from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.pattern import pattern_of as pattern_for
 from winnow.diagnosis.record import Diagnosis
 from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.events import NO_CAUSE, Caught, Fate, Input, Message, Record, Settle, Trace
@@ -9,6 +10,7 @@ from winnow.trace.scenarios.lines import SETTLE, Line, Selector
 from winnow.trace.violation import Violation, Witness
 
 DOWN, UP = Line("link-down", a=1, b=3), Line("link-up", a=3, b=1)
+MOVE = Line("host-move", host="h3", switch=1, port=9)
 ELSEWHERE = Line("link-down", a=2, b=4)
 KILL, HOLD = Line("controller-crash", replica=0), Line("hold", selector=Selector(type="HELLO"))
 REBOOT = (Line("switch-down", switch=3), Line("switch-up", switch=3))
@@ -19,7 +21,7 @@ ROLE_REQUEST = bytes.fromhex("0418000800000007")
 def pattern_of(result: Trace) -> str:
     diagnosis = diagnose(result)
     assert diagnosis is not None
-    return diagnosis.pattern()
+    return pattern_for(diagnosis)
 
 
 def run(*lines: Line, violation: Violation | None = None, log: str = "") -> Trace:
@@ -61,9 +63,10 @@ def test_other_steps_on_the_dead_link_make_another_bug() -> None:
     assert len({pattern_of(run(*each)) for each in causes}) == len(causes)
 
 
-def test_only_holds_may_be_added_to_a_short_cause() -> None:
+def test_holds_and_changes_that_only_steer_a_route_make_no_other_bug_of_a_fault() -> None:
     assert pattern_of(run(KILL, HOLD, DOWN)) == pattern_of(run(KILL, DOWN))
-    assert pattern_of(run(ELSEWHERE, KILL, DOWN)) != pattern_of(run(KILL, DOWN))
+    assert pattern_of(run(ELSEWHERE, KILL, DOWN)) == pattern_of(run(KILL, DOWN))
+    assert pattern_of(run(ELSEWHERE, DOWN)) != pattern_of(run(DOWN))
 
 
 def test_a_reset_of_a_switchs_channel_has_the_pattern_of_a_redial_and_no_other_reset_has() -> None:
@@ -75,7 +78,7 @@ def test_a_reset_of_a_switchs_channel_has_the_pattern_of_a_redial_and_no_other_r
 def test_a_stale_route_is_one_bug_however_it_ends_and_a_missing_one_is_another() -> None:
     def ending_in(kind: str) -> str:
         violation = Violation("blackhole", (Witness(kind, "", "", ("h1", "h3")),))
-        return pattern_of(run(Line("host-move", host="h3", switch=1, port=9), violation=violation))
+        return pattern_of(run(MOVE, violation=violation))
 
     assert ending_in("empty-port") == ending_in("wrong-host") != ending_in("no-entry")
 
@@ -88,7 +91,7 @@ def test_a_crash_goes_by_its_stack() -> None:
 
 def test_a_crash_that_shows_no_stack_goes_by_its_circumstances() -> None:
     assert pattern_of(crash(KILL, DOWN, log="fatal\n")) != pattern_of(crash(DOWN, log="fatal\n"))
-    assert pattern_of(crash(DOWN, log="fatal\n")) != pattern_of(crash(UP, log="fatal\n"))
+    assert pattern_of(crash(DOWN, log="fatal\n")) != pattern_of(crash(MOVE, log="fatal\n"))
 
 
 def test_faults_with_one_effect_are_roads_to_one_bug() -> None:
@@ -102,9 +105,43 @@ def test_a_fault_that_was_over_before_the_news_makes_another_bug() -> None:
     assert len({pattern_of(run(*each)) for each in causes}) == len(causes)
 
 
-def test_even_a_timers_bug_or_a_lost_role_request_is_another_bug_in_a_takeover() -> None:
-    by_a_timer = Diagnosis("blackhole", "dead", "link 1-3", "link-down", course="undone")
+def test_even_a_timers_bug_is_another_bug_in_a_takeover() -> None:
+    plain = Diagnosis("blackhole", "dead", "link 1-3", "link-down", course="undone")
+    assert pattern_for(replace(plain, circumstances=("takeover",))) != pattern_for(plain)
+
+
+def test_a_timer_that_fires_just_after_the_last_flap_is_known_by_what_the_controller_logs() -> None:
+    said = ("link damped", "link up")
+    late = Diagnosis("blackhole", "dead", "link 1-3", "link-down", (), "undone", said=said)
+    soon = replace(late, course="answered-wrongly", repeats=5)
+    assert pattern_for(late) == pattern_for(soon)
+    assert pattern_for(late) != pattern_for(replace(soon, said=("link down", "link up")))
+
+
+def test_a_race_on_one_link_during_a_takeover_is_not_listed_with_the_takeovers_own_bug() -> None:
+    assert pattern_of(run(DOWN, UP, KILL, DOWN)) != pattern_of(run(KILL, DOWN))
+
+
+def test_a_lost_role_request_is_one_bug_whatever_goes_wrong_on_the_unclaimed_switch() -> None:
     unclaimed = Diagnosis("one-master", "no-master", "switch 3", circumstances=("role-lost",))
-    for plain in (by_a_timer, unclaimed):
-        in_a_takeover = replace(plain, circumstances=(*plain.circumstances, "takeover"))
-        assert in_a_takeover.pattern() != plain.pattern()
+    stale = replace(unclaimed, invariant="blackhole", harm="dead", news="link-down")
+    much_later = replace(stale, circumstances=(), earlier=("role-lost",))
+    assert pattern_for(unclaimed) == pattern_for(stale) == pattern_for(much_later)
+
+
+def test_routes_that_ignore_the_wiring_are_one_bug_whichever_way_it_changed() -> None:
+    fails = Diagnosis("blackhole", "dead", "link 1-3", "link-down", circumstances=("takeover",))
+    returns = replace(fails, harm="no-entry", news="link-up", repeats=2)
+    moves = replace(fails, harm="misrouted", news="host-move")
+    assert pattern_for(fails) == pattern_for(returns) != pattern_for(moves)
+
+
+def test_a_users_own_invariant_goes_by_its_complaint_and_the_last_change() -> None:
+    def complaining(words: str, *names: str) -> str:
+        lines = (Line("invoke", name=name) for name in names)
+        return pattern_of(run(*lines, violation=Violation("own", (Witness("custom", words, ""),))))
+
+    plain = complaining("flows are left", "add", "rekey")
+    assert plain == complaining("flows are left", "route", "add", "rekey")
+    assert plain != complaining("flows are left", "add", "move")
+    assert plain != complaining("flows are missing", "add", "rekey")

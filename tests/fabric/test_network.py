@@ -12,7 +12,7 @@ from tests.fabric.rig import EDGE, LIMITS, MACS, SPARE, TOPOLOGY, Rig
 from winnow.fabric.checking.invariants import Checker
 from winnow.fabric.network import MAX_STORM_COPIES, MAX_WARNINGS, Network
 from winnow.fabric.storms import MAX_PASSES, STORM_WARNING
-from winnow.fabric.switches.switch import Switch, SwitchLike
+from winnow.fabric.switches.switch import Switch
 from winnow.trace.targets.target import Switches
 from winnow.trace.topologies.topology import EdgePort
 from winnow.trace.topologies.topology_file import load_topology
@@ -193,7 +193,7 @@ class PicklingProxy:
         self._switch = switch
 
     def __getattr__(self, name: str) -> Any:
-        assert name in vars(SwitchLike)
+        assert name in vars(Switch)
 
         def call(*arguments: object) -> object:
             result = getattr(self._switch, name)(*pickle.loads(pickle.dumps(arguments)))
@@ -203,8 +203,8 @@ class PicklingProxy:
 
 
 def test_a_switch_works_behind_a_proxy_that_pickles_every_call(rig: Rig) -> None:
-    def make_switch(number: int, ports: dict[int, bool], limits: Switches) -> SwitchLike:
-        return cast(SwitchLike, PicklingProxy(Switch(number, ports, limits)))
+    def make_switch(number: int, ports: dict[int, bool], limits: Switches) -> Switch:
+        return cast(Switch, PicklingProxy(Switch(number, ports, limits)))
 
     rig.network = Network(TOPOLOGY, 2, LIMITS, make_switch)
     rig.checker = Checker(rig.network, ["blackhole"], {})

@@ -1,21 +1,36 @@
+import pytest
 from msgspec.structs import replace
 
-from winnow.farm.jobs import CAMPAIGNS, Job
+from tests.farm.store.memory import MemoryStorage
+from winnow.farm.jobs import CAMPAIGNS, NIGHTS, Job, Night
+from winnow.farm.records.catalog import Catalog
 from winnow.farm.run_tally import tally_runs
 
 
-def test_a_nights_clean_runs_are_counted_and_not_its_shifts() -> None:
-    shift = Job(
-        job="shift",
+@pytest.mark.anyio
+async def test_a_nights_clean_runs_are_counted_and_not_its_shifts() -> None:
+    alone = Job(
+        job="alone",
         kind="campaign",
         target="t",
         group=CAMPAIGNS,
         state="done",
-        part_of="night",
         submitted_by="",
         submitted_unix_s=100.0,
     )
-    shifts = [shift, replace(shift, invariant="loop"), replace(shift, part_of=None)]
-    tally = tally_runs(shifts, {"night": 8})
+    timed = Night(plans={}, seed=1, events=1, fuzz_until_unix_s=0, until_unix_s=0, book="")
+    catalog = Catalog(MemoryStorage().ledger)
+    await catalog.create(replace(alone, job="night", kind="night", group=NIGHTS, night=timed))
+    await catalog.create(replace(alone, job="found", kind="minimize", submitted_by="campaign bad"))
+    await catalog.refresh()
+    good = replace(alone, job="good", part_of="night", clean_runs=5)
+    bad = replace(good, job="bad", invariant="loop", clean_runs=3)
+    tally = tally_runs(catalog, [good, bad, alone])
     assert (tally.clean, tally.failing) == (9, 1)
-    assert tally_runs(shifts, {}).clean == 2
+
+    # In a night with a fixed number of campaigns, each campaign is one run.
+    counted = replace(timed, most_campaigns=3)
+    await catalog.create(replace(alone, job="counted", kind="night", group=NIGHTS, night=counted))
+    await catalog.refresh()
+    tally = tally_runs(catalog, [replace(each, part_of="counted") for each in (good, bad, alone)])
+    assert (tally.clean, tally.failing) == (2, 1)

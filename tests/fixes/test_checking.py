@@ -82,6 +82,23 @@ def test_more_confidence_takes_more_replays_and_fewer_cannot_be_asked_for() -> N
     assert [each.counts.clean for each in reports] == [4, 7, 10]
 
 
+@pytest.mark.parametrize(("seconds", "replays"), [(1, 1), (60, 0)])
+def test_a_longer_ending_is_tried_only_where_the_one_before_was_quick(
+    seconds: float, replays: int
+) -> None:
+    result = PairedReplays("result", RECORDED)
+    ending = PairedReplays("ending", RECORDED, result)
+    longer = PairedReplays("longer ending", RECORDED, result, kind="longer-ending")
+    check = BugCheck([result, ending, longer], Assurance())
+    while wanted := check.wanted():
+        for trial, is_old in wanted:
+            attempt = Attempt("reproduced" if is_old else "missed", "", seconds=seconds)
+            (trial.old if is_old else trial.new).append(attempt)
+    report = check.report()
+    assert (report.verdict, len(longer.new), longer.old) == ("fixed", replays, [])
+    assert ("longer ending" in report.reason) == bool(replays)
+
+
 def test_a_bug_that_is_still_there_costs_one_replay() -> None:
     (compared,) = check((BAD, BAD), (BAD, BAD)).comparisons
     assert (compared.old.replays, compared.new.replays) == (0, 1)

@@ -1,6 +1,6 @@
 """Which targets may be compared with a trace's, and what is taken from which."""
 
-from contextlib import closing
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -38,7 +38,8 @@ def test_the_users_invariant_is_judged_as_it_was_written_then() -> None:
 
     for lax in (with_rule("None"), KESTREL):
         build = comparable_build(with_rule("'broken'"), lax)
-        with closing(Workspace(build, load_topology("ring:3"))) as workspace:
+        with ExitStack() as resources:
+            workspace = Workspace(build, load_topology("ring:3"), resources)
             assert workspace.custom_invariants()["rules.py:whole"](None) == "broken"
 
 

@@ -36,8 +36,9 @@ def _crashing_between(least_s: float, most_s: float) -> dict[str, str]:
     return {"MODE": "window", "WINDOW": f"{least_s} {most_s}"}
 
 
-def test_a_timer_that_fires_later_shows_at_a_longer_ending() -> None:
-    found = _check([DOWN], {"MODE": "resign", "DELAY": "0.1"}, {"MODE": "resign", "DELAY": "5"})
+@pytest.mark.parametrize("delay_s", ["5", "100", "1000"])
+def test_a_timer_that_fires_later_shows_at_a_longer_ending(delay_s: str) -> None:
+    found = _check([DOWN], {"MODE": "resign", "DELAY": "0.1"}, {"MODE": "resign", "DELAY": delay_s})
     assert (found.verdict, "more at its end" in found.reason) == ("still-there", True)
 
 
@@ -48,8 +49,9 @@ def test_a_timer_that_fires_later_shows_at_a_longer_ending() -> None:
         ([DOWN, {**UP, "wait": 0.6}], (0, 1), (0, 0.3), "0.25 times as long"),
         ([DOWN, UP], (0, 0.3), (0.05, 0.3), "more between the inputs"),
         ([DOWN, UP], (0, 0.3), (0.24, 0.38), "more between the inputs"),
+        ([DOWN, UP], (0, 0.3), (0.6, 0.69), "more between the inputs"),
     ],
-    ids=["a longer timer", "a narrower race", "a race that has moved", "one that has moved far"],
+    ids=["a longer timer", "a narrower race", "a moved race", "moved far", "far and narrow"],
 )
 def test_a_window_that_has_moved_shows_at_other_waits(
     scenario: list[dict[str, object]], old: tuple[int, int], new: tuple[int, int], words: str
@@ -113,7 +115,7 @@ def test_each_ordering_is_reversed_in_a_neighbour_of_its_own() -> None:
     cues = (Cue(Line("link-up", a=1, b=2), 0), Cue(raced, 1), Cue(SETTLE, is_last=True))
     plan = ReplayPlan(cues, (), Habits(0.01, 2.0, True, False), None)
     found = neighbours_of(plan)
-    assert [found[f"with ordering {at} reversed"].cues[1].line.orderings for at in (1, 2)] == [
+    assert [found[f"with ordering {at} reversed"].plan.cues[1].line.orderings for at in (1, 2)] == [
         (Ordering(first=update), Ordering(then=ack), Ordering(then=update)),
         (Ordering(first=update), Ordering(first=ack)),
     ]
@@ -123,5 +125,6 @@ def test_an_election_spoils_no_neighbour_that_may_have_brought_it_about() -> Non
     held = Line("settle", orderings=(Ordering(then=Selector(contains="ack"), within_s=0.1),))
     cues = (Cue(Line("link-up", a=1, b=2), 0), Cue(held), Cue(SETTLE, is_last=True))
     plan = ReplayPlan(cues, (), Habits(0.01, 2.0, True, False), None, has_steady_master=True)
-    steady = [words for words, each in neighbours_of(plan).items() if each.has_steady_master]
-    assert steady == ["with 60 s more at its end"]
+    steady = [words for words, each in neighbours_of(plan).items() if each.plan.has_steady_master]
+    endings = ("60", "300", "1,500", "7,500")
+    assert steady == [f"with {seconds} s more at its end" for seconds in endings]

@@ -10,9 +10,9 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from winnow.diagnosis.record import Diagnosis
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.fuzz.knowledge import Knowledge
-from winnow.fuzz.steering import Trigger, TriggerInput
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Fate, Input, Message, Record, Settle, StateChange
 from winnow.trace.scenarios.kinds import FAULT_KINDS, RECOVERY_OF
@@ -21,7 +21,8 @@ from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
 from winnow.trace.scenarios.scenario import format_line, load_scenario
 from winnow.trace.targets.declaration_checks import declaration_of
 from winnow.trace.targets.declarations import DeclaredInput
-from winnow.trace.targets.target import Peers, Target
+from winnow.trace.targets.processes import ProcessSpec
+from winnow.trace.targets.target import Peers, StatePattern, Target
 from winnow.trace.topologies.generators import generate
 from winnow.trace.topologies.topology import Topology
 
@@ -187,79 +188,55 @@ def test_it_aims_only_at_what_the_controller_has_done() -> None:
     assert not any(line.selector or line.within_s not in (None, TIME_TO_HEAR_S) for line in unaimed)
 
 
-class Lock:
-    """Says a new word for each input of a secret series, and starts again at any other."""
-
-    SERIES = ("link-down", "switch-down", "host-send", "channel-down", "switch-down", "link-down")
-    WORDS = (b"one", b"two", b"three", b"four", b"five", b"six")
-
-    def __init__(self) -> None:
-        self.opened = self._depth = 0
-
-    def answer(self, line: Line, time_us: int) -> Iterator[Record]:
-        self._depth = self._depth + 1 if line.do == self.SERIES[self._depth] else 0
-        if self._depth:
-            data = b'{"type": "%s"}' % self.WORDS[self._depth - 1]
-            yield Message(time_us + 1000, ~0, ~1, data, -1, Fate.DELIVERED)
-        if self._depth == len(self.SERIES):
-            self.opened, self._depth = self.opened + 1, 0
+def _after_failures(times: int, **mistake: Any) -> Knowledge:
+    knowledge = Knowledge()
+    fuzzer = Fuzzer(1, generate("ring:8"), TARGET, knowledge)
+    for _ in range(times):
+        fuzzer.learn_of_failure(Diagnosis("blackhole", "dead-link", **mistake))
+    return knowledge
 
 
-SIMPLE = replace(TARGET, fuzz_weights={"hold": 0, "drop": 0})
+def _has_a_link_fail_in_a_takeover(burst: Burst) -> bool:
+    at_master = {line.do for line in burst if line.replica in ("master", 0)}
+    return any(line.do == "link-down" for line in burst) and not at_master.isdisjoint(
+        REPLICA_FAULTS
+    )
 
 
-def test_feedback_climbs_a_series_that_chance_does_not_and_a_lesson_passes_it_on() -> None:
-    blind, learning, taught, knowledge = Lock(), Lock(), Lock(), Knowledge()
-    for seed in range(10):  # short runs, as in a night
-        run(seed, generate("mesh:6"), SIMPLE, 600, blind.answer, uses_feedback=False)
-        run(seed, generate("mesh:6"), SIMPLE, 600, learning.answer, knowledge=knowledge)
-    assert learning.opened > 10 * max(blind.opened, 1)
-    knowledge = knowledge.faded()
-    for seed in range(3):
-        run(seed, generate("ring:9"), SIMPLE, 200, taught.answer, knowledge=knowledge)
-    assert taught.opened
+IN_A_TAKEOVER: dict[str, Any] = {"news": "link-down", "circumstances": ("takeover",)}
+TAKEOVERS = replace(TARGET, fuzz_weights=dict.fromkeys(REPLICA_FAULTS, 10))
 
 
-def test_it_steers_round_a_trigger_and_still_does_its_parts() -> None:
-    def triggered(bursts: list[Burst]) -> int:
-        return sum(
-            earlier.do == "switch-up"
-            and line.do == "link-down"
-            and earlier.switch in (line.a, line.b)
-            for burst in bursts
-            for earlier, line in combinations(burst, 2)
-        )
-
-    inputs = (TriggerInput("switch-up", near=(0,)), TriggerInput("link-down", ends_burst=True))
-    target = replace(TARGET, fuzz_weights={"switch-down": 100, "link-down": 100})
-    steered = run(1, generate("ring:8"), target, triggers=[Trigger(inputs, share_let_through=0)])
-    assert triggered(steered) == 0
-    assert any({"switch-up", "link-down"} <= {line.do for line in burst} for burst in steered)
-    assert triggered(run(1, generate("ring:8"), target, triggers=[Trigger(inputs, 1)])) > 3
+def test_it_steers_round_every_road_to_a_known_mistake_and_still_does_their_parts() -> None:
+    usual = run(1, generate("ring:8"), TAKEOVERS)
+    knowledge = _after_failures(3000, **IN_A_TAKEOVER)
+    steered = run(1, generate("ring:8"), TAKEOVERS, knowledge=knowledge)
+    times = [sum(map(_has_a_link_fail_in_a_takeover, bursts)) for bursts in (usual, steered)]
+    assert times[0] > 10 * max(times[1], 1)
+    kinds = Counter(str(line.do) for line in lines_of(steered) if line.replica in (None, "master"))
+    assert all(kinds[kind] > 50 for kind in ("link-down", *REPLICA_FAULTS))
 
 
-def test_it_steers_round_a_drop_wherever_in_the_burst_that_is_laid() -> None:
-    def triggered(share_let_through: float) -> int:
-        inputs = (TriggerInput("drop FLOW_MOD"), TriggerInput("switch-down", ends_burst=True))
-        return sum(
-            any(line.do == "switch-down" for line in burst)
-            for burst in run(
-                1, generate("ring:8"), target, triggers=[Trigger(inputs, share_let_through)]
-            )
-            if any(
-                line.do == "drop" and line.selector and line.selector.type == "FLOW_MOD"
-                for line in burst
-            )
-        )
-
-    target = replace(TARGET, fuzz_weights={"switch-down": 100, "link-down": 100, "drop": 30})
-    assert triggered(0) == 0 < triggered(1)
+def test_a_mistake_that_seldom_comes_of_its_recipe_hides_little_behind_it() -> None:
+    knowledge = _after_failures(3000, **IN_A_TAKEOVER)
+    knowledge.bursts_with = dict.fromkeys(knowledge.failures_with, 1_000_000)
+    usual = run(1, generate("ring:8"), TAKEOVERS)
+    steered = run(1, generate("ring:8"), TAKEOVERS, knowledge=knowledge)
+    times = [sum(map(_has_a_link_fail_in_a_takeover, bursts)) for bursts in (usual, steered)]
+    assert times[1] > times[0] / 2
 
 
 def test_it_steers_round_a_count_that_builds_up_over_a_whole_run() -> None:
-    moves = tuple(TriggerInput("host-move", tuple(range(4 - at)), (), True) for at in range(5))
-    lines = lines_of(run(1, generate("ring:8"), triggers=[Trigger(moves, 0)]))
-    assert set(Counter(line.host for line in lines if line.do == "host-move").values()) == {4}
+    knowledge = _after_failures(20_000, news="host-move", repeats=10)
+    lines = lines_of(run(1, generate("ring:8"), knowledge=knowledge))
+    assert set(Counter(line.host for line in lines if line.do == "host-move").values()) == {7}
+
+
+def test_a_failure_counts_for_each_known_recipe_that_is_a_part_of_its_own() -> None:
+    knowledge = _after_failures(1, **IN_A_TAKEOVER)
+    noisy = Diagnosis("blackhole", "", news="link-down", circumstances=("takeover", "write-lost"))
+    Fuzzer(1, generate("ring:8"), TARGET, knowledge).learn_of_failure(noisy)
+    assert {len(recipe): times for recipe, times in knowledge.failures_with.items()} == {2: 2, 3: 1}
 
 
 def test_it_swaps_messages_that_usually_come_in_one_order() -> None:
@@ -318,7 +295,9 @@ def test_a_moved_hosts_announcement_is_never_put_at_risk(spec: str, replicas: in
             assert line.switch not in unheard.values()
         elif line.do == "host-move":
             assert line.host and line.switch and line.port
-            assert line.host not in unheard and not replicas_were_disturbed
+            # Only two announcements through one switch are sure to be read in their order.
+            assert unheard.get(line.host, line.switch) == line.switch
+            assert not replicas_were_disturbed
             assert (line.switch, line.port) not in unusable
             assert all(outage[1] != line.switch for outage in outages)
             places[line.host] = (line.switch, line.port)
@@ -336,3 +315,35 @@ def test_hosts_move_during_a_failover_if_the_controller_can_find_them() -> None:
 
     assert moves_after_a_crash(replace(TARGET, fuzz_finds_silent_hosts=True))
     assert not moves_after_a_crash(TARGET)
+
+
+def test_a_fault_of_a_stores_process_is_aimed_at_the_stores_leader() -> None:
+    processes = (ProcessSpec("store", ("store",)), ProcessSpec("controller", ("run",)))
+    states = (StatePattern("store-leader", "elected", "store", is_role=True),)
+    target = replace(TAKEOVERS, command=(), processes=processes, states=states)
+    fuzzer = Fuzzer(1, generate("ring:8"), target)
+    lines = (line for _ in range(1500) for line in fuzzer.next_burst())
+    aims = {(line.process, line.replica) for line in lines if line.do == "controller-crash"}
+    assert aims >= {("store", "store-leader"), (None, "store-leader"), ("controller", "master")}
+    assert aims.isdisjoint({("store", "master"), ("controller", "store-leader")})
+
+
+def test_now_and_then_a_link_stays_down_for_many_times_grace_but_a_replica_never_does() -> None:
+    since: dict[tuple[object, ...], int] = {}
+    longest_s: Counter[object] = Counter()
+    for second, burst in enumerate(usual_run("ring:8")):
+        for line in burst:
+            subject = (FAILURE_OF.get(line.do, line.do), line.a, line.b, line.alias or line.replica)
+            if line.do in ("link-up", "controller-start"):
+                longest_s[line.do] = max(longest_s[line.do], second - since[subject])
+            since[subject] = second
+    assert longest_s["link-up"] > 12 * TARGET.check.grace_s > longest_s["controller-start"]
+
+
+def test_a_move_whose_replication_was_dropped_gets_time_to_spread_before_the_next_fault() -> None:
+    def answer(line: Line, time_us: int) -> Iterator[Record]:
+        yield Message(time_us + 1000, ~0, ~1, b'{"type": "moved"}', -1, Fate.DELIVERED)
+
+    bursts = run(1, generate("ring:8"), count=600, answer=answer)
+    risky = [burst for burst in bursts if {"drop", "host-move"} <= {line.do for line in burst}]
+    assert risky and all(burst[-1].wait_s >= TARGET.check.grace_s / 2 for burst in risky)

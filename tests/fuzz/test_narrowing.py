@@ -37,7 +37,7 @@ def test_every_way_to_narrow_a_fault_is_drawn_and_valid(
     target = replace(STACK, replicas=replicas)
     lines = lines_of(run(1, topology, target))
     (tmp_path / "inputs").write_text("\n".join(map(format_line, lines)))
-    assert load_scenario(tmp_path / "inputs", topology, replicas, target=target) == lines
+    assert load_scenario(tmp_path / "inputs", topology, replicas, ["leader"], target) == lines
     for name in set(KINDS) - {"apply", "undo", "invoke"}:  # those are the target's own
         kind = KINDS[name]
         for field in set(kind.optional) - (set() if topology.switches else {"switch"}):

@@ -7,8 +7,9 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from winnow.minimize.clues.history import OutlinedInput
 from winnow.minimize.entries import Ended, Entry, Lost, Original, Started
-from winnow.minimize.outline import Outline, OutlinedInput
+from winnow.minimize.outline import Outline
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import MAX_LISTED_EDGES, Attempt, Subsequence
 from winnow.replay.graph import END, Edge, sorted_edges
@@ -55,8 +56,6 @@ class Bug:
     unrecorded_race: Edge | None = None  # one more race, whose ordering the recording lacks
     lines: dict[int, Line] = field(default_factory=dict)
     simpler_fault: str = ""  # the only rewrite under which the bug still comes at its rate
-    # Faults of a whole replica leave a race to chance. Confined to the last process, they do not.
-    processes: tuple[str, ...] = ()
 
     def object_of(self, number: int) -> int:
         return number // 2 % self.objects
@@ -87,7 +86,6 @@ class Bug:
             grace_s=GRACE_S,
             topology=Topology(switches, ring),
             doubt=self.doubt,
-            processes=self.processes,
         )
 
     def ordering_ids(self, subsequence: Subsequence) -> list[int]:
@@ -115,10 +113,7 @@ class Bug:
         free_races += self.helper is not None and self.helper not in kept
         edges = (*subsequence.added, *(subsequence.orderings or ()))
         free_races += self.unrecorded_race is not None and self.unrecorded_race not in edges
-        if self.processes:
-            free_races += {line.process for _, line in subsequence.rewrites} != {self.processes[-1]}
-        else:
-            free_races += any(line.do != self.simpler_fault for _, line in subsequence.rewrites[:1])
+        free_races += any(line.do != self.simpler_fault for _, line in subsequence.rewrites[:1])
         end_gap_s = sum(gap.seconds for gap in subsequence.gaps if gap.before == END)
         free_races += end_gap_s < self.last_timer_s
         return self.rate * self.chance_of_a_free_race**free_races

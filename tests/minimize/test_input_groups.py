@@ -1,11 +1,14 @@
-import pytest
 from msgspec.structs import replace
 
 from tests.minimize.planted import Bug
 from tests.report.examples import trace_of
 from winnow.minimize.clues.history import read_steps
-from winnow.minimize.cutting.input_groups import InputFacts
-from winnow.trace.errors import BadInputError
+from winnow.minimize.cutting.input_groups import TIME, InputGroups
+from winnow.minimize.outline import Outline
+from winnow.minimize.passes.opening import latest_changes, tails
+from winnow.minimize.search import Search
+from winnow.minimize.workbench import Workbench
+from winnow.replay.attempt import Subsequence
 from winnow.trace.events import Input
 from winnow.trace.scenarios.lines import Line
 
@@ -14,25 +17,27 @@ OUTLINE = Bug(12, ()).outline()
 LONG = Bug(60, ()).outline()
 
 
+def groups_of(outline: Outline, inputs: tuple[int, ...]) -> InputGroups:
+    bench = Workbench(outline, shrinks_topology=False)
+    return bench.groups_of(bench.evidence.trial(Subsequence(inputs)))
+
+
 def test_a_recovery_is_paired_with_its_failure_only_if_the_lead_has_both() -> None:
-    lead = InputFacts(OUTLINE).groups_of((0, 1, 2, 5, 8))
-    assert [pair.sorted() for pair in lead.pairs] == [(0, 1), (2,), (5,), (8,)]
+    lead = groups_of(OUTLINE, (0, 1, 2, 5, 8))
+    assert lead.pairs.groups == [(0, 1), (2,), (5,), (8,), (TIME,)]
 
 
-@pytest.mark.parametrize("number", [-1, 10**10])
-def test_a_hostile_number_is_refused_before_it_takes_memory(number: int) -> None:
-    inputs = (*OUTLINE.inputs, replace(OUTLINE.inputs[-1], number=number))
-    with pytest.raises(BadInputError, match="have numbers from"):
-        InputFacts(replace(OUTLINE, inputs=inputs))
+def test_a_hostile_number_takes_no_memory() -> None:
+    inputs = (*OUTLINE.inputs, replace(OUTLINE.inputs[-1], number=10**15))
+    assert Search(replace(OUTLINE, inputs=inputs)).plan(20).start
 
 
 def test_the_targets_own_inputs_are_guessed_without_the_faults_between_them() -> None:
     change = Line("invoke", name="reload")
     inputs = [replace(each, line=change) if each.number % 2 else each for each in LONG.inputs]
-    lead = InputFacts(replace(LONG, inputs=tuple(inputs))).groups_of(tuple(range(60)))
-    latest, every = (each.sorted() for each in lead.latest_changes)
-    assert (latest, every) == (tuple(range(37, 60, 2)), tuple(range(1, 60, 2)))
-    assert not InputFacts(LONG).groups_of(tuple(range(60))).latest_changes
+    lead = groups_of(replace(LONG, inputs=tuple(inputs)), tuple(range(60)))
+    assert latest_changes(lead) == [[*range(37, 60, 2)], [*range(1, 60, 2)]]
+    assert not latest_changes(groups_of(LONG, tuple(range(60))))
 
 
 def test_the_targets_own_input_acts_on_the_argument_that_most_inputs_take() -> None:
@@ -50,5 +55,5 @@ def test_a_tail_keeps_the_earlier_faults_that_are_still_in_force() -> None:
     outline = Bug(200, (), lines={0: down, 1: up, 2: down, 8: down}).outline()
     inputs = [*outline.inputs]
     inputs[9], inputs[150] = replace(inputs[9], failure=None), replace(inputs[150], failure=8)
-    groups = InputFacts(replace(outline, inputs=tuple(inputs))).groups_of(tuple(range(200)))
-    assert [tail.sorted() for tail in groups.tails] == [(2, 8, *range(136, 200))]
+    groups = groups_of(replace(outline, inputs=tuple(inputs)), tuple(range(200)))
+    assert [*tails(groups)] == [[2, 8, *range(136, 200)]]

@@ -1,9 +1,10 @@
 import random
 
 from winnow.minimize.candidates import Candidates
+from winnow.minimize.clues.history import OutlinedInput
 from winnow.minimize.clues.moves import origins_of, to_free_ports
 from winnow.minimize.entries import Original
-from winnow.minimize.outline import Outline, OutlinedInput
+from winnow.minimize.outline import Outline
 from winnow.replay.attempt import Subsequence
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.topologies.topology import EdgePort, Host, HostStart, Topology

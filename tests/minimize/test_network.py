@@ -57,3 +57,22 @@ def test_the_route_over_a_dead_link_starts_where_the_inputs_have_put_a_host() ->
     homes = [each.switch for each in peers if each.switch in kept]
     paths = [path for home in homes for path in nx.all_shortest_paths(graph, spare.switch, home)]
     assert paths and all(path[1] == above for path in paths)
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+@pytest.mark.parametrize(("a", "b"), [(9, 11), (10, 12), (13, 15)])
+def test_a_dead_link_inside_a_pod_gets_a_longer_way_round(a: int, b: int, reboots: bool) -> None:
+    """With an equal one, a controller whose routes are sticky never goes back to the link."""
+    topology = load_topology("fat-tree:16")
+    lines = [Line("switch-down", switch=a), Line("switch-up", switch=a)] * reboots
+    network = SwitchPicker(topology, Witness("dead-link", f"link {a}-{b}", ""))
+    small = topology.restricted_to(frozenset(network.fewest([*lines, Line("link-down", a=a, b=b)])))
+    whole, broken = graph_of(small), graph_of(small)
+    broken.remove_edge(a, b)
+    assert any(
+        nx.shortest_path_length(broken, one.switch, other.switch)
+        > nx.shortest_path_length(whole, one.switch, other.switch)
+        for one in small.hosts
+        for other in small.hosts
+        if one.tenant == other.tenant
+    )

@@ -22,3 +22,15 @@ def test_a_search_that_never_hit_in_real_time_says_so() -> None:
 def test_one_that_only_hit_too_seldom_does_not() -> None:
     finished = Run(Bug(20, (frozenset([3, 9]),), rate=0.1), 1).until().ledger.finished
     assert finished and "skipped" not in finished.reason
+
+
+def test_nor_does_one_whose_candidate_had_hit_only_twice_when_its_time_ran_out() -> None:
+    run = FailingOnlyWhileSkipping(Bug(20, (frozenset([3, 9]),)), 1, slots=1)
+    search = run.until(lambda search: search.progress().lead_rate.hits == 2)
+    search.wrap_up("its time ran out", left_s=7.0, slots=5)
+    finished = run.until(lambda search: search.ledger.replays > 30).ledger.finished
+    if finished is None:
+        search.wrap_up("its time ran out", left_s=0.0)
+        finished = run.until().ledger.finished
+    assert any(each.verdict == "flaky" for each in search.ledger.standings.values())
+    assert finished and "skipped" not in finished.reason

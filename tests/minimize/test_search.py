@@ -7,14 +7,17 @@ from dataclasses import replace
 from itertools import combinations, pairwise
 
 import pytest
+from msgspec.structs import replace as replace_field
 
-from tests.minimize.planted import ANOTHER, AT_START_UP, GRACE_S, RECORDED, Bug, Run
+from tests.minimize.planted import ANOTHER, AT_START_UP, RECORDED, Bug, Run
 from winnow.minimize.entries import Certificate, Ended, Lost, Rate, Reported, Sealed, Started
+from winnow.minimize.outline import Outline
 from winnow.minimize.passes import steadying
 from winnow.minimize.search import Limits, Search
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.graph import END, Edge
 from winnow.trace.scenarios.lines import Line, Selector
+from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology import HostStart
 
 INPUTS = 200
@@ -258,7 +261,7 @@ def test_a_hopeless_trace_is_given_up_long_before_its_budget_ends_and_says_so() 
     runs = [Run(replace(planted(seed), rate=0.1), seed) for seed in range(20)]
     ledgers = [run.until().ledger for run in runs]
     assert not any(ledger.best for ledger in ledgers)
-    assert max(ledger.replays for ledger in ledgers) < 600
+    assert max(ledger.replays for ledger in ledgers) < 400
     reasons = [ledger.finished.reason for ledger in ledgers if ledger.finished]
     assert all("too seldom" in each or "the whole trace missed" in each for each in reasons)
 
@@ -303,17 +306,6 @@ def test_after_a_failed_batch_the_same_inputs_get_another_only_with_an_ordering_
     assert second_batches >= 5
 
 
-def test_an_ordering_that_tells_hits_from_misses_is_added(monkeypatch: pytest.MonkeyPatch) -> None:
-    """The recording lacks it, and the first proposal fits only by chance."""
-    lacking, by_chance = Edge("race", END, seconds=1), Edge("race", END, seconds=2)
-    monkeypatch.setattr(steadying, "propose_edges", lambda hits, misses: [by_chance, lacking])
-    for seed in range(10):
-        bug = replace(planted(seed, 3), unrecorded_race=lacking)
-        best = result_of(Run(bug, seed))
-        assert (best.inputs, bug.true_rate(best.subsequence)) == (3, 1.0)
-        assert not best.is_random
-
-
 @pytest.mark.parametrize("by_luck", [0.0, 0.3])
 def test_a_race_that_no_recorded_ordering_wins_gets_a_message_made_late(
     by_luck: float, monkeypatch: pytest.MonkeyPatch
@@ -326,14 +318,6 @@ def test_a_race_that_no_recorded_ordering_wins_gets_a_message_made_late(
         bug = replace(bug, chance_of_a_free_race=by_luck)
         best = result_of(Run(bug, seed))
         assert (best.inputs, bug.true_rate(best.subsequence)) == (3, 1.0)
-
-
-def test_a_crash_is_confined_to_the_process_with_which_the_bug_always_comes() -> None:
-    lines = {4: Line("controller-crash", replica=1), 5: Line("controller-start", replica=1)}
-    bug = Bug(12, (frozenset(lines),), lines=lines, processes=("store", "app"))
-    for seed in range(10):
-        best = result_of(Run(bug, seed))
-        assert (best.inputs, bug.true_rate(best.subsequence)) == (2, 1.0)
 
 
 def test_a_reboot_is_rewritten_only_to_a_fault_that_does_as_well() -> None:
@@ -464,15 +448,64 @@ def test_a_network_that_fails_as_soon_as_its_hosts_start_elsewhere_is_no_lead() 
     assert search.progress().lead_inputs == INPUTS
 
 
-def test_a_race_that_its_own_orderings_spoil_is_aimed_at_one_event_alone(
+def test_a_result_states_its_replays_in_real_time_apart_from_those_that_skipped() -> None:
+    class Skipping(Run):
+        def attempt(self, started: Started) -> Attempt:
+            skipped_s = 0.0 if self.search.ledger.needs_real_time(started.in_batch) else 2.0
+            return replace_field(super().attempt(started), skipped_s=skipped_s)
+
+    best = result_of(Skipping(planted(1), seed=1))
+    assert (best.rate, best.skipping_rate) == (Rate(5, 5), Rate(7, 7))
+
+
+def test_an_ordering_is_kept_if_without_it_the_race_is_lost_on_a_shared_core() -> None:
+    """On an idle core the race is always won, so only a rival shows that it is a race."""
+    for seed in range(10):
+        idle = replace(planted(seed, 3, races=1), chance_of_a_free_race=1.0)
+        shared, chance = replace(idle, chance_of_a_free_race=0.0), random.Random(seed)
+        search = Search(idle.outline(), Limits(topology=False))
+        while not search.ledger.finished:
+            plan = search.plan(1)
+            for entry in plan.entries:
+                search.record(entry)
+            for ask in plan.start:
+                number, bug = search.ledger.next_number, shared if ask.has_rival else idle
+                search.record(ask.started(number))
+                search.record(Ended(number, bug.attempt(ask.subsequence, chance)))
+        assert search.ledger.best and shared.true_rate(search.ledger.best.subsequence) == 1.0
+
+
+def test_a_search_that_is_cut_short_names_no_needless_seed_and_says_that_it_ended_early() -> None:
+    class Seeded(Bug):
+        def outline(self) -> Outline:
+            return replace_field(super().outline(), seeds=(Seed("PYTHONHASHSEED", (7,)),))
+
+    run = Run(Seeded(INPUTS, planted(1).causes), seed=1)
+    run.until(lambda search: search.progress().lead_inputs < 100).wrap_up("time is up")
+    best = result_of(run)
+    assert (best.subsequence.seeds, best.is_early) == ((), True)
+
+
+def test_a_race_that_the_whole_trace_never_wins_gets_its_last_input_aimed(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    """The recorded wait and limit fit only an election that takes as long as the recorded one."""
-    election = Edge("after", END, first=Selector(state="leader"), seconds=0.4)
-    of_hit = Edge("wait", END, seconds=0.3), election
-    monkeypatch.setattr(steadying, "edges_of_hit", lambda hit: of_hit)
-    patient = Edge("after", END, first=election.first, seconds=GRACE_S / 2)
-    for seed in range(10):
-        bug = replace(planted(seed, 2, inputs=12), unrecorded_race=patient)
-        best = result_of(Run(bug, seed))
-        assert (best.inputs, bug.true_rate(best.subsequence)) == (2, 1.0)
+    update = Selector(contains="update")
+    monkeypatch.setattr(steadying, "late_edges", lambda histories: [Edge("late", 5, then=update)])
+
+    class NeedsAim(Bug):
+        def true_rate(self, subsequence: Subsequence) -> float:
+            is_aimed = any(edge.first == update for edge in subsequence.added)
+            return super().true_rate(subsequence) * is_aimed
+
+    assert result_of(Run(NeedsAim(12, (frozenset([3, 11]),)), seed=1)).inputs == 2
+
+
+def test_the_kinds_that_earlier_results_needed_are_guessed_first() -> None:
+    outline = planted(1).outline()
+    inputs = (
+        replace_field(it, kind="move" if it.number == 50 else "flap") for it in outline.inputs
+    )
+    outline = replace_field(outline, inputs=tuple(inputs))
+    for kinds, is_guessed in (((), False), (("move", "move"), True)):
+        (first,) = Search(outline, Limits(topology=False, needed_kinds=kinds)).plan(1).start
+        assert (50 in first.subsequence.inputs) == is_guessed

@@ -13,3 +13,11 @@ def test_a_replay_in_real_time_lends_its_slot_once_its_last_input_is_in() -> Non
     assert sleepers.spare_slots([8], 11.0) == 0
     sleepers.learn(Attempt("inconclusive", LEAD.identity(), was_starved=True))
     assert sleepers.spare_slots([7, 8], 11.0) == 0
+
+
+def test_it_keeps_its_slot_until_the_violation_has_had_time_to_show() -> None:
+    """A replay that starts beside it any sooner can spoil a race that follows the last input."""
+    sleepers = Sleepers(grace_s=2.0)
+    sleepers.learn(Attempt("reproduced", LEAD.identity(), seconds=0.7, skipped_s=2.2, late_s=0.4))
+    sleepers.note_start(7, LEAD, now_s=10.0)
+    assert [sleepers.spare_slots([7], now_s) for now_s in (11.3, 11.6)] == [0, 1]

@@ -7,15 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from tests.minimize.planted import GRACE_S, Bug, Run
-from tests.minimize.test_causes import cause_made_of, outline_with
 from tests.minimize.test_search import result_of
 from winnow.diagnosis.record import Diagnosis
-from winnow.minimize.causes import Cause
-from winnow.minimize.entries import Ended, Started
+from winnow.minimize.clues.history import OutlinedInput
 from winnow.minimize.outline import Outline
-from winnow.minimize.probe import Conclusion, Probe
 from winnow.minimize.slipping import SlipGuard
 from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Attempt, Subsequence
+from winnow.replay.history import Habits, History, PlayedLine, Wave
 from winnow.trace.scenarios.lines import Line, Selector
 from winnow.trace.violation import Violation, Witness
 
@@ -53,8 +51,7 @@ class Flapping(Bug):
             return attempt
         mistakes = zip(self.causes, self.mistakes, strict=True)
         mistake = next(each for cause, each in mistakes if cause.issubset(subsequence.inputs))
-        is_small = len(subsequence.inputs) <= 32
-        return replace(attempt, violation=DEAD_LINK, diagnosis=mistake if is_small else None)
+        return replace(attempt, violation=DEAD_LINK, diagnosis=mistake)
 
 
 @pytest.mark.parametrize("recorded", [BY_A_TIMER, HIDDEN])
@@ -93,50 +90,15 @@ def test_if_no_replay_shows_the_recorded_mistake_the_result_stands_and_states_it
 
 
 STEPS = [f"link-{way} {LINK}" for way in ("down", "up", "down", "up", "down")]
-RACES_CAUSE = replace(cause_made_of(*STEPS[2:]), diagnosis=BY_A_RACE)
-TIMERS_CAUSE = replace(cause_made_of(*STEPS), diagnosis=BY_A_TIMER)
 
 
-def _probed(recorded: Diagnosis, of_five: Diagnosis | None, *causes: Cause) -> Conclusion:
-    """The last three flaps fail by the race, and all five as `of_five` says."""
-    violation = Violation("blackhole", (replace(DEAD_LINK.witnesses[0], made_by=4),), 4, 4)
-    outline, recorded = outline_with(*STEPS), replace(recorded, history=(0, 1, 2, 3, 4))
-    original = replace(outline.original, violation=violation)
-    probe = Probe(replace(outline, original=original, grace_s=GRACE_S, diagnosis=recorded))
-    while isinstance(step := probe.next_step(causes), Subsequence):
-        attempt = Attempt("missed", step.identity())
-        mistake = of_five if len(step.inputs) == len(STEPS) else BY_A_RACE
-        if {2, 3, 4} <= set(step.inputs) and mistake:
-            attempt = Attempt("reproduced", step.identity(), violation=violation, diagnosis=mistake)
-        number = probe.ledger.next_number
-        probe.record(Started(number, step))
-        probe.record(Ended(number, attempt))
-    return step
-
-
-@pytest.mark.parametrize("recorded", [BY_A_TIMER, HIDDEN])
-def test_a_timers_bug_is_no_duplicate_of_a_race_among_its_inputs(recorded: Diagnosis) -> None:
-    assert _probed(recorded, BY_A_TIMER, RACES_CAUSE).finding == "another-mistake"
-    assert _probed(recorded, BY_A_TIMER, RACES_CAUSE, TIMERS_CAUSE) == Conclusion("duplicate", 1)
-
-
-@pytest.mark.parametrize("recorded", [BY_A_RACE, HIDDEN])
-def test_a_race_is_its_duplicate(recorded: Diagnosis) -> None:
-    assert _probed(recorded, BY_A_RACE, RACES_CAUSE) == Conclusion("duplicate", 0)
-
-
-@pytest.mark.parametrize("of_five", [BY_A_RACE, BY_A_TIMER])
-def test_a_race_is_no_duplicate_of_a_timers_bug_whose_inputs_it_has(of_five: Diagnosis) -> None:
-    assert _probed(BY_A_RACE, of_five, TIMERS_CAUSE).finding != "duplicate"
-
-
-def test_a_failure_that_may_be_either_bug_is_a_duplicate_of_neither() -> None:
-    assert _probed(HIDDEN, None, RACES_CAUSE, TIMERS_CAUSE).finding != "duplicate"
-
-
-def test_a_failure_with_a_new_mistake_is_known_to_be_novel_with_no_replay() -> None:
-    probe = Probe(replace(outline_with(*STEPS), diagnosis=BY_A_TIMER))
-    assert probe.next_step([RACES_CAUSE]) == Conclusion("another-mistake")
+def outline_with(*inputs: str) -> Outline:
+    """Each is like "link-down link 3-4". The witness is at link 1-2."""
+    outlined = (
+        OutlinedInput(number, number, number, 0.1, kind=kind, touched=(thing,))
+        for number, (kind, thing) in enumerate(each.split(" ", 1) for each in inputs)
+    )
+    return replace(Bug(1, ()).outline(), inputs=tuple(outlined))
 
 
 def test_a_scene_leaves_out_a_hold_that_caught_nothing() -> None:
@@ -145,11 +107,14 @@ def test_a_scene_leaves_out_a_hold_that_caught_nothing() -> None:
     hold = replace(hold, line=Line("hold", selector=Selector(switch=1)), had_effect=False)
     release = replace(release, line=Line("release", selector=Selector(switch=1)), failure=0)
     recorded = replace(HIDDEN, history=(2,))
-    probe = Probe(replace(outline, inputs=(hold, release, down), diagnosis=recorded))
-    assert probe.next_step([]) == Conclusion("unexplained")
+    outline = replace(outline, inputs=(hold, release, down), diagnosis=recorded)
+    guard, lead = SlipGuard(outline, lambda scene: scene), Subsequence((2,))
+    guard.record(lead, Attempt("reproduced", lead.identity(), diagnosis=BY_A_TIMER))
+    scene = guard.experiment(lead)
+    assert scene and 0 not in scene.inputs
 
 
-def test_a_scene_among_many_faults_is_still_small_enough_to_be_diagnosed() -> None:
+def test_a_scene_among_many_faults_is_still_short() -> None:
     outline = outline_with(*["drop switch 1"] * 40, STEPS[0])
     drop = Line("drop", selector=Selector(switch=1))
     inputs = tuple(replace(each, burst=0, line=drop) for each in outline.inputs)
@@ -160,7 +125,32 @@ def test_a_scene_among_many_faults_is_still_small_enough_to_be_diagnosed() -> No
     assert scene and len(scene.inputs) <= MAX_INPUTS_WITH_HISTORY
 
 
-def test_a_result_that_is_too_large_to_be_diagnosed_says_so() -> None:
-    outline = replace(outline_with(*STEPS * 8), diagnosis=BY_A_RACE)
-    large = Subsequence(tuple(range(MAX_INPUTS_WITH_HISTORY + 1)))
-    assert "too many inputs" in SlipGuard(outline, lambda scene: scene).doubt(large)
+def _doubt_about_a_timer(recorded: Diagnosis) -> str:
+    outline = replace(outline_with(*STEPS), diagnosis=replace(recorded, history=(3, 4)))
+    guard, lead = SlipGuard(outline, lambda scene: scene), Subsequence((0, 4))
+    guard.record(lead, Attempt("reproduced", lead.identity(), diagnosis=BY_A_TIMER))
+    return guard.doubt(lead)
+
+
+def test_an_unclear_recording_casts_doubt_only_if_it_has_a_race_that_could_explain_it() -> None:
+    assert "a race may have" in _doubt_about_a_timer(HIDDEN)
+    assert not _doubt_about_a_timer(replace(HIDDEN, circumstances=("write-lost",)))
+
+
+def test_a_race_that_the_scene_loses_is_aimed_at_each_window_of_the_controllers_work() -> None:
+    outline = replace(outline_with(*STEPS), diagnosis=replace(BY_A_RACE, history=(3, 4)))
+    guard, lead = SlipGuard(outline, lambda scene: scene), Subsequence((0, 4))
+    guard.record(lead, Attempt("reproduced", lead.identity(), diagnosis=BY_A_TIMER))
+    update, ack, write = (
+        Selector(contains="up"),
+        Selector(contains="ack"),
+        Selector(type="FLOW_MOD"),
+    )
+    waves = tuple(Wave(each, 0, 0, 0) for each in (update, ack, write))
+    played = PlayedLine(Line("link-up"), 3, 0), PlayedLine(Line("link-down"), 4, 0, waves=waves)
+    history = History(Habits(0.02, GRACE_S, True, False), (played,))
+    while scene := guard.experiment(lead):
+        is_hit = [(each.first, each.then) for each in scene.added] == [(ack, None), (None, write)]
+        hit = Attempt("reproduced", scene.identity(), diagnosis=BY_A_RACE)
+        guard.record(scene, hit if is_hit else Attempt("missed", scene.identity(), history=history))
+    assert guard.is_another_bug(Attempt("reproduced", lead.identity()))

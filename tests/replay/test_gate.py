@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from tests.replay.stage import (
     ACK,
     BACKUP,
+    COMMAND_S,
     GRACE_S,
     MASTER,
     OTHER,
@@ -42,6 +43,13 @@ def test_a_line_waits_for_what_is_ordered_before_it_and_holds_what_is_ordered_af
     controller = answers(Send(0.002, BACKUP, MASTER, ACK), Send(0.009, MASTER, OTHER, UPDATE))
     second = link_down(2, orderings=(Ordering(first=UPDATES), Ordering(then=ACKS)))
     assert played([link_down(1), second], controller).heard == [0, UPDATE, 1, ACK]
+
+
+def test_a_message_that_waits_for_a_command_is_delivered_only_once_the_command_has_ended() -> None:
+    controller = answers(Send(0.002, BACKUP, MASTER, ACK))
+    command = Line("run", command=("true",), wait_s=0.01, orderings=(Ordering(then=ACKS),))
+    stage = played([link_down(1), command], controller)
+    assert stage.delivered_s[stage.sent_at(ACK)] >= stage.input_s(1) + COMMAND_S
 
 
 def test_the_second_of_two_ordered_messages_waits_until_the_first_has_been_dealt_with() -> None:
@@ -184,6 +192,13 @@ def test_a_controller_that_says_nothing_cannot_deadlock_the_gate(
 ) -> None:
     trace = recording(scenario, jittery, seed)
     assert replayed(plan_of(trace), answers()).now_s < GRACE_S * (len(scenario) + 1)
+
+
+def test_two_orderings_that_hold_one_message_in_turn_do_not_add_up_their_limits() -> None:
+    hold = Ordering(then=Selector(contains="update"), within_s=0.15)
+    lines = [link_down(1), *(link_down(each, wait_s=0.14, orderings=(hold,)) for each in (2, 3))]
+    stage = played(lines, answers(Send(0.001, MASTER, BACKUP, UPDATE)))
+    assert max(stage.delivered_s.values()) < 0.16
 
 
 @property_test

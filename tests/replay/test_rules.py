@@ -9,7 +9,6 @@ from tests.replay.stage import (
     ACK,
     BACKUP,
     MASTER,
-    OTHER,
     TICK_S,
     TO_SWITCH,
     UPDATE,
@@ -65,39 +64,10 @@ def test_before_holds_the_second_wave_and_lets_the_first_through() -> None:
     assert heard == [0, UPDATE, flow_mod(1), 1, UPDATE]
 
 
-def test_before_holds_what_was_due_though_the_recording_ended_without_it() -> None:
-    """The second input ends the handshake, so its next step is nowhere in that burst."""
-    greeting, question = openflow("FEATURES_REQUEST"), openflow("GET_CONFIG_REQUEST")
-
-    def controller(question_s: float | None) -> Controller:
-        def react(line: Line, rng: random.Random) -> list[Send]:
-            delay_s = question_s if line.a == 1 else 0.003
-            sequel = (Send(delay_s, MASTER, line.a or 0, question),) if delay_s else ()
-            handshake = [Send(0.002, MASTER, line.a or 0, greeting, sequel)]
-            return {1: [*handshake, Send(0.008, MASTER, BACKUP, UPDATE)], 2: []}.get(
-                line.a or 0, handshake
-            )
-
-        return react
-
-    scenario = [
-        link_down(3),
-        SETTLE,
-        link_down(4),
-        SETTLE,
-        link_down(1),
-        link_down(2, after=UPDATES),
-    ]
-    trace = recording(scenario, controller(None))
-    heard = replayed(plan_of(trace, [2, 3]), controller(0.002)).heard
-    assert heard == [2, greeting, UPDATE, 3, question]
-
-
-def test_an_aimed_input_stays_right_behind_its_mark_though_it_must_wait_for_something_else() -> (
-    None
-):
+def test_an_aimed_input_is_not_made_late_by_a_message_that_does_not_come_again() -> None:
     trace = recording([link_down(1), link_down(2, after=TO_SWITCH)], two_timers(0.015, 0.005))
-    assert replayed(plan_of(trace), two_timers(0.005, 0.015)).heard == [0, UPDATE, flow_mod(1), 1]
+    stage = replayed(plan_of(trace), answers(Send(0.005, MASTER, 1, flow_mod(1))))
+    assert stage.input_s(1) < 0.005 + 4 * TICK_S
 
 
 def test_an_aimed_input_is_not_made_late_by_a_write_that_depends_on_the_path() -> None:
@@ -120,19 +90,6 @@ def test_a_race_that_a_line_decided_itself_is_decided_so_again() -> None:
     race = Ordering(UPDATES, Selector(type="PORT_STATUS"), since=0, within_s=0.05)
     plan = plan_of(recording([link_down(1, orderings=(race,))], controller))
     assert replayed(plan, controller).heard == [0, UPDATE, report]
-
-
-def test_the_last_writer_to_a_switch_is_last_again() -> None:
-    def controller(*writers: int) -> Controller:
-        return answers(
-            *(Send(0.0015 * at**2, each, 3, flow_mod(-each)) for at, each in enumerate(writers, 1))
-        )
-
-    scenario = [link_down(1), SETTLE, link_down(2, wait_s=0.2)]
-    trace = recording(scenario, controller(BACKUP, OTHER, MASTER, BACKUP))
-    assert replayed(plan_of(trace, [0]), controller(BACKUP, MASTER, OTHER)).heard[-1] == flow_mod(
-        -BACKUP
-    )
 
 
 def test_the_reports_of_one_frame_are_read_as_they_were_answered() -> None:
@@ -252,7 +209,7 @@ def test_all_that_changes_a_replay_is_in_its_identity() -> None:
         "starts": (HostStart("h1", 2, 9),),
         "seeds": (),
     }
-    changes |= {"gaps": ((1, 1.0),), "rewrites": ((1, link_down(3)),), "longest_ending_s": 1.0}
+    changes |= {"gaps": ((1, 1.0),), "rewrites": ((1, link_down(3)),)}
     assert set(changes) == set(Subsequence.__struct_fields__)
     plain = Subsequence((0, 1))
     others = {replace(plain, **{name: value}).identity() for name, value in changes.items()}

@@ -21,7 +21,7 @@ from winnow.replay.plan import ReplayPlan
 from winnow.replay.words import describe_edge
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import MessageRoute, Settle, StateChange, Trace
-from winnow.trace.scenarios.lines import Line, Selector
+from winnow.trace.scenarios.lines import Line, Ordering, Selector
 from winnow.trace.scenarios.scenario import format_line, load_scenario
 from winnow.trace.targets.processes import ChannelSpec, ProcessSpec
 from winnow.trace.targets.target import Target
@@ -119,6 +119,25 @@ def test_what_the_members_of_a_store_say_to_each_other_is_not_held_on_a_guess() 
 
     plan = plan_for([link_down(1), link_down(2, wait_s=0.008)], controller)
     assert not [each for each in plan.edges if each.edge.then]
+
+
+def test_a_message_between_members_that_the_recording_kept_waiting_is_held_though_early() -> None:
+    def controller(vote_s: float) -> Controller:
+        return answers(among_members(vote_s, VOTE, 1, 0), among_members(0.04, b"ping\n", 2, 0))
+
+    race = Ordering(Selector(contains="ping"), Selector(contains="vote"), since=0)
+    plan = plan_for(
+        [link_down(1), link_down(2, wait_s=0.025, orderings=(race,))], controller(0.026)
+    )
+    heard = replayed(plan, controller(0.001)).heard
+    assert heard.index(VOTE) > heard.index(1)
+
+
+def test_what_waited_behind_a_hold_between_two_members_is_not_held_at_all_members() -> None:
+    controller = answers(among_members(0.002, b"ping\n", 1, 0), among_members(0.004, VOTE, 1, 0))
+    ping = Selector(contains="ping")
+    lines = [Line("hold", selector=ping), link_down(1), Line("release", selector=ping, wait_s=0.02)]
+    assert not [each for each in plan_for(lines, controller).edges if each.edge.then]
 
 
 def test_only_the_first_message_on_a_connection_is_held_since_the_others_wait_behind_it() -> None:

@@ -43,8 +43,3 @@ def test_a_timer_that_fired_during_the_last_settle_is_waited_for() -> None:
     violation = Violation("blackhole", (Witness("no-entry", "switch 1", ""),))
     trace = replace(trace, summary=replace(trace.summary, violation=violation))
     assert waits_s(plan_of(trace), END) > 0.12
-
-
-def test_a_candidate_may_cut_its_ending_short() -> None:
-    trace = crash_after_a_removal(IDLE_TIMEOUT)
-    assert waits_s(plan_of(trace, longest_ending_s=0.3), END) == 0.3

@@ -67,6 +67,12 @@ def test_a_rate_is_told_only_if_it_can_have_the_batch_in_it(rate: Rate, is_told:
     assert (CLAIM.reproduced, bool(rate_in_words(replace(CLAIM, rate=rate)))) == (3, is_told)
 
 
+def test_each_rate_says_which_clock_it_came_from() -> None:
+    (told,) = rate_in_words(replace(CLAIM, rate=Rate(6, 9), skipping_rate=Rate(7, 7)))
+    assert "6 of 9 replays in real time" in told
+    assert "With idle time skipped, it came back in 7 of 7" in told
+
+
 def test_only_its_own_unexplained_misses_make_a_result_random() -> None:
     hit, miss = Attempt("reproduced", ""), Attempt("missed", "")
     lost_its_order, cut_short = (

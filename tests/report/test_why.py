@@ -1,6 +1,7 @@
 """The part of a page that says why a run fails. The runs are written by hand."""
 
 import struct
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -13,7 +14,7 @@ from tests.report.test_page import report
 from winnow.farm.worker.performer import MAX_EXPLANATION_BYTES
 from winnow.report.page.explanation import Explanation, explain
 from winnow.report.page.render import page_of
-from winnow.report.why.rows import Row, with_gaps
+from winnow.report.why.rows import Row, Said, with_gaps
 from winnow.report.why.wording import Wording
 from winnow.trace.events import (
     NO_CAUSE,
@@ -35,6 +36,7 @@ from winnow.trace.violation import Hop, Violation, Witness
 BLANK = trace_of()
 H3 = next(host for host in BLANK.header.topology.hosts if host.name == "h3")
 UP, DOWN = Line("link-up", a=1, b=3), Line("link-down", a=1, b=3)
+DOWN_ELSEWHERE = Line("link-down", a=1, b=6)
 ENTRY = f"table=0 priority=5 match=eth_dst={H3.mac} actions=output:1"
 DEAD_LINK = Violation(
     "blackhole",
@@ -117,7 +119,7 @@ def test_a_message_that_goes_both_ways_is_told_of_one_way() -> None:
     hello = Message(0, 3, ~0, bytes.fromhex("0400000800000001"), NO_CAUSE, Fate.DELIVERED)
     failing = run_of(DOWN, hello, replace(hello, source=~0, dest=3))
     told = explain(parse_trace(with_passing(result_of(failing), run_of(DOWN, violation=None))))
-    assert told.comparisons[0].differences[0].failing == (
+    assert told.comparisons[0].differences[0].failing == Said(
         "switch 3 → replica 0",
         "HELLO (and 1 like it)",
     )
@@ -145,6 +147,13 @@ def test_the_entry_leads_to_the_last_write_that_took_effect_and_to_what_came_bef
         (1, ""),
         (1, "lost"),
     ]
+
+
+def test_a_write_just_after_an_answer_of_the_replicas_own_store_is_not_a_timers() -> None:
+    answer = replace(peer("revision 42"), dest=~0)
+    blame = explain(run_of(DOWN, 1.0, answer, write(1))).blame
+    assert blame and blame.writer
+    assert blame.silence_s == 0
 
 
 def test_two_inputs_at_one_instant_are_not_called_free_of_timing() -> None:
@@ -243,6 +252,41 @@ def test_an_old_entry_in_a_loop_is_shown_however_much_was_written_on_the_way_to_
     blame = explain(run_of(DOWN, write(1, switch=3), *on_the_way, violation=loop)).blame
     assert blame and blame.earlier
     assert blame.history[0].switch == 3
+
+
+@pytest.mark.parametrize("ends_at", [3, 1])
+def test_of_a_loop_the_entry_nearest_to_the_host_is_blamed(ends_at: int) -> None:
+    """The host is at one of the loop's two switches, whose entry should have delivered to it."""
+    topology = BLANK.header.topology
+    sender, host = (next(each for each in topology.hosts if each.switch == at) for at in (4, 3))
+    ports = {(link.a, link.b): link.a_port for link in topology.links}
+    ports |= {(link.b, link.a): link.b_port for link in topology.links}
+    way = [4, 1, 3, 2, 5, 1, 3] if ends_at == 3 else [4, 2, 5, 1, 3, 2, 5]
+    writes = [write(ports[step], step[0], host.mac) for step in pairwise(way)]
+    path = (Hop(4, sender.port), *(Hop(to, ports[to, at]) for at, to in pairwise(way)))
+    witness = Witness("loop", "switches 1, 2, 3, 5", "Round.", (sender.name, host.name), path, "x")
+    opened = [Connection(0, switch, 0, True) for switch in way]
+    trace = run_of(DOWN_ELSEWHERE, *writes, violation=Violation("loop", (witness,)))
+    blame = explain(replace(trace, records=[*opened, *trace.records])).blame
+    assert blame and blame.writer
+    assert (blame.switch, blame.writer.switch, "(link 3-2)" in blame.entry) == (3, 3, True)
+
+
+def test_a_run_that_only_stops_before_the_timer_fires_is_not_shown_as_one_that_passes() -> None:
+    failing, stopped = run_of(DOWN, 2.0, "forgetting h3", write(1)), run_of(DOWN, violation=None)
+
+    def comparisons(seconds: float) -> int:
+        passing = replace(stopped, summary=replace(stopped.summary, seconds=seconds))
+        return len(explain(failing, passing).comparisons)
+
+    assert (comparisons(0.5), comparisons(3.0)) == (0, 1)
+
+
+def test_nor_is_one_that_hurries_past_an_earlier_step_which_set_the_timer() -> None:
+    failing = run_of(UP, 1.5, DOWN, 0.5, "forgetting h3", write(1))
+    hurried = run_of(UP, DOWN, violation=None)
+    passing = replace(hurried, summary=replace(hurried.summary, seconds=1.0))
+    assert explain(failing, passing).comparisons == []
 
 
 def test_talk_among_the_members_of_a_store_is_left_out_unless_it_is_lost() -> None:

@@ -10,6 +10,7 @@ import pytest
 from tests.cli.test_commands import as_json
 
 OVN = Path(__file__).parents[2] / "targets" / "ovn"
+DATABASE = OVN / "database.toml"
 EVERY_INPUT = (OVN / "scenarios" / "every-input.jsonl").read_text().splitlines()
 THREE_VMS = EVERY_INPUT[:4]
 # A run's last settle sits out all of `grace` before it tries the invariants' commands.
@@ -103,3 +104,51 @@ def test_the_crash_on_a_freed_datapath_is_dug_out_of_other_inputs(tmp_path: Path
     out = tmp_path / "minimal.trace"
     as_json("minimize", tmp_path / "run.trace", "-o", out, "--jobs", "2")
     assert as_json("verify", out)["inputs"] <= 6
+
+
+def test_the_database_alone_keeps_its_writes_through_a_change_of_members_and_a_crash(
+    tmp_path: Path,
+) -> None:
+    lines = [
+        {"do": "invoke", "name": "write", "replica": 1},
+        {"do": "apply", "name": "kick", "replica": 1},
+        {"do": "settle"},
+        # One of two members is down now, so no leader is owed.
+        {"do": "controller-crash", "replica": 2},
+        {"do": "settle"},
+        {"do": "controller-start", "replica": 2},
+        {"do": "undo", "name": "kick", "replica": 1},
+        {"do": "settle"},
+        {"do": "run", "replica": 0, "command": ["test", "-s", "nb.confirmed"]},
+    ]
+    (tmp_path / "inputs").write_text("\n".join(map(json.dumps, lines)))
+    outcome = as_json("record", DATABASE, "-t", "none", "-s", tmp_path / "inputs")
+    assert outcome["violation"] is None
+    assert [each for each in outcome["warnings"] if "exited" in each] == []
+
+
+@pytest.mark.parametrize(
+    ("invariant", "machines", "command"),
+    [("available", (0, 1), DROP_NORTHBOUND), ("data", (0,), "echo never-written >> nb.confirmed")],
+    ids=["available", "data"],
+)
+def test_the_invariants_of_the_database_alone_notice_damage(
+    tmp_path: Path, invariant: str, machines: tuple[int, ...], command: str
+) -> None:
+    damage = [{"do": "run", "replica": each, "command": ["sh", "-c", command]} for each in machines]
+    (tmp_path / "inputs").write_text("\n".join(map(json.dumps, damage)))
+    outcome = as_json("record", DATABASE, "-t", "none", "-s", tmp_path / "inputs", status=1)
+    assert outcome["violation"]["invariant"] == invariant
+
+
+@pytest.mark.parametrize(
+    ("scenario", "invariant"),
+    [("raft-compact-while-joining", "crash"), ("raft-restart-while-joining", "members")],
+)
+def test_a_known_bug_of_the_database_shows_only_without_its_workaround(
+    scenario: str, invariant: str
+) -> None:
+    words = ("record", DATABASE, "-t", "none", "-s", OVN / "scenarios" / f"{scenario}.jsonl")
+    without = as_json(*words, "--env", "WORKAROUNDS=no", status=1)
+    assert without["violation"]["invariant"] == invariant
+    assert as_json(*words)["violation"] is None

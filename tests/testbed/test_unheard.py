@@ -48,3 +48,16 @@ def test_a_move_that_a_dead_master_missed_is_not_one_that_a_cut_off_master_heard
     assert cut_off is not None and dead is not None
     assert cut_off.witnesses[0].is_heard_by_minority
     assert not same_violation(cut_off, dead)
+
+
+def test_a_move_is_not_held_against_a_controller_while_an_ordering_hurries_one_clock() -> None:
+    """The drop stands in for the takeover that the fast replica may begin at that moment."""
+    drop = {"do": "drop", "switch": SPARE.switch, "replica": PAUSE["replica"], "type": "PACKET_IN"}
+    never = {"from": 0, "contains": "never sent"}
+    hurry = {"first": never, "then": {"timers": "controller"}, "since": 0}
+    plain, hurried = (
+        api.record(HERON, "ring:4", [drop | {"order": order}, MOVE | {"wait": 0.01}])
+        for order in ([], [hurry])
+    )
+    assert plain.summary.violation and not plain.summary.violation.witnesses[0].is_unheard
+    assert hurried.summary.violation and hurried.summary.violation.witnesses[0].is_unheard

@@ -4,6 +4,7 @@ import struct
 import tracemalloc
 import zlib
 from pathlib import Path
+from typing import Any
 
 import pytest
 import zstandard
@@ -31,7 +32,7 @@ from winnow.trace.events import (
 )
 from winnow.trace.file import TraceWriter, encode_trace, parse_cover, parse_trace, read_trace
 from winnow.trace.scenarios.lines import SETTLE, Line, Selector
-from winnow.trace.targets.target import Target, TargetFile
+from winnow.trace.targets.target import Bundle, Check, Peers, Switches, Target, TargetFile
 from winnow.trace.topologies.generators import generate
 from winnow.trace.violation import Hop, Violation, Witness
 
@@ -200,6 +201,24 @@ def test_a_target_file_cannot_lead_out_of_its_folder(path: str) -> None:
 
 
 @pytest.mark.parametrize(
+    "changes",
+    [
+        {"replicas": 10**6},
+        {"check": Check(grace_s=float("nan"))},
+        {"switches": Switches(tables=300)},
+        {"fuzz_commands": ((),)},
+        {"bundle": Bundle("../elsewhere", 1, 1)},
+        {"peers": Peers("length", width=10**9)},
+    ],
+    ids=lambda changes: next(iter(changes)),
+)
+def test_a_traces_target_keeps_the_limits_of_a_target_file(changes: dict[str, Any]) -> None:
+    header = replace(TRACE.header, target=replace(TARGET, **changes))
+    with pytest.raises(BadInputError):
+        parse_cover(encode_trace(replace(TRACE, header=header)))
+
+
+@pytest.mark.parametrize(
     "record",
     [
         Message(9, 1, ~0, b"", cause=7, fate=Fate.DELIVERED),
@@ -209,6 +228,7 @@ def test_a_target_file_cannot_lead_out_of_its_folder(path: str) -> None:
         StateChange(9, 5, "leader", (), cause=-1),
         Connection(9, switch=1, replica=-1, is_open=True),
         Input(9, 1, Line("link-down"), None, changed=True),
+        Input(9, -1, Line("link-down", a=1, b=2), None, changed=True),
     ],
     ids=repr,
 )

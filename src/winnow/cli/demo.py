@@ -13,7 +13,7 @@ from typing import Annotated, Any
 
 import typer
 
-from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, note
+from winnow.cli.output import CommandError, Status, example, finish, note
 from winnow.trace.words import counted
 
 # Where pyproject.toml has the sample controller installed, with its planted bugs switched on.
@@ -22,7 +22,8 @@ TOPOLOGY = "leaf-spine:8"
 EVENTS = 6000
 MOST_WORKERS = 24
 WORKERS_FOR_EACH_RUN = 6
-# After the first, it stops as soon as it has a bug to show. After the second, it gives up.
+# After the first of these times, the demo stops as soon as it has one result. After the second, it
+# gives up.
 PATIENCE_S = (120.0, 600.0)
 
 app = typer.Typer()
@@ -33,13 +34,12 @@ def demo(
     out: Annotated[
         Path, typer.Option("--output", "-o", metavar="DIR", help="Where results and pages go.")
     ] = Path("winnow-demo"),
-    as_json: JsonFlag = False,
 ) -> None:
     """Start a farm here, fuzz a sample controller, minimize what fails, and stop again.
 
     It takes a minute or two, and ends with the list of bugs and a page for each.
     """
-    from winnow.cli.local.runs import interrupted_by_sigterm
+    from winnow.cli.options import interrupted_by_sigterm
 
     # A small replay mostly waits for the controller's timers, so a core can take two.
     workers = min(2 * len(os.sched_getaffinity(0)), MOST_WORKERS)
@@ -64,10 +64,12 @@ def demo(
     story = shell.text("show", pages[0].with_suffix(".trace"))
     text = f"\nThe first bug:\n\n{story}\nAll of them:\n\n{listing}\nOpen in a browser:\n"
     text += "\n".join(f"  {page.resolve()}" for page in pages)
-    finish(text, {"bugs": bugs, "pages": [str(page.resolve()) for page in pages]}, as_json)
+    finish(text, {"bugs": bugs, "pages": [str(page.resolve()) for page in pages]})
 
 
 class _Shell:
+    """Runs `winnow` commands as a user would, and shows each on stderr."""
+
     def __init__(self) -> None:
         self.env = dict(os.environ)
         self._began_s = time.monotonic()
@@ -92,7 +94,10 @@ class _Shell:
 
 
 def _work(shell: _Shell, runs: int) -> None:
-    """Until every failure has its result. A round of runs that gave none is followed by another."""
+    """Starts `runs` fuzzing runs on the demo's farm, and waits until their failures are minimized.
+
+    If they yield no minimized trace, it starts more, until the demo's time is up.
+    """
     from winnow.farm.client import Client
 
     client, said = Client(shell.env["WINNOW_URL"].split(","), shell.env["WINNOW_TOKEN"]), ""
@@ -116,6 +121,7 @@ def _work(shell: _Shell, runs: int) -> None:
 
 
 def _keep(shell: _Shell, bug: dict[str, Any], out: Path) -> Path:
+    """Fetches a bug's result, verifies it, and gives the path of its page."""
     out.mkdir(parents=True, exist_ok=True)
     result = out / f"{bug['bug']}.trace"
     shell.run("fetch", bug["job"], "-o", result)

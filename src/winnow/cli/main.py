@@ -15,18 +15,10 @@ from typer.core import TyperGroup
 
 from winnow import __version__
 from winnow.cli import demo
-from winnow.cli.farm import bisect, bugs, fixes, jobs, night, regress
+from winnow.cli.farm import bisect, bugs, fixes, jobs, night, regress, tickets
 from winnow.cli.local import export, minimize, onboarding, replay, runs, show, topology
-from winnow.cli.operator import admin, backup, nodes, operate
-from winnow.cli.output import (
-    JSON_WANTED,
-    CommandError,
-    Status,
-    example,
-    note,
-    print_json,
-    printable,
-)
+from winnow.cli.operator import admin, nodes, operate, stores
+from winnow.cli.output import CommandError, Status, example, finish, invocation, note, printable
 from winnow.trace.errors import BadInputError
 
 _HEADINGS = {
@@ -35,15 +27,45 @@ _HEADINGS = {
     "Read a trace or a result": "show report export verify",
     "Check other builds": "fixed regress bisect",
     "Give work to a farm": "night campaign submit status fetch cancel",
-    "Keep a farm's list of bugs": "bugs builds rename link mute unmute merge split",
+    "Keep a farm's list of bugs": "bugs builds tickets rename link assign mute unmute merge split",
     "Run a farm": "up down configure store coordinator worker",
     "Look after a farm": "stores workers token backup restore",
 }
 
 
+def _note_json(is_wanted: bool) -> None:
+    invocation.wants_json, invocation.key = is_wanted, None
+
+
+_JSON_OPTION = typer.Option(
+    "--json",
+    is_eager=True,  # so that a mistake in any other argument is reported in JSON too
+    expose_value=False,
+    callback=_note_json,
+    help="Print one JSON object on stdout, and all else on stderr.",
+)
+_shared = typer.Typer(add_completion=False)
+
+
+@_shared.command()
+def _every_command(as_json: Annotated[bool, _JSON_OPTION] = False) -> None:
+    """Declares the option `--json`, which every command gets. It is never run.
+
+    Typer can make options only from a function's parameters.
+    """
+
+
 class _Commands(TyperGroup):
+    def __init__(self, **settings: Any) -> None:
+        """Gives every command the option `--json`, also those of a group such as `token`."""
+        super().__init__(**settings)
+        shared_options = typer.main.get_command(_shared).params
+        for command in self.commands.values():
+            for each in command.commands.values() if isinstance(command, TyperGroup) else [command]:
+                each.params += shared_options
+
     def format_commands(self, ctx: Any, formatter: Any) -> None:
-        """Lists them under headings, each with the whole of its first sentence."""
+        """Lists the commands under headings, each with the whole of its first sentence."""
         width = max(map(len, self.commands))
         for heading, names in _HEADINGS.items():
             with formatter.section(heading):
@@ -53,25 +75,37 @@ class _Commands(TyperGroup):
                 )
 
     def invoke(self, ctx: Any) -> Any:
-        """Gives every failure its exit status. Python's own, 1, would mean a violation."""
+        """Runs a command, and gives every failure its exit status.
+
+        Python exits with 1 after an exception, and a script would take that for a violation.
+        """
         try:
             return super().invoke(ctx)
         except (typer.Exit, typer.TyperException):
             raise
         except BadInputError as error:
-            _fail(ctx, str(error), Status.BAD_INPUT)
+            _fail(str(error), Status.BAD_INPUT)
         except CommandError as error:
-            _fail(ctx, str(error), error.status)
+            _fail(str(error), error.status)
         except (KeyboardInterrupt, typer.Abort):
-            _fail(ctx, "interrupted", Status.INTERRUPTED)
+            _fail("interrupted", Status.INTERRUPTED)
         except Exception as error:
+            from winnow.farm.client import RefusedError, UnknownError  # it is slow to import
+
+            if isinstance(error, RefusedError):
+                _fail(f"refused: {error}", Status.REFUSED, error=str(error), outcome="refused")
+            if isinstance(error, UnknownError):
+                key = invocation.key
+                how = f"repeat the command with --key {key}" if key else "repeat the command"
+                text = f"unknown: {error}. It may have taken effect; to settle that, {how}"
+                _fail(text, Status.REFUSED, error=str(error), outcome="unknown", key=key)
             if isinstance(error, BrokenPipeError) and _stdout_has_no_reader():
                 # Python flushes stdout once more as it exits, and would complain.
                 os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
                 raise typer.Exit(Status.OUTPUT_CLOSED) from error
             note(traceback.format_exc())
             text = f"internal error: {error!r} (this is a bug in Winnow; please report it)"
-            _fail(ctx, text, Status.INTERNAL_ERROR)
+            _fail(text, Status.INTERNAL_ERROR)
 
 
 def _stdout_has_no_reader() -> bool:
@@ -80,11 +114,9 @@ def _stdout_has_no_reader() -> bool:
     return bool(poller.poll(0))
 
 
-def _fail(context: typer.Context, text: str, status: Status) -> NoReturn:
+def _fail(text: str, status: Status, **more: object) -> NoReturn:
     note(text)
-    if context.meta.get(JSON_WANTED):
-        print_json({"error": printable(text)})
-    raise typer.Exit(status)
+    finish("", {"error": printable(text), **more}, status)
 
 
 app = typer.Typer(
@@ -122,24 +154,11 @@ def _winnow(
     """
 
 
-app.add_typer(demo.app)
-app.add_typer(onboarding.app)
-app.add_typer(runs.app)
-app.add_typer(replay.app)
-app.add_typer(minimize.app)
-app.add_typer(export.app)
-app.add_typer(fixes.app)
-app.add_typer(regress.app)
-app.add_typer(bisect.app)
-app.add_typer(show.app)
-app.add_typer(topology.app)
-app.add_typer(jobs.app)
-app.add_typer(night.app)
-app.add_typer(bugs.app)
-app.add_typer(operate.app)
-app.add_typer(backup.app)
-app.add_typer(admin.app)
-app.add_typer(nodes.app)
+for module in (
+    *(demo, onboarding, topology, runs, replay, minimize, show, export),
+    *(fixes, regress, bisect, night, jobs, bugs, tickets, operate, nodes, stores, admin),
+):
+    app.add_typer(module.app)
 
 
 def main() -> None:

@@ -5,19 +5,18 @@ With `--json`, stdout gets one JSON object and nothing else.
 
 import re
 import sys
-from collections.abc import Mapping
+from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
-from typing import Annotated, NoReturn, TextIO
+from typing import NoReturn
 
 import msgspec
 import typer
 
 from winnow.trace.errors import BadInputError
 
-JSON_WANTED = "winnow.json"
-
-# Logs and traces come from other people's programs, and must not steer the user's terminal.
+# Control characters are never printed. Logs and traces come from other people's programs, and an
+# escape sequence in them must not act on the user's terminal.
 _UNPRINTABLE = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\ud800-\udfff]")
 
 
@@ -40,24 +39,19 @@ class CommandError(Exception):
         self.status = status
 
 
-def _remember_json(context: typer.Context, as_json: bool) -> bool:
-    context.meta[JSON_WANTED] = as_json
-    return as_json
+@dataclass
+class Invocation:
+    """The options of the current command that are needed to report its result or its failure."""
+
+    wants_json: bool = False
+    key: str | None = None  # with which a request whose outcome is unknown can be repeated
 
 
-JsonFlag = Annotated[
-    bool,
-    typer.Option(
-        "--json",
-        is_eager=True,  # so that a mistake in an argument before it is told in JSON too
-        callback=_remember_json,
-        help="Print one JSON object on stdout, and all else on stderr.",
-    ),
-]
+invocation = Invocation()
 
 
 def example(*commands: str) -> str:
-    """The epilog of a command's help."""
+    """The examples at the end of a command's help."""
     return "\b\nExample:\n" + "\n".join(f"  {command}" for command in commands)
 
 
@@ -66,29 +60,33 @@ def printable(text: str) -> str:
 
 
 def note(text: str) -> None:
-    """Progress and warnings, which always go to stderr."""
-    _print(text, sys.stderr)
+    """Prints progress or a warning, always on stderr."""
+    print(printable(text), file=sys.stderr, flush=True)
 
 
-def say(text: str, as_json: bool = False) -> None:
-    """A result in words: on stdout, unless that is kept for JSON."""
-    _print(text, sys.stderr if as_json else sys.stdout)
+def tell_result(text: str, result: object) -> None:
+    """Prints a result in words. With `--json` those go to stderr, and `result` to stdout.
 
-
-def print_json(result: Mapping[str, object]) -> None:
-    """The values may be records."""
-    print(msgspec.json.encode(result).decode(), flush=True)
-
-
-def finish(
-    text: str, result: Mapping[str, object], as_json: bool, status: Status = Status.DONE
-) -> NoReturn:
-    """Ends a command with its result, in words and if wanted as JSON."""
+    `result` is a record or a dictionary, whose values may be records too.
+    """
     if text:
-        say(text, as_json)
-    if as_json:
-        print_json(result)
+        print(printable(text), file=sys.stderr if invocation.wants_json else sys.stdout, flush=True)
+    if invocation.wants_json:
+        print(msgspec.json.encode(result).decode(), flush=True)
+
+
+def finish(text: str, result: object, status: Status = Status.DONE) -> NoReturn:
+    """Ends a command with its result, which `tell_result` prints, and this exit status."""
+    tell_result(text, result)
     raise typer.Exit(status)
+
+
+def made_folder(path: Path) -> Path:
+    try:
+        path.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise BadInputError(f"{path}: cannot be made: {error.strerror}") from error
+    return path
 
 
 def write_file(path: Path, content: bytes) -> None:
@@ -96,7 +94,3 @@ def write_file(path: Path, content: bytes) -> None:
         path.write_bytes(content)
     except OSError as error:
         raise BadInputError(f"{path}: cannot be written: {error.strerror}") from error
-
-
-def _print(text: str, stream: TextIO) -> None:
-    print(printable(text), file=stream, flush=True)

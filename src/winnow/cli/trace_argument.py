@@ -7,26 +7,27 @@ from typing import Annotated
 
 import typer
 
-from winnow.cli.output import CommandError, Status, note, write_file
+from winnow.cli.connection import connect
+from winnow.cli.output import note, write_file
 
 
 def is_an_id(word: str) -> bool:
-    """A file of that name comes first."""
+    """Whether a command's argument looks like the id of something on a farm, and is no
+    file's name.
+    """
     return bool(re.fullmatch("[0-9a-f]{4,64}", word)) and not Path(word).exists()
 
 
 def _fetched(context: typer.Context, path: Path) -> Path:
-    """It is kept as a file, since the commands that a page or a story suggests must name one."""
+    """Downloads the trace if `path` is really an id on the farm, and returns the file to read.
+
+    The file is kept in the current folder, so that commands which Winnow suggests in its output can
+    name it.
+    """
     if context.resilient_parsing or not (is_an_id(str(path)) and os.environ.get("WINNOW_URL")):
         return path
-    from winnow.farm.client import Client, FarmError
-
-    try:
-        data = Client.from_environment().fetch(str(path))
-    except FarmError as error:
-        raise CommandError(f"refused: {error}", Status.REFUSED) from error
     file = Path(f"{path}.trace")
-    write_file(file, data)
+    write_file(file, connect().fetch(str(path)))
     note(f"Fetched it from the farm, as {file}.")
     return file
 

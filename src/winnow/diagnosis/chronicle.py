@@ -1,11 +1,13 @@
-"""The few things in a trace that a diagnosis reads, gathered in one pass. Each has its position."""
+"""Gathers, in one pass over a trace, the few kinds of event that a diagnosis needs.
+
+Events are known by their *positions*, which are their indices among the trace's records.
+"""
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
-from winnow.testbed.settling.quiet import PATIENT_S
 from winnow.trace.events import (
     Caught,
     Connection,
@@ -28,14 +30,20 @@ _WRITES = (bytes([TYPE_NUMBERS["FLOW_MOD"]]), bytes([TYPE_NUMBERS["GROUP_MOD"]])
 _ROLE_REQUEST = bytes([TYPE_NUMBERS["ROLE_REQUEST"]])
 _ROLE_REPLY = bytes([TYPE_NUMBERS["ROLE_REPLY"]])
 _GENERATION = slice(16, 24)
+_LEAST_QUIET_S = 0.12  # the shortest silence after which the testbed judges a run for the last time
 
 
 class Step(NamedTuple):
-    """An input that had an effect. A drop stands where it caught its message."""
+    """An input that had an effect, with its `position`: its index among the trace's records.
+
+    For an input that drops or holds a message, that is where it caught the message, and not where
+    it was set up.
+    """
 
     position: int
     number: int
     line: Line
+    master: int | None  # the replica that was master of the most switches just before
     caught: Message | None = None
 
     @property
@@ -52,16 +60,17 @@ class Chronicle:
         self.states: list[tuple[int, StateChange]] = []
         # For each switch: its role requests, the answers to them, and its connections.
         self.roles: dict[int, list[tuple[int, Message | Connection]]] = defaultdict(list)
-        self.outcomes: dict[int, Fate] = {}  # of the messages that were held
-        self._prompts: list[int] = []  # all that the controller may answer with a write
-        self._work: list[int] = []  # those, and its writes
+        self.outcomes: dict[int, Fate] = {}  # what became of each message that was held
+        self._prompts: list[int] = []  # the events that the controller may answer with a write
+        self._work: list[int] = []  # those events, and the controller's writes
         self._traps: dict[int, Input] = {}
-        self._holds: list[tuple[int, int]] = []  # from the catch to the release
+        self._holds: list[tuple[int, int]] = []  # when each message was held, and released
         self._masters: dict[int, int] = {}
         self._generations: dict[int, bytes] = {}
-        # The testbed takes a controller to have finished after this long. Twice that is no accident
-        # of scheduling, and it grows with the pauses that this controller has been seen to make.
-        self._rest_us = 2e6 * max(trace.summary.quiet_s, PATIENT_S)
+        # The testbed takes a controller to have finished after a silence that it learns from that
+        # controller's own pauses. A silence of twice that length is no accident of scheduling.
+        self._rest_us = 2e6 * max(trace.summary.quiet_s, _LEAST_QUIET_S)
+        self._batching_us = 2e6 * trace.summary.quiet_s
         for position, record in enumerate(trace.records):
             if isinstance(record, Message):
                 self._take_message(position, record)
@@ -70,8 +79,12 @@ class Chronicle:
         self.changes = [step for step in self.steps if step.is_change]
 
     def has_rested(self, since: int, until: int) -> bool:
-        """Whether the controller had finished with all that it had been told, at some moment
-        between two positions: a settle ended, or it was long silent with nothing held back."""
+        """Whether the controller had finished all its work at some moment between two records of
+        the trace.
+
+        It had if a wait for the network to go quiet ended there, or if it was long silent while no
+        message was held back.
+        """
         if bisect_right(self.settles, since) < bisect_left(self.settles, until):
             return True
         work = self._work[bisect_right(self._work, since) : bisect_left(self._work, until)]
@@ -81,13 +94,32 @@ class Chronicle:
             for earlier, later in pairwise((since, *work, until))
         )
 
+    def is_answer(self, news: int, position: int) -> bool:
+        """Whether the record at `position` came soon enough to be the controller's answer to the
+        change at `news`: within twice the time for which the controller batches its work.
+        """
+        lag_us = self.records[position].time_us - self.records[news].time_us
+        return 0 <= lag_us <= self._batching_us
+
+    def is_amid_writes(self, news: Step) -> bool:
+        """Whether this change to the network came while the controller was still writing to the
+        switches in answer to the change before it.
+        """
+        before = max((it.position for it in self.changes if it.position < news.position), default=0)
+        work = self._work[bisect_right(self._work, before) : bisect_left(self._work, news.position)]
+        has_written = any(isinstance(self.records[each], Message) for each in work)
+        return has_written and not self.has_rested(before, news.position)
+
     def is_unprompted(self, position: int) -> bool:
-        """Whether nothing had happened since the controller last rested, so that a timer did it."""
+        """Whether the controller had been told nothing since it last finished its work, so that
+        the record at this position must be a timer's doing."""
         prompts = bisect_right(self._prompts, position)
         return prompts > 0 and self.has_rested(self._prompts[prompts - 1], position)
 
     def burst_around(self, position: int) -> range:
-        """The positions between the settle before this one and the settle after it."""
+        """Returns the stretch of the trace's records around this one, from the last time that the
+        network had been left to go quiet until the next.
+        """
         before = bisect_left(self.settles, position)
         start = self.settles[before - 1] if before else 0
         return range(start, self.settles[before] if self.settles[before:] else len(self.records))
@@ -115,12 +147,12 @@ class Chronicle:
         if isinstance(record, Input) and record.line.selector is not None:
             self._traps[record.number] = record
         elif isinstance(record, Input) and record.changed:
-            self.steps.append(Step(position, record.number, record.line))
+            self.steps.append(Step(position, record.number, record.line, record.master))
             self._prompt(position)
         elif isinstance(record, Caught) and (trap := self._traps.pop(record.input_number, None)):
             caught = self.records[record.message]
             if isinstance(caught, Message):
-                self.steps.append(Step(position, trap.number, trap.line, caught))
+                self.steps.append(Step(position, trap.number, trap.line, trap.master, caught))
         elif isinstance(record, Outcome):
             self.outcomes[record.message] = record.fate
             self._holds.append((record.message, position))

@@ -1,8 +1,9 @@
-"""What else was going on when the controller made its mistake.
+"""Works out what else was going on when the controller made its mistake.
 
 Faults are named by their effects, and never by their kinds. A master that is killed, paused or cut
 off from its store is a master that changes. A hold or a slow channel is no circumstance at all: it
-only arranges the timing, which another run of the same bug gets by luck or by an ordering.
+only arranges the timing, which another run of the same bug gets by luck, or by making one event
+wait for another.
 """
 
 from collections.abc import Hashable, Iterator, Sequence
@@ -13,7 +14,7 @@ from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, subject_of
 from winnow.trace.scenarios.openflow_types import type_of
 
 _BREAKS_A_CONNECTION = ("switch-down", "switch-up", "channel-down", "channel-reset")
-_LOSSES: dict[str, Circumstance] = {
+LOSSES: dict[str, Circumstance] = {
     "PORT_STATUS": "report-lost",
     "PACKET_IN": "report-lost",
     "FLOW_MOD": "write-lost",
@@ -26,7 +27,12 @@ _LOSSES: dict[str, Circumstance] = {
 def circumstances_of(
     chronicle: Chronicle, moments: Sequence[int], news: Step | None, history: Sequence[Step]
 ) -> frozenset[Circumstance]:
-    """In the bursts around these positions. `history` has the changes to what is hurt."""
+    """Returns what else was going on around the records at these `moments`, such as a takeover or a
+    lost message. It looks as far each way as the nearest wait for a quiet network.
+
+    `news` is the change that the controller got wrong, and `history` has all the changes to the
+    link or host that is hurt.
+    """
     bursts = [chronicle.burst_around(moment) for moment in moments]
     found = {effect for burst in bursts for effect in _effects_in(chronicle, burst)}
     if any(takeover in burst for burst in bursts for takeover in chronicle.takeovers):
@@ -39,13 +45,17 @@ def circumstances_of(
 
 
 def all_effects_in(chronicle: Chronicle) -> frozenset[Circumstance]:
-    """Of the faults of a whole trace."""
+    """Returns what all the faults in a trace did to the controller, whenever they came: for example
+    a takeover, a reconnection or a lost flow-mod.
+    """
     found = set(_effects_in(chronicle, range(len(chronicle.records))))
     return frozenset(found | {"takeover"} if chronicle.takeovers else found)
 
 
 def _effects_in(chronicle: Chronicle, burst: range) -> Iterator[Circumstance]:
-    """Of the faults that came in it, and of those that were still in force from before."""
+    """Yields what the faults did to the controller in this stretch of the trace's records, such as
+    a reconnection. Faults that were still in force from before it count too.
+    """
     in_force: dict[Hashable, Step] = {}
     for step in chronicle.steps:
         if step.position in burst:
@@ -63,7 +73,7 @@ def _effects_of(step: Step) -> Iterator[Circumstance]:
     if line.do in ("controller-start", "controller-wipe"):
         yield "replica-restart"
     if line.do == "drop" and caught and max(caught.source, caught.dest) >= 0:
-        yield _LOSSES.get(type_of(caught.data), "message-lost")
+        yield LOSSES.get(type_of(caught.data), "message-lost")
     elif line.do in _BREAKS_A_CONNECTION and line.switch is not None:
         yield "reconnection"
     elif KINDS[FAILURE_OF.get(line.do, line.do)].cuts_off or line.do in ("drop", "channel-reset"):

@@ -1,17 +1,18 @@
 """Reads the controller's mistake off one failing trace, long or minimal. No I/O.
 
-It goes from the harm backwards. Say that frames are sent onto link 7-9, which is down:
+It works from the harm backwards. Say that frames are sent onto link 7-9, which is down:
 
     0.00 s   link 7-9 comes up
-    0.01 s   link 7-9 goes down       the news that the tables are wrong about
-    0.02 s   a FLOW_MOD               the onset: from here on the frame is lost (`route.py`)
+    0.01 s   link 7-9 goes down       the *news*: the change that the flow tables are wrong about
+    0.02 s   a FLOW_MOD               the *onset*: from here on the frame is lost (`route.py`)
 
-The write came before the controller had rested, so it *answered wrongly*, and the circumstance is
-that the *same thing was changing*. Had the write come a second later, out of silence, a timer would
-have *undone* the repair. Had the frame been lost from the news on, it was *never mended*.
+The write came while the controller was still at work on the change, so it *answered wrongly*, and
+the circumstance is that the *same thing was changing*. Had the write come a second later, out of
+silence, a timer would have *undone* the repair. Had the frame been lost from the change on, the
+harm was *never mended*.
 
-For a user's own invariant there are no tables to read, so the course stays unclear. The news and
-the circumstances are still there.
+For a user's own invariant there are no tables to read, so that part stays unclear. The diagnosis
+still has the complaint, the last change and the circumstances.
 """
 
 import re
@@ -19,9 +20,12 @@ from collections.abc import Collection, Sequence
 from itertools import groupby
 from typing import NamedTuple, get_args
 
+from msgspec import msgpack
+from msgspec.structs import replace
+
 from winnow.diagnosis.chronicle import Chronicle, Step
 from winnow.diagnosis.circumstances import all_effects_in, circumstances_of
-from winnow.diagnosis.record import Circumstance, Course, Diagnosis
+from winnow.diagnosis.record import FIRST_GUESS, Circumstance, Course, Diagnosis
 from winnow.diagnosis.route import onset_of
 from winnow.diagnosis.stack import stack_of
 from winnow.trace.events import Connection, Fate, Input, StateChange, Trace
@@ -36,13 +40,17 @@ _MOST_HISTORY = 16
 
 class _Harm(NamedTuple):
     news: Step | None
-    onset: int | None  # the position at which it began
+    onset: int | None  # the position of the record with which the harm began
     course: Course
     is_certain: bool
 
 
 def diagnose(trace: Trace) -> Diagnosis | None:
-    """Of the cause of its first witness. None if the trace has no violation."""
+    """Diagnoses the violation that the trace ends in, or returns None if it has none.
+
+    A violation may have several pieces of evidence (witnesses), with different causes. This follows
+    the first.
+    """
     violation = trace.summary.violation
     if violation is None:
         return None
@@ -58,11 +66,13 @@ def diagnose(trace: Trace) -> Diagnosis | None:
     news = harm.news
     moments = [step.position for step in (news, *history[-1:]) if step]
     moments.append(len(trace.records) - 1 if harm.onset is None else harm.onset)
-    is_crash = violation.invariant == "crash"  # nothing shows which news it came of
+    is_crash = violation.invariant == "crash"  # nothing shows which change caused a crash
     found = circumstances_of(chronicle, moments, None if is_crash else news, history)
     # A write may be a timer's that fell into the answer by chance, unless a race explains it.
     is_race = harm.course == "answered-wrongly" and "same-thing-changing" in found
     last_own = news if news in history else next(reversed(history), None)
+    said, is_at_once = _said_of(chronicle, subject, last_own) if subject else (None, None)
+    processes = {step.line.process for step in chronicle.steps}
     return Diagnosis(
         invariant=violation.invariant,
         harm=manner_of(witness) if subject else witness.place or witness.kind,
@@ -74,10 +84,19 @@ def diagnose(trace: Trace) -> Diagnosis | None:
         circumstances=_in_order(found),
         earlier=_in_order(all_effects_in(chronicle) - found),
         repeats=_repeats_of(news, history, chronicle),
-        inputs=() if subject else _kinds_in(chronicle),
-        said=_said_of(chronicle, subject, last_own.position) if last_own and subject else None,
+        processes=() if subject else tuple(sorted(filter(None, processes))),
+        is_amid_writes=news is not None and chronicle.is_amid_writes(news),
+        said=said,
+        is_said_at_once=is_at_once,
         stack=tuple(stack_of(trace)),
     )
+
+
+def with_diagnosis(trace: Trace) -> Trace:
+    """The same trace with its diagnosis attached, so that a farm can tell a new bug from a known
+    one as the trace arrives, without reading its records."""
+    guess = {FIRST_GUESS: msgpack.encode(diagnose(trace))}
+    return replace(trace, attachments=trace.attachments | guess)
 
 
 def _in_order(found: Collection[Circumstance]) -> tuple[Circumstance, ...]:
@@ -85,21 +104,17 @@ def _in_order(found: Collection[Circumstance]) -> tuple[Circumstance, ...]:
 
 
 def _repeats_of(news: Step | None, history: Sequence[Step], chronicle: Chronicle) -> int:
+    """How many times the link, switch or host that `news` is about has changed in the run."""
     if news is None or news in history:
         return len(history)
     thing = touched_by(news.line)[:1]
     return sum(touched_by(step.line)[:1] == thing for step in chronicle.changes)
 
 
-def _kinds_in(chronicle: Chronicle) -> tuple[str, ...]:
-    """A killed database is another cause than a killed agent, whatever their effects."""
-    kinds = {exact_kind_of(step.line, is_at_master=False) for step in chronicle.changes}
-    kinds.update(step.line.process for step in chronicle.steps if step.line.process)
-    return tuple(sorted(kinds)[:_MOST_HISTORY])
-
-
 def _subject_of(witness: Witness) -> str:
-    """A failed link or switch, or else the host whose frames go wrong. A crash has none."""
+    """Names what a violation is about: a failed link or switch, or else the host whose frames go
+    wrong. Returns an empty string for a crash.
+    """
     if witness.kind in (*_DEAD, "no-master"):
         return witness.place
     if len(witness.hosts) < 2:
@@ -108,10 +123,14 @@ def _subject_of(witness: Witness) -> str:
 
 
 def _concerns(step: Step, witness: Witness, subject: str) -> bool:
+    """Whether this input changed the link, switch or host that is hurt (`subject`).
+
+    A switch's reboot changes its links too.
+    """
     line = step.line
-    if line.name is not None:  # an input of the target's own, with values that the witness names
+    if line.name is not None:  # an input of the target's own, with a name that the witness has
         values = {line.host, line.to, *(value for _, value in line.arguments or ())}
-        return not values.isdisjoint(re.findall(r"[\w-]+", witness.text))
+        return not values.isdisjoint(re.findall(r"[^\W\d][\w-]*", witness.text))
     if line.do in ("switch-down", "switch-up") and witness.kind == "dead-link":
         return str(line.switch) in _parts_of(subject)
     return subject in touched_by(line)
@@ -120,6 +139,12 @@ def _concerns(step: Step, witness: Witness, subject: str) -> bool:
 def _of_a_frame(
     chronicle: Chronicle, witness: Witness, history: Sequence[Step], onset: int
 ) -> _Harm:
+    """Classifies the controller's mistake by the moment (`onset`) at which a frame began to go
+    wrong.
+
+    It never mended the harm of a change, answered that change wrongly, or undid its repair later on
+    a timer. Or else that is unclear.
+    """
     news = _news_behind(chronicle, witness, history, onset)
     is_by_input = isinstance(chronicle.records[onset], Input)
     if news and news.position >= onset:
@@ -135,7 +160,11 @@ def _of_a_frame(
 def _news_behind(
     chronicle: Chronicle, witness: Witness, history: Sequence[Step], onset: int
 ) -> Step | None:
-    """The subject's own last change, unless the harm came in the answer to another change."""
+    """Returns the change in the network that the controller got wrong.
+
+    That is the last change to the link or host that is hurt, unless the harm began while it was
+    answering some other change.
+    """
     if witness.kind in _DEAD:
         return next((step for step in history if step.number == witness.made_by), None)
     latest = next((step for step in reversed(chronicle.changes) if step.position <= onset), None)
@@ -147,7 +176,8 @@ def _news_behind(
 
 
 def _of_mastership(chronicle: Chronicle, subject: str) -> _Harm:
-    """What happened last: the switch lost its master, or someone asked in vain to be that."""
+    """Explains why a switch has no master, by what happened to it last: it lost its master, or a
+    replica asked in vain to become that."""
     master: int | None = None
     harm = _Harm(None, None, "unclear", False)
     switch = next((int(part) for part in _parts_of(subject) if part.isdecimal()), 0)
@@ -165,22 +195,36 @@ def _of_mastership(chronicle: Chronicle, subject: str) -> _Harm:
     return harm
 
 
-def _said_of(chronicle: Chronicle, subject: str, since: int) -> tuple[str, ...] | None:
+def _said_of(
+    chronicle: Chronicle, subject: str, change: Step | None
+) -> tuple[tuple[str, ...] | None, bool | None]:
+    """What the controller last logged about the link, switch or host that is hurt, and how soon
+    after `change` it did so.
+
+    These are the fields `said` and `is_said_at_once` of a Diagnosis.
+    """
     said = [(position, state) for position, state in chronicle.states if _names(state, subject)]
-    if not said:
-        return None
-    if said[-1][0] < since:
-        return ()
-    # Each replica may say the same in its turn.
-    distinct = [key for key, _ in groupby((state.name, state.groups) for _, state in said)]
-    return tuple(
-        " ".join([name, *(value for _, value in groups if value.isalpha())])
-        for name, groups in distinct[-2:]
+    if not said or change is None or said[-1][0] < change.position:
+        return () if said and change else None, None
+    # Each replica may say the same in its turn, and only the first to do so counts.
+    runs = groupby(said, key=lambda each: (each[1].name, each[1].groups))
+    last_two = [next(run) for _, run in runs][-2:]
+    words = tuple(
+        " ".join([state.name, *(value for _, value in state.groups if value.isalpha())])
+        for _, state in last_two
     )
+    position = last_two[-1][0]
+    if position > change.position and chronicle.has_rested(change.position, position):
+        return words, False
+    return words, chronicle.is_answer(change.position, position) or None
 
 
 def _names(state: StateChange, subject: str) -> bool:
-    """A bare number may be that of a replica or a term, so its group must be called "switch"."""
+    """Whether a logged state change is about `subject`, such as "link 7-9".
+
+    A bare number may be that of a replica or a term, so it counts as a switch only if its group or
+    its state is called "switch".
+    """
     kind, _, name = subject.partition(" ")
     return any(
         _parts_of(value) == _parts_of(name) and (kind != "switch" or kind in (group, state.name))
@@ -189,5 +233,5 @@ def _names(state: StateChange, subject: str) -> bool:
 
 
 def _parts_of(name: str) -> list[str]:
-    """The same for "7-9" and "9<->7"."""
+    """The words and numbers in a name, sorted, so that "7-9" and "9<->7" give the same."""
     return sorted(re.findall(r"[^\W_]+", name))

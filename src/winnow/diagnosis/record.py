@@ -1,27 +1,32 @@
-"""A diagnosis, and whether two of them tell of one mistake.
+"""The record of what a controller did wrong, and the test of whether two records contradict.
 
 A long recording says less than a minimal trace does. Its harm may have lain hidden until some later
 change led a route into it, and much else was going on that had nothing to do with it. So two
 diagnoses are not compared for equality. They *differ* only where both are certain and disagree, or
 where the shorter run had a race that the recording did not.
+
+Three words recur in this package. The *subject* is the link, switch or host that is hurt. The
+*news* is the change to the network that the controller got wrong. The controller has *rested* once
+it has finished with all that it was told (`chronicle.py`).
 """
 
 import hashlib
-from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Mapping
+from itertools import islice
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct, msgpack
 
+# What the controller did about the change that it got wrong.
 Course = Literal[
-    "never-mended",  # the harm came with the news itself, and has stayed
-    "answered-wrongly",  # a write brought it, before the controller had finished with the news
+    "never-mended",  # the harm came with the change itself, and the controller left it
+    "answered-wrongly",  # a write brought it, while the controller was answering the change
     "undone",  # a write or a timeout brought it after a rest, with nothing to prompt that
     "request-lost",  # the last request to be the switch's master never arrived
-    "request-refused",
-    "unclear",  # it showed only after other news, or there are no tables to read
+    "request-refused",  # that request arrived, and the switch did not grant it
+    "unclear",  # the harm showed only after other changes, or there are no tables to read
 ]
-# From the most telling to the least.
+# What else was going on (`circumstances.py`), from the most informative to the least.
 Circumstance = Literal[
     "role-lost",
     "report-lost",
@@ -34,91 +39,123 @@ Circumstance = Literal[
     "reconnection",
     "other-thing-changing",
 ]
-Likeness = Literal["same", "different", "unsure"]
 
 # Leaving inputs out can bring these about, since it moves the others closer together.
 _RACES: frozenset[Circumstance] = frozenset(("same-thing-changing", "takeover"))
-_MANY_REPEATS = 3
+# The attachment in which a failing recording carries its own diagnosis, as MessagePack.
+FIRST_GUESS = "diagnosis"
+_MAX_GUESS_BYTES = 2**14  # it is copied into every record of the trace's job
 
 
 class Diagnosis(Struct, frozen=True, omit_defaults=True):
+    """What the controller did wrong in one failing run, and in which circumstances."""
+
     invariant: str
-    harm: str  # its manner, whichever path the frame took. For a crash, the error
+    harm: str  # how the frame goes wrong, such as "dead" or "loop". For a crash, the error
     subject: str = ""  # what is hurt: "link 7-9", "host h3", "switch 7"
     news: str = ""  # the kind of the change that the controller got wrong: "link-down"
     history: tuple[int, ...] = ()  # the numbers of the last inputs that changed the subject
     course: Course = "unclear"
-    # False if it may only look that way: a timer can fire in the middle of an answer.
+    # False if the course may be misread, as when a timer fires in the middle of an answer.
     is_course_certain: bool = False
     circumstances: tuple[Circumstance, ...] = ()
     # The last two state changes that name the subject, without their numbers: "link damped", "link
-    # up". Empty if none came after the news, and None if none came at all.
+    # up". Empty if none came after its last change, and None if none came at all.
     said: tuple[str, ...] | None = None
-    # These three mean something only in a minimal trace, where the bug needs every input.
-    earlier: tuple[Circumstance, ...] = ()  # what had happened in other bursts, and was over
-    repeats: int = 0  # how many times the thing in the news had changed
-    inputs: tuple[str, ...] = ()  # with no subject: the kinds of change, and the processes at fault
+    # True if the last of those came in the controller's direct answer to that change, False if it
+    # came after a rest, and None if it came in between. A timer can be so prompt only by chance.
+    is_said_at_once: bool | None = None
+    # The next four are reliable only in a minimal trace, where the bug needs every input.
+    earlier: tuple[Circumstance, ...] = ()  # the effects of faults that were already over
+    repeats: int = 0  # how many times that link, switch or host had changed
+    processes: tuple[str, ...] = ()  # if there is no subject: the processes that faults hit
+    # The news came after the controller had begun to write for an earlier change, and before it
+    # had finished.
+    is_amid_writes: bool = False
     stack: tuple[str, ...] = ()  # of a crash, the innermost frame last
 
     @property
     def timing(self) -> str:
-        """Whether the harm comes with the news or with the answer to it depends on the path."""
+        """When the controller went wrong: `course`, with "never-mended" and "answered-wrongly" both
+        called "at-once".
+
+        Whether the harm comes with the change itself or with the controller's answer to it depends
+        only on the frame's path, so the two are not told apart.
+        """
         return "at-once" if self.course in ("never-mended", "answered-wrongly") else self.course
 
     @property
+    def news_family(self) -> str:
+        """The kind of change that the controller got wrong, with all changes to links, switches and
+        ports called "wiring". To a controller, a switch that fails or reboots is mostly its links
+        doing so.
+        """
+        return "wiring" if self.news.startswith(("link-", "switch-", "port-")) else self.news
+
+    @property
     def races(self) -> frozenset[Circumstance]:
-        """A timer fires whatever else goes on, so its work is no race."""
+        """What the mishandled change may have raced with: a takeover, or another change to the same
+        link or host. Empty if a timer did the harm, since a timer fires whatever else goes on.
+        """
         return _RACES.intersection(() if self.course == "undone" else self.circumstances)
 
-    def pattern(self) -> str:
-        """Of a result's diagnosis: a digest that all roads to one bug should share.
-
-        It leaves out which link or host it was, which kind of fault had each effect, and the inputs
-        that only steered a route. It keeps the effect of every fault: two bugs that lose the same
-        news differ only in those, and to list them as one would hide one of them.
+    @property
+    def has_long_history(self) -> bool:
+        """Whether the link, switch or host in question changed more often than a race needs, which
+        is three times: down, up and down again.
         """
-        around = self.circumstances, self.earlier
-        faults = [each for each in self.circumstances if "changing" not in each], self.earlier
-        if self.stack:
-            essence: object = self.harm, self.stack
-        elif self.invariant == "crash":
-            essence = self.harm, around if any(around) else self.inputs
-        elif not self.subject:
-            essence = self.inputs, around
-        elif "role-lost" in self.circumstances:
-            essence = faults  # a switch that nobody claims gets every later change wrong
-        elif self.course == "undone":
-            essence = self.harm, self.news, min(self.repeats, _MANY_REPEATS), self.said, faults
-        elif self.repeats >= _MANY_REPEATS:
-            # Few bugs need the same run of changes, so it makes no difference what else changed.
-            essence = self.harm, self.news, self.repeats, faults
-        else:
-            essence = self.harm, self.news, self.repeats, around
-        digest = hashlib.sha256(ascii((self.invariant, essence)).encode())
-        return digest.hexdigest()[:12]
+        return self.repeats > 3
+
+    @property
+    def signature(self) -> str:
+        """A hash of what went wrong, by which failures are sorted before they are minimized.
+
+        It leaves out what else was going on, since most of that is chance in a long trace. Failures
+        with different signatures seldom come from one bug by the same sequence of inputs.
+        """
+        course = "" if self.timing in ("at-once", "unclear") else self.course
+        news = "" if self.invariant == "crash" else self.news_family
+        words = self.said, bool(self.is_said_at_once)
+        if len(set(self.said or ())) > 1 and self.is_said_at_once is False:
+            news = course = ""  # the controller has logged its own timer, wherever the harm showed
+        return digest(self.invariant, self.harm, self.stack, words, news, course)
+
+    @property
+    def traits(self) -> frozenset[str]:
+        """The details that tell apart failures in which the same thing went wrong: what else was
+        going on, how often the link or host had changed, which processes were hit, and whether a
+        write of the controller's brought the harm.
+        """
+        counts = (f"{2**power} changes" for power in range(1, self.repeats.bit_length()))
+        by_a_write = ["by a write"] if self.course in ("answered-wrongly", "undone") else []
+        return frozenset((*self.circumstances, *islice(counts, 3), *self.processes, *by_a_write))
 
 
-def usual_diagnosis(diagnoses: Iterable[Diagnosis | None]) -> Diagnosis | None:
-    """Of several replays of the same inputs. Of equally common ones, the first."""
-    commonest = Counter(filter(None, diagnoses)).most_common(1)
-    return commonest[0][0] if commonest else None
+def digest(*parts: object) -> str:
+    """Returns a short hash of the arguments, which is the same on every machine."""
+    return hashlib.sha256(ascii(parts).encode()).hexdigest()[:12]
 
 
-def compare(recorded: Diagnosis, seen: Diagnosis) -> Likeness:
-    """`seen` is of a replay that had the recorded violation, from some of the recorded inputs."""
-    if difference(recorded, seen):
-        return "different"
-    # State changes show when a controller went wrong even where its tables do not.
-    words_agree = seen.history and recorded.said is not None and len(set(recorded.said)) != 1
-    return "same" if words_agree or recorded.timing == seen.timing else "unsure"
+def first_guess_in(attachments: Mapping[str, bytes]) -> Diagnosis | None:
+    """Reads the diagnosis that was attached to a failing trace when it was recorded.
+
+    Returns None if there is none that this version of Winnow can read.
+    """
+    try:
+        return msgpack.decode(attachments.get(FIRST_GUESS, b"")[:_MAX_GUESS_BYTES], type=Diagnosis)
+    except (DecodeError, UnicodeError, RecursionError):
+        return None
 
 
 def difference(recorded: Diagnosis, seen: Diagnosis) -> str:
-    """What shows that the replay had another mistake, as a clause. Empty if nothing does."""
+    """Says in a clause why a replay (`seen`) shows another mistake than its recording did.
+
+    Returns an empty string if nothing contradicts the recording.
+    """
     if recorded.stack and seen.stack and recorded.stack != seen.stack:
         return "the recorded crash has another stack"
     if recorded.is_course_certain and seen.is_course_certain and recorded.timing != seen.timing:
-        return f"in the recording {TIMINGS[recorded.timing]}, and here {TIMINGS[seen.timing]}"
+        return f"in the recording {_TIMINGS[recorded.timing]}, and here {_TIMINGS[seen.timing]}"
     then, now = recorded.said or (), seen.said or ()
     shared = min(len(then), len(now)) or 1  # a short run may not have had the earlier one
     if seen.history and then[-shared:] != now[-shared:]:
@@ -126,15 +163,23 @@ def difference(recorded: Diagnosis, seen: Diagnosis) -> str:
             f"after the last change to {seen.subject} the controller's state went to "
             f"{_in_words(then)} in the recording, and to {_in_words(now)} here"
         )
-    # The same change of mind in the controller's own words outweighs how the inputs were spaced.
+    if now and recorded.is_said_at_once and seen.is_said_at_once is False:
+        return (
+            f"the controller's state went to {_in_words(now[-1:])} in answer to the last change in "
+            "the recording, as in a race, and here only after a rest"
+        )
+    # A race that the recording lacks is a difference, unless the controller logged the same two
+    # states in both runs. That is stronger evidence than how closely the inputs were spaced.
     new = seen.races.difference(recorded.circumstances)
+    if "replicas-apart" in recorded.circumstances and not recorded.races:
+        new -= {"takeover"}  # the fault that brings one was there, and nothing else explains it
     if new and len(set(now)) < 2:
         race = "a takeover" if "takeover" in new else f"another change to {seen.subject}"
         return f"here the news races with {race}, and in the recording it did not"
     return ""
 
 
-TIMINGS = {
+_TIMINGS = {
     "at-once": "the harm came at once",
     "undone": "a timer brought the harm",
     "request-lost": "a role request was lost",

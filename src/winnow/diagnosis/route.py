@@ -1,4 +1,4 @@
-"""What became of the witness's frame, moment by moment, all through a trace.
+"""Follows the frame that shows a violation through the switches' tables, all through a trace.
 
 A trace holds every input and every write to every switch. Feeding those to fresh switch models
 gives the tables as they were at each moment, so the frame can be followed again after each change.
@@ -18,7 +18,7 @@ from winnow.trace.events import Connection, Fate, Input, Message, Outcome, Recor
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS
 from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
-from winnow.trace.violation import Witness
+from winnow.trace.violation import Hop, Witness
 
 # A role request is among them because a switch refuses the writes of a slave.
 _WRITES = frozenset(
@@ -30,7 +30,9 @@ _BURSTS_FOLLOWED = 5
 
 
 class Turn(NamedTuple):
-    """From the record at this position on, the frame goes wrong in this way."""
+    """A change in the fate of the frame that is being followed: from the trace's record at
+    `position` on, the frame goes wrong in this way and at this place.
+    """
 
     position: int
     kind: str  # as in a witness. Empty if it does not go wrong, or nothing joins its two hosts
@@ -38,7 +40,8 @@ class Turn(NamedTuple):
 
 
 def onset_of(trace: Trace, witness: Witness, settles: Sequence[int]) -> int | None:
-    """The position at which the frame came to the harm that the trace ends in.
+    """Returns the index of the record from which the violation's frame went wrong as it does at the
+    end of the trace.
 
     While a controller rewrites a path, the frame goes wrong in one way after another. So the onset
     is the first time that it went wrong in the final way, since it last arrived. None if the
@@ -47,17 +50,42 @@ def onset_of(trace: Trace, witness: Witness, settles: Sequence[int]) -> int | No
     if len(set(witness.hosts[:2]) & {host.name for host in trace.header.topology.hosts}) < 2:
         return None
     # Harm seldom outlasts a settle, so the frame is followed through the last few bursts first.
-    turns = _turns_of(trace, witness, since=min(settles[-_BURSTS_FOLLOWED:], default=0))
+    recently = min(settles[-_BURSTS_FOLLOWED:], default=0)
+    turns = _turns_of(trace, _Follower(trace, witness), since=recently)
     if all(turn.kind for turn in turns):
-        turns = _turns_of(trace, witness, since=0)
+        turns = _turns_of(trace, _Follower(trace, witness), since=0)
     if not turns or turns[-1].kind != witness.kind:
         return None
     last_sound = max((at for at, turn in enumerate(turns) if not turn.kind), default=0)
     return next(turn.position for turn in turns[last_sound:] if turn[1:] == turns[-1][1:])
 
 
-def _turns_of(trace: Trace, witness: Witness, since: int) -> list[Turn]:
-    follower, records = _Follower(trace, witness), trace.records
+def entry_that_turns_back(trace: Trace, witness: Witness) -> tuple[int, str] | None:
+    """Finds the flow entry that is likeliest to have caused a forwarding loop, and its switch.
+
+    That is the switch of the loop that is nearest to the frame's addressee, since its entry leads
+    the frame no nearer. Returns None for a broadcast, and if the rebuilt tables do not show the
+    loop.
+    """
+    hosts = {host.name for host in trace.header.topology.hosts}
+    if len(hosts & set(witness.hosts[:2])) < 2 or _traffic_of(witness) == BROADCAST:
+        return None
+    follower = _Follower(trace, witness)
+    turns = _turns_of(trace, follower, since=len(trace.records) - 1)
+    if not turns or turns[-1][1:] != (witness.kind, witness.place):
+        return None
+    wiring, loop = follower.wiring, witness.path[witness.path.index(witness.path[-1]) :]
+    nearest_first = [wiring.hosts[witness.hosts[1]].switch]
+    for switch in nearest_first:  # a breadth-first search, which adds to the list as it goes
+        if hop := next((each for each in loop if each.switch == switch), None):
+            return (switch, str(follower.rules[hop])) if hop in follower.rules else None
+        onward = (each for each in wiring.port_towards[switch] if wiring.carries(switch, each))
+        nearest_first += [each for each in onward if each not in nearest_first]
+    return None
+
+
+def _turns_of(trace: Trace, follower: "_Follower", since: int) -> list[Turn]:
+    records = trace.records
     turns: list[Turn] = []
     for position, record in enumerate(records):
         may_differ = position == since or record.time_us >= follower.next_expiry_us
@@ -91,9 +119,15 @@ def _traffic_of(witness: Witness) -> str:
 
 
 class _Follower:
+    """Rebuilds the switches' flow tables as a trace goes on, and sends the frame that shows the
+    violation through them, to see where it would end up at each moment.
+    """
+
     def __init__(self, trace: Trace, witness: Witness) -> None:
         target, topology = trace.header.target, trace.header.topology
         self._network = Network(topology, target.replicas, target.switches)
+        self.wiring = self._network.wiring
+        self.rules: dict[Hop, object] = {}  # the entry that the frame last matched at each hop
         self._witness = witness
         self._traffic = _traffic_of(witness)
         # What each switch has been sent, and when, since the frame last came to it.
@@ -102,12 +136,15 @@ class _Follower:
         self.next_expiry_us = math.inf
 
     def deliver(self, switch: int, record: Message | Connection, now_s: float) -> bool:
-        """True if it may change what becomes of the frame."""
+        """Queues a message for a switch.
+
+        True if it may change what becomes of the frame that is being followed.
+        """
         self._unread[switch].append((record, now_s))
         return switch in self._on_the_way
 
     def apply(self, line: Line, now_s: float) -> bool:
-        """True if it changed the wiring."""
+        """Applies an input to the emulated network. True if it changed the wiring."""
         network = self._network
         match line:
             case Line(do="link-down" | "link-up", a=int(one_end), b=int(other_end)):
@@ -122,19 +159,16 @@ class _Follower:
         return False
 
     def fate(self, now_s: float) -> tuple[str, str]:
-        """The kind and the place of what goes wrong with the frame now."""
+        """Sends the frame through the tables as they are now, and returns what goes wrong and
+        where.
+
+        Both strings are empty if nothing does.
+        """
         network, witness = self._network, self._witness
         wiring, (sender, addressee) = network.wiring, witness.hosts[:2]
         network.expire(now_s)
         self._on_the_way = {wiring.hosts[sender].switch}
-        result = walk(
-            wiring,
-            wiring.hosts[sender],
-            wiring.frame_between(sender, addressee, self._traffic),
-            self._probe,
-            is_routed=self._traffic != BROADCAST and wiring.is_routed(sender, addressee),
-            past_loops=True,
-        )
+        result = walk(wiring, sender, addressee, self._traffic, self._probe)
         network.outbox.clear()
         self.next_expiry_us = 1e6 * network.next_expiry_s
         return self._judge(result)
@@ -150,7 +184,7 @@ class _Follower:
             ending = result.loop
         elif addressee in result.reached or result.loss is None:
             ending = None
-        elif wiring.joined_hosts(wiring.hosts[sender], wiring.hosts[addressee]):
+        elif wiring.joined_hosts(sender, addressee):
             ending = result.refused.get(addressee, result.loss)
         else:
             ending = None
@@ -166,4 +200,6 @@ class _Follower:
                 network.connect(switch, record.replica)
             else:
                 network.disconnect(switch, record.replica)
-        return network.switches[switch].probe(in_port, frame)
+        forwarding = network.switches[switch].probe(in_port, frame)
+        self.rules[Hop(switch, in_port)] = forwarding.rule
+        return forwarding

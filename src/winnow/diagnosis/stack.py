@@ -1,17 +1,17 @@
-"""Where in its source a replica crashed, as far as its log tells."""
+"""Reads from a crashed replica's log where in its source it crashed."""
 
 import re
 from itertools import takewhile
 
 from winnow.trace.events import Trace
 
-# Python prints the line's text too, which stays the same in a build where its number does not.
+# Python prints the line's text too, which stays the same when an edit changes its number.
 _PYTHON_FRAME = re.compile(r'File ".*?([^/"]+)", line \d+, in (\S+)(?:\n {4,}(?!File ")(.*))?')
 _FRAME = re.compile(r"[\w$-]+\.(?:c|cc|cpp|h|hpp|go|rs|java|kt|scala|js|ts|rb|erl|ex|ml):\d+")
 
 
 def stack_of(trace: Trace) -> list[str]:
-    """Empty unless the trace ends in a crash whose error came with places in the source."""
+    """The frames of the stack that a crashed replica printed. Empty if it printed none."""
     tail, error = _log_and_error(trace)
     if not error or error not in tail:
         return []
@@ -20,7 +20,9 @@ def stack_of(trace: Trace) -> list[str]:
 
 
 def crash_output_of(trace: Trace) -> tuple[list[str], list[str]]:
-    """The last lines of a replica that crashed: those before its error, and those that tell it."""
+    """Returns the last lines that a crashed replica printed, in two parts: those before its error,
+    and the error itself with its stack trace.
+    """
     tail, error = _log_and_error(trace)
     lines = tail.splitlines()
     start = max(
@@ -33,7 +35,8 @@ def crash_output_of(trace: Trace) -> tuple[list[str], list[str]]:
 
 
 def _log_and_error(trace: Trace) -> tuple[str, str]:
-    """Of the replica that crashed. Another may have logged the same error, and lived."""
+    """The end of the crashed replica's log, and its error. Only that replica's log is read,
+    since another may have logged the same error and survived it."""
     violation = trace.summary.violation
     if violation is None or violation.invariant != "crash":
         return "", ""
@@ -44,6 +47,7 @@ def _log_and_error(trace: Trace) -> tuple[str, str]:
 
 
 def _python_frames(before_error: str) -> list[str]:
-    """Only the indented lines just above the error, and not those of one that it lived through."""
+    """The frames of the Python traceback just above the error, and not those of any earlier
+    error that the replica survived."""
     lines = takewhile(lambda line: line.startswith(" "), reversed(before_error.splitlines()))
     return [" ".join(frame) for frame in _PYTHON_FRAME.findall("\n".join([*lines][::-1]))]

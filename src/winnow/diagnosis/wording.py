@@ -1,4 +1,4 @@
-"""A diagnosis as one plain sentence, which can be the title of a bug."""
+"""Puts a diagnosis into one plain sentence, which can be the title of a bug."""
 
 import re
 
@@ -13,17 +13,18 @@ _NEWS = {
     "port-up": "An edge port that comes back",
     "host-move": "A host that moves",
 }
+# From the most informative to the least.
 _CIRCUMSTANCES: dict[Circumstance, str] = {
     "role-lost": "while a role request or its reply is lost",
     "report-lost": "while a switch's report is lost",
     "write-lost": "while a write to a switch is lost",
-    "message-lost": "while an OpenFlow message is lost",
     "same-thing-changing": "before its last change is handled",
     "replica-restart": "while a replica restarts",
     "takeover": "during a takeover",
     "replicas-apart": "while replicas are out of touch",
     "reconnection": "while a switch's connection breaks",
     "other-thing-changing": "together with another change",
+    "message-lost": "while an OpenFlow message is lost",
 }
 _HARMS = {
     "dead": "a route into a failed link or switch",
@@ -56,19 +57,26 @@ MAX_SENTENCE_LENGTH = 200
 
 
 def sentence_of(diagnosis: Diagnosis) -> str:
-    """As in "A link that fails during a takeover is never routed round". It has no full stop.
+    """Puts a diagnosis into a sentence, such as "A link that fails during a takeover is never
+    routed round". It has no full stop.
 
-    It names the most telling circumstance. In a minimal trace the bug needs that one, but in a long
-    trace it may have been there by chance.
+    It names only the most informative circumstance. In a minimal trace the bug needs that one, but
+    in a long trace it may have been there by chance.
     """
     is_implied = diagnosis.news.startswith("switch") and diagnosis.invariant != "crash"
-    telling = (each for each in diagnosis.circumstances if each != "reconnection" or not is_implied)
+    found = [each for each in _CIRCUMSTANCES if each in diagnosis.circumstances]
+    telling = (each for each in found if each != "reconnection" or not is_implied)
     when = next((_CIRCUMSTANCES[each] for each in telling), "")
+    is_hurried = when == _CIRCUMSTANCES["same-thing-changing"]
+    if is_hurried and diagnosis.course == "never-mended" and diagnosis.has_long_history:
+        when = "again and again"  # a search packs repetitions together, which makes no race of them
     if diagnosis.invariant == "crash":
         sentence = _of_a_crash(diagnosis, when)
     elif diagnosis.harm == "no-master":
         sentence = _OF_MASTERSHIP.get(diagnosis.course, "A switch is never claimed {when}")
         sentence = sentence.format(when=when)
+    elif not diagnosis.news:
+        sentence = f"The controller leaves {_harm_of(diagnosis)} {when}"
     else:
         when = "" if diagnosis.course == "undone" else when  # the timer fires whatever else goes on
         sentence = f"{_news_in_words(diagnosis.news)} {when} {_outcome_of(diagnosis)}"
@@ -89,13 +97,16 @@ def _of_a_crash(diagnosis: Diagnosis, when: str) -> str:
 def _news_in_words(news: str) -> str:
     action, _, name = news.partition(" ")
     if not name:
-        return _NEWS.get(action, "The controller's work")
+        return _NEWS.get(action, "A change")
     return f'Undoing "{name}"' if action == "undo" else f'The change "{name}"'
 
 
 def _outcome_of(diagnosis: Diagnosis) -> str:
     if diagnosis.harm == "dead" and diagnosis.news in ("link-down", "switch-down"):
         return _OF_A_FAILED_THING[diagnosis.course]
+    return _COURSES[diagnosis.course].format(harm=_harm_of(diagnosis))
+
+
+def _harm_of(diagnosis: Diagnosis) -> str:
     kind = diagnosis.harm.partition(" ")[0] if diagnosis.subject else ""
-    harm = _HARMS.get(kind, f'a violation of "{diagnosis.invariant}"')
-    return _COURSES[diagnosis.course].format(harm=harm)
+    return _HARMS.get(kind, f'a violation of "{diagnosis.invariant}"')

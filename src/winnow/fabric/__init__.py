@@ -1,1 +1,3 @@
-"""The emulated network: OpenFlow codec, switches, hosts, links and invariants. No I/O."""
+"""The emulated network: its switches, links and hosts, and the checks of its invariants. Nothing
+here does any I/O. Start reading at network.py.
+"""

@@ -1,26 +1,20 @@
-"""Ethernet frames: parsed once on entering the network, and written back only for a packet-in."""
+"""Ethernet frames. A frame is parsed once, when it enters the network. Switches then change only
+its parsed fields, and it is turned back into bytes only to be sent to a controller in a packet-in.
+"""
 
 from collections.abc import Iterator
-from functools import lru_cache
 from struct import pack
 
 from msgspec import Struct
 
 from winnow.fabric.openflow import fields
-from winnow.fabric.openflow.fields import (
-    VLAN_DEI,
-    VLAN_PCP,
-    VLAN_PRESENT,
-    VLAN_TPID,
-    VLAN_VID,
-    Field,
-)
+from winnow.fabric.openflow.fields import VLAN_DEI, VLAN_PCP, VLAN_TPID, VLAN_VID, Field
+from winnow.fabric.openflow.wire import cached_if_short
 from winnow.trace.targets.reach import PLAIN_TRAFFIC
 
 ETHERNET_HEADER_BYTES = 14
 MAX_VLAN_TAGS = 8
 _MIN_FRAME_BYTES = 60
-_LONGEST_CACHED_BYTES = 256
 _TAG_MASK = VLAN_VID.mask | VLAN_PCP.mask | VLAN_DEI.mask | VLAN_TPID.mask
 _SOURCE_PORT = 49152
 _TCP_SYN = 2
@@ -28,55 +22,46 @@ _ECHO_REQUEST = 8
 _BROADCAST = b"\xff" * 6
 _ARP_REQUEST, _ARP_REPLY = 1, 2
 
-# For each header: its length, and each field with the number of header bits up to its end.
-_Shape = tuple[int, tuple[tuple[Field, int], ...]]
-_ETHERNET: _Shape = (14, ((fields.ETH_DST, 48), (fields.ETH_SRC, 96), (fields.ETH_TYPE, 112)))
-_ARP: _Shape = (
-    28,
-    (
-        (fields.ARP_OP, 64),
-        (fields.ARP_SHA, 112),
-        (fields.ARP_SPA, 144),
-        (fields.ARP_THA, 192),
-        (fields.ARP_TPA, 224),
-    ),
-)
-_IPV4: _Shape = (
-    20,
-    (
-        (fields.IP_DSCP, 14),
-        (fields.IP_ECN, 16),
-        (fields.IP_TTL, 72),
-        (fields.IP_PROTO, 80),
-        (fields.IPV4_SRC, 128),
-        (fields.IPV4_DST, 160),
-    ),
-)
-_IPV6: _Shape = (
-    40,
-    (
-        (fields.IP_DSCP, 10),
-        (fields.IP_ECN, 12),
-        (fields.IPV6_FLABEL, 32),
-        (fields.IP_PROTO, 56),
-        (fields.IP_TTL, 64),
-        (fields.IPV6_SRC, 192),
-        (fields.IPV6_DST, 320),
-    ),
-)
-_MPLS: _Shape = (4, ((fields.MPLS_LABEL, 20), (fields.MPLS_TC, 23), (fields.MPLS_BOS, 24)))
+
+class _Shape:
+    """The layout of one protocol header, such as IPv4's.
+
+    It is made from the header's fields in order, and a plain number among them skips so many bits.
+    """
+
+    def __init__(self, *parts: Field | int) -> None:
+        self.shifts: dict[Field, int] = {}  # how many bits of the header follow each field
+        bits = 0
+        for part in reversed(parts):
+            if isinstance(part, Field):
+                self.shifts[part] = bits
+            bits += part.bits if isinstance(part, Field) else part
+        self.size_bytes = bits // 8
+
+
+_ETHERNET = _Shape(fields.ETH_DST, fields.ETH_SRC, fields.ETH_TYPE)
+_TRAFFIC_CLASS = (fields.IP_DSCP, fields.IP_ECN)
 _NETWORK_SHAPES = {
-    fields.ETHERTYPE_ARP: _ARP,
-    fields.ETHERTYPE_IPV4: _IPV4,
-    fields.ETHERTYPE_IPV6: _IPV6,
-    **dict.fromkeys(fields.ETHERTYPES_MPLS, _MPLS),
+    fields.ETHERTYPE_ARP: _Shape(
+        48, fields.ARP_OP, fields.ARP_SHA, fields.ARP_SPA, fields.ARP_THA, fields.ARP_TPA
+    ),
+    fields.ETHERTYPE_IPV4: _Shape(
+        8, *_TRAFFIC_CLASS, 48, fields.IP_TTL, fields.IP_PROTO, 16, fields.IPV4_SRC, fields.IPV4_DST
+    ),
+    fields.ETHERTYPE_IPV6: _Shape(
+        *(4, *_TRAFFIC_CLASS, fields.IPV6_FLABEL, 16, fields.IP_PROTO, fields.IP_TTL),
+        *(fields.IPV6_SRC, fields.IPV6_DST),
+    ),
+    **dict.fromkeys(
+        fields.ETHERTYPES_MPLS, _Shape(fields.MPLS_LABEL, fields.MPLS_TC, fields.MPLS_BOS, 8)
+    ),
 }
-_TRANSPORT_SHAPES: dict[int, _Shape] = {
-    fields.PROTO_TCP: (20, ((fields.TCP_SRC, 16), (fields.TCP_DST, 32))),
-    fields.PROTO_UDP: (8, ((fields.UDP_SRC, 16), (fields.UDP_DST, 32))),
-    fields.PROTO_SCTP: (12, ((fields.SCTP_SRC, 16), (fields.SCTP_DST, 32))),
-    fields.PROTO_ICMP: (4, ((fields.ICMPV4_TYPE, 8), (fields.ICMPV4_CODE, 16))),
-    fields.PROTO_ICMPV6: (4, ((fields.ICMPV6_TYPE, 8), (fields.ICMPV6_CODE, 16))),
+_TRANSPORT_SHAPES = {
+    fields.PROTO_TCP: _Shape(fields.TCP_SRC, fields.TCP_DST, 128),
+    fields.PROTO_UDP: _Shape(fields.UDP_SRC, fields.UDP_DST, 32),
+    fields.PROTO_SCTP: _Shape(fields.SCTP_SRC, fields.SCTP_DST, 64),
+    fields.PROTO_ICMP: _Shape(fields.ICMPV4_TYPE, fields.ICMPV4_CODE, 16),
+    fields.PROTO_ICMPV6: _Shape(fields.ICMPV6_TYPE, fields.ICMPV6_CODE, 16),
 }
 _CHECKSUM_OFFSETS = {
     fields.PROTO_TCP: 16,
@@ -85,17 +70,17 @@ _CHECKSUM_OFFSETS = {
     fields.PROTO_ICMPV6: 2,
 }
 _NEIGHBOUR_DISCOVERY_TYPES = (b"\x87", b"\x88")
-_NEIGHBOUR_TARGET: _Shape = (24, ((fields.IPV6_ND_TARGET, 192),))
-_NEIGHBOUR_OPTIONS: dict[bytes, _Shape] = {
-    b"\x01\x01": (8, ((fields.IPV6_ND_SLL, 64),)),
-    b"\x02\x01": (8, ((fields.IPV6_ND_TLL, 64),)),
+_NEIGHBOUR_TARGET = _Shape(64, fields.IPV6_ND_TARGET)
+_NEIGHBOUR_OPTIONS = {
+    b"\x01\x01": _Shape(16, fields.IPV6_ND_SLL),
+    b"\x02\x01": _Shape(16, fields.IPV6_ND_TLL),
 }
 
 
 class Frame(Struct, frozen=True, gc=False, cache_hash=True):
-    headers: int  # as they are now, packed as in fields.py, with the outermost VLAN tag
-    inner_tags: bytes  # the VLAN tags beneath that one
-    original: bytes  # as it entered the network, less its VLAN tags
+    headers: int  # the current header fields and outermost VLAN tag, packed as in fields.py
+    inner_tags: bytes  # any VLAN tags beneath the outermost one
+    original: bytes  # the frame's bytes when it entered the network, without VLAN tags
 
     @property
     def is_tagged(self) -> bool:
@@ -103,7 +88,7 @@ class Frame(Struct, frozen=True, gc=False, cache_hash=True):
 
     @property
     def vlan(self) -> int | None:
-        """That of the outermost tag."""
+        """The VLAN id of the outermost tag, or None if the frame is untagged."""
         return VLAN_VID.read(self.headers) & 0xFFF if self.is_tagged else None
 
     @property
@@ -111,21 +96,21 @@ class Frame(Struct, frozen=True, gc=False, cache_hash=True):
         return len(self.original) + len(self.inner_tags) + 4 * self.is_tagged
 
     def with_field(self, field: Field, value: int) -> "Frame":
-        """Setting a field of a header that the frame lacks does nothing."""
+        """Returns a copy with the field set, or the frame itself if it has no such header."""
         exists = self.is_tagged if field is VLAN_VID else field.exists_in(self.headers)
         if not exists:
             return self
         return Frame(field.write(self.headers, value), self.inner_tags, self.original)
 
     def with_tag_pushed(self, ethertype: int) -> "Frame":
-        """The new tag starts as a copy of the one beneath it."""
-        headers = VLAN_TPID.write(self.headers, ethertype) | VLAN_PRESENT << VLAN_VID.shift
+        """Returns a copy with a new outermost VLAN tag, which has the id of the tag beneath it."""
+        headers = VLAN_TPID.write(self.headers, ethertype) | fields.VLAN_PRESENT << VLAN_VID.shift
         return Frame(headers, self._tags(), self.original)
 
     def in_vlan(self, vlan: int | None) -> "Frame":
         if vlan is None:
             return self
-        return self.with_tag_pushed(0x8100).with_field(VLAN_VID, vlan | VLAN_PRESENT)
+        return self.with_tag_pushed(0x8100).with_field(VLAN_VID, vlan | fields.VLAN_PRESENT)
 
     def with_tag_popped(self) -> "Frame":
         return _tagged(self.headers & ~_TAG_MASK, self.inner_tags, self.original)
@@ -134,12 +119,11 @@ class Frame(Struct, frozen=True, gc=False, cache_hash=True):
         if parse_frame(self.original).headers == self.headers & ~_TAG_MASK:
             return self.original[:12] + self._tags() + self.original[12:]
         data = bytearray(self.original)
-        for offset, (size_bytes, places) in _layers(self.original):
-            header = int.from_bytes(data[offset : offset + size_bytes])
-            for field, end_bit in places:
-                shift = size_bytes * 8 - end_bit
+        for place, shape in _layers(self.original):
+            header = int.from_bytes(data[place])
+            for field, shift in shape.shifts.items():
                 header = header & ~(field.ones << shift) | field.read(self.headers) << shift
-            data[offset : offset + size_bytes] = header.to_bytes(size_bytes)
+            data[place] = header.to_bytes(shape.size_bytes)
         if data[ETHERNET_HEADER_BYTES:] != self.original[ETHERNET_HEADER_BYTES:]:
             _mend_checksums(self.original, data)
         return bytes(data[:12] + self._tags() + data[12:])
@@ -152,32 +136,25 @@ class Frame(Struct, frozen=True, gc=False, cache_hash=True):
         return pack("!HH", VLAN_TPID.read(self.headers), control) + self.inner_tags
 
 
+@cached_if_short
 def parse_frame(data: bytes) -> Frame:
-    """Any bytes will do: the fields of a header that is cut short are zero."""
-    return _parse_short(data) if len(data) <= _LONGEST_CACHED_BYTES else _parse(data)
-
-
-def _parse(data: bytes) -> Frame:
+    """Parses any bytes as an Ethernet frame. The fields of a header that is cut short are zero."""
     end = 12
     while int.from_bytes(data[end : end + 2]) in fields.ETHERTYPES_VLAN and len(data) >= end + 6:
         end += 4
     untagged = data[:12] + data[end:]
     headers = 0
-    for offset, (size_bytes, places) in _layers(untagged):
-        header = int.from_bytes(untagged[offset : offset + size_bytes])
-        for field, end_bit in places:
-            headers |= (header >> size_bytes * 8 - end_bit & field.ones) << field.shift
+    for place, shape in _layers(untagged):
+        header = int.from_bytes(untagged[place])
+        for field, shift in shape.shifts.items():
+            headers |= (header >> shift & field.ones) << field.shift
     return _tagged(headers, data[12:end], untagged)
-
-
-# Controllers send the same probes round after round.
-_parse_short = lru_cache(maxsize=8192)(_parse)
 
 
 def ipv4_frame(
     source_mac: bytes, source_ip: bytes, mac: bytes, ip: bytes, traffic: str = PLAIN_TRAFFIC
 ) -> Frame:
-    """What one host sends another: the smallest UDP datagram, TCP SYN or ping."""
+    """Builds the frame that one host sends another: a minimal UDP datagram, TCP SYN or ping."""
     protocol, segment = _segment(traffic, source_ip + ip)
     start = pack("!BBHIBB", 0x45, 0, 20 + len(segment), 0, 64, protocol)
     packet = start + _checksum(start + source_ip + ip) + source_ip + ip + segment
@@ -187,7 +164,7 @@ def ipv4_frame(
 def _segment(traffic: str, addresses: bytes) -> tuple[int, bytes]:
     size_bytes = _MIN_FRAME_BYTES - ETHERNET_HEADER_BYTES - 20
     name, _, port = traffic.partition(":")
-    if name == "udp":  # which may go without a checksum
+    if name == "udp":  # UDP allows a checksum of zero, so none is computed
         udp = pack("!HHH", _SOURCE_PORT, int(port), size_bytes)
         return fields.PROTO_UDP, udp.ljust(size_bytes, b"\0")
     if name == "tcp":
@@ -209,7 +186,9 @@ def gratuitous_arp(mac: bytes, ip: bytes) -> Frame:
 
 
 def arp_reply(frame: Frame, mac: bytes, ip: bytes) -> Frame | None:
-    """A host's answer, if the frame is another's untagged ARP request for its address."""
+    """Builds the reply of the host with this MAC and IP address to an ARP request. Returns None
+    unless the frame is an untagged request for that address from another host.
+    """
 
     def read(field: Field) -> bytes:
         return field.read(frame.headers).to_bytes(field.size_bytes)
@@ -231,21 +210,24 @@ def _tagged(headers: int, tags: bytes, original: bytes) -> Frame:
     if tags:
         control = int.from_bytes(tags[2:4])
         headers |= int.from_bytes(tags[:2]) << VLAN_TPID.shift
-        headers |= (control & 0xFFF | VLAN_PRESENT) << VLAN_VID.shift
+        headers |= (control & 0xFFF | fields.VLAN_PRESENT) << VLAN_VID.shift
         headers |= (control >> 12 & 1) << VLAN_DEI.shift
         headers |= control >> 13 << VLAN_PCP.shift
     return Frame(headers, tags[4:], original)
 
 
-def _layers(data: bytes) -> Iterator[tuple[int, _Shape]]:
-    """The offset and the shape of each whole header of an untagged frame."""
+def _layers(data: bytes) -> Iterator[tuple[slice, _Shape]]:
+    """Yields the position and the layout of each complete header in an untagged frame."""
     for offset, shape in _announced_layers(data):
-        if offset + shape[0] > len(data):
+        if offset + shape.size_bytes > len(data):
             return
-        yield offset, shape
+        yield slice(offset, offset + shape.size_bytes), shape
 
 
 def _announced_layers(data: bytes) -> Iterator[tuple[int, _Shape]]:
+    """Yields the offset and layout of each header that a frame claims to have, going by its
+    ethertype and IP protocol. The frame may be too short to hold them.
+    """
     yield 0, _ETHERNET
     network = _NETWORK_SHAPES.get(int.from_bytes(data[12:14]))
     if network is None:
@@ -263,7 +245,7 @@ def _announced_layers(data: bytes) -> Iterator[tuple[int, _Shape]]:
 
 
 def _transport_of(data: bytes) -> tuple[int | None, int]:
-    """The protocol and the offset of the header that follows a whole IP header."""
+    """The protocol number and the offset of the header that follows the frame's IP header."""
     ethertype = int.from_bytes(data[12:14])
     if ethertype == fields.ETHERTYPE_IPV6:
         return data[20], ETHERNET_HEADER_BYTES + 40
@@ -276,7 +258,9 @@ def _transport_of(data: bytes) -> tuple[int | None, int]:
 
 
 def _mend_checksums(before: bytes, after: bytearray) -> None:
-    """Adjust each checksum by what changed (RFC 1624), so that a wrong one stays wrong."""
+    """Updates the IP and transport checksums after header fields were rewritten. Each is adjusted
+    by the difference (RFC 1624), as a real switch does it, so a wrong checksum stays wrong.
+    """
 
     def change(start: int, end: int) -> int:
         # Modulo 0xFFFF, a big-endian number equals the sum of its 16-bit words.
@@ -290,7 +274,9 @@ def _mend_checksums(before: bytes, after: bytearray) -> None:
     if is_ipv4:
         after[24:26] = adjusted(24, change(14, 34)).to_bytes(2)
     protocol, start = _transport_of(before)
-    if protocol not in _CHECKSUM_OFFSETS or start + _TRANSPORT_SHAPES[protocol][0] > len(before):
+    if protocol not in _CHECKSUM_OFFSETS or start + _TRANSPORT_SHAPES[protocol].size_bytes > len(
+        before
+    ):
         return
     offset = start + _CHECKSUM_OFFSETS[protocol]
     addresses = change(26, 34) if is_ipv4 else change(22, 54)

@@ -1,7 +1,9 @@
-"""Switches, links and hosts, with no I/O: calls in, OpenFlow messages out."""
+"""The emulated switches, links and hosts as one network. It does no I/O: the caller hands in
+OpenFlow messages and faults, and collects the messages that the switches send in return.
+"""
 
 from collections import Counter, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from math import inf
 
 from winnow.fabric.checking.paths import Paths
@@ -10,26 +12,31 @@ from winnow.fabric.checking.walk import Arrival
 from winnow.fabric.frame import Frame
 from winnow.fabric.storms import STORM_WARNING, Storms
 from winnow.fabric.switches.datapath import Effects
-from winnow.fabric.switches.switch import MakeSwitch, Switch
-from winnow.fabric.wiring import LinkEnds, Place, Wiring
+from winnow.fabric.switches.switch import Switch
+from winnow.fabric.wiring import Place, Wiring
 from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
 from winnow.trace.targets.target import Switches
-from winnow.trace.topologies.topology import Topology
+from winnow.trace.topologies.topology import Host, Topology
 
 MAX_WARNINGS = 100
-# How many copies and packet-ins one real frame may give rise to. A storm ends here at the latest.
+# A broadcast storm is ended once one real frame has led to this many copies and packet-ins.
 MAX_STORM_COPIES = 50_000
 
 
 class Network:
-    """Every call acts in full before it returns, and leaves what the switches sent in `outbox`."""
+    """The emulated switches, links and hosts.
+
+    Each call has its full effect before it returns, and puts the OpenFlow messages that the
+    switches sent in `outbox`. The methods that fail or move something return False if that changed
+    nothing.
+    """
 
     def __init__(
         self,
         topology: Topology,
         replicas: int,
         limits: Switches,
-        make_switch: MakeSwitch = Switch,
+        make_switch: Callable[[int, dict[int, bool], Switches], Switch] = Switch,
     ) -> None:
         self.topology = topology
         self.wiring = Wiring(topology)
@@ -37,26 +44,27 @@ class Network:
             switch: make_switch(switch, self.wiring.port_states(switch), limits)
             for switch in topology.switches
         }
-        self.reachability = Reachability(self.wiring, topology.reach, (PLAIN_TRAFFIC,))
-        self.paths = Paths(self.wiring, self.switches, self.reachability)
-        # A switch, a replica and one whole message. The caller drains and clears it.
+        # What the switches have sent: the switch, the replica and the message. The caller empties
+        # it.
         self.outbox: list[tuple[int, int, bytes]] = []
-        # Rises only when a controller's message really changes a switch.
+        # Counts the controller's messages that left a switch different from before.
         self.changes = 0
-        # Rises whenever anything changes that an invariant could look at.
+        # Counts all changes that an invariant could see, so that a check is repeated only after
+        # one.
         self.revision = 0
         self.next_expiry_s = inf
-        # About unsupported or malformed messages, each once, the oldest first.
+        # Warnings about unsupported or malformed messages, as a set that keeps its order.
         self.warnings: dict[str, None] = {}
-        self.masterless = set(topology.switches)  # live ones only
         self.frames_received: Counter[str] = Counter()  # by host
-        # Edge ports whose host spoke right behind the PORT_STATUS, before they had any entries.
-        # No controller can be blamed for missing that, so the next settle has it speak again.
+        # Edge ports that have just come up. Their hosts sent an ARP before the controller could
+        # install any entry for the port, so the next settle makes them send it again.
         self.new_ports: set[Place] = set()
         self._storms = Storms()
         self._masters: dict[int, int | None] = dict.fromkeys(topology.switches)
-        self._mastered_counts = [0] * replicas
+        self._replicas = range(replicas)
+        self._mastered: Counter[int | None] = Counter()  # how many switches each is master of
         self._expiries_s = dict.fromkeys(topology.switches, inf)
+        self.expect((), (PLAIN_TRAFFIC,))
 
     def is_up(self, switch: int) -> bool:
         return self.wiring.is_up(switch)
@@ -65,22 +73,23 @@ class Network:
         return self._masters.get(switch)
 
     def leading_replica(self) -> int | None:
-        """The master of the most switches; of several, the lowest."""
-        most = max(self._mastered_counts, default=0)
-        return self._mastered_counts.index(most) if most else None
+        """The replica that is master of the most switches. In a tie, the lowest-numbered one."""
+        leader = max(self._replicas, key=self._mastered.__getitem__)
+        return leader if self._mastered[leader] else None
 
-    def links_in_use(self) -> list[LinkEnds]:
-        """The links that frames crossed at the last check, of those that must arrive."""
-        return self.paths.links_in_use()
+    def masterless_switches(self) -> list[int]:
+        masterless = (switch for switch, master in self._masters.items() if master is None)
+        return sorted(filter(self.is_up, masterless))
 
     def expect(self, rules: Sequence[ReachRule], traffic: Sequence[str]) -> None:
-        """Judges by these rules from now on, and by the topology's where they are silent."""
+        """Sets who must and must not reach whom, and which kinds of traffic the invariants check.
+        The topology's own rules still apply wherever none of these `rules` matches.
+        """
         self.reachability = Reachability(self.wiring, (*rules, *self.topology.reach), traffic)
         self.paths = Paths(self.wiring, self.switches, self.reachability)
         self.revision += 1
-        for name in {
-            name for rule in rules for name in (rule.sender, rule.to)
-        } - self.topology.names_for_hosts():
+        named = {name for rule in rules for name in (rule.sender, rule.to)}
+        for name in named - self.topology.names_for_hosts():
             self._warn(f'a rule under `reach` names "{name}", which is no host or tenant here')
 
     def connect(self, switch: int, replica: int) -> None:
@@ -91,7 +100,10 @@ class Network:
         self._absorb(switch, self.switches[switch].disconnect(replica))
 
     def receive(self, switch: int, replica: int, message: bytes, now_s: float) -> None:
-        """Hand a switch one whole message. It is ignored if that replica is not connected."""
+        """Hands a switch one whole OpenFlow message from a replica.
+
+        The message is ignored if that replica is not connected to the switch.
+        """
         effects = self.switches[switch].receive(replica, message, now_s)
         self._absorb(switch, effects)
         if effects.frames:
@@ -115,10 +127,6 @@ class Network:
         self.revision += 1
         port_states = self.wiring.port_states(switch)
         self._absorb(switch, self.switches[switch].reboot(port_states, now_s))
-        if up:
-            self.masterless.add(switch)
-        else:
-            self.masterless.discard(switch)
         self.paths.note_switch(switch)
         for host in self.wiring.hosts.values():
             if host.switch == switch:
@@ -128,10 +136,9 @@ class Network:
         return True
 
     def move_host(self, host: str, switch: int, port: int, now_s: float) -> bool:
-        """Does nothing if the port is taken. A port that the switch lacks is added to it."""
+        """Plugs a host into another port, unless that is taken. A missing port is added first."""
         is_new_port = port not in self.wiring.far_ends.get(switch, ())
-        old = self.wiring.move_host(host, switch, port)
-        if old is None:
+        if (old := self.wiring.move_host(host, switch, port)) is None:
             return False
         if is_new_port:
             self.new_ports.add((switch, port))
@@ -145,7 +152,7 @@ class Network:
         return True
 
     def set_edge_port(self, switch: int, port: int, up: bool, now_s: float) -> bool:
-        """A host whose port comes back announces itself, as it does when it gets a link."""
+        """Takes an edge port down or up. When it comes up, its host sends a gratuitous ARP."""
         if not self.wiring.set_edge_port(switch, port, up):
             return False
         self.revision += 1
@@ -160,13 +167,13 @@ class Network:
         return True
 
     def announce_hosts(self, places: Iterable[Place], now_s: float) -> None:
+        """Makes the host on each of these ports send a gratuitous ARP."""
         for switch, port in sorted(places):
-            host = self.wiring.host_at.get((switch, port))
-            if host and self.wiring.is_attached(host):
+            if host := self._attached_host(switch, port):
                 self._enter((switch, port, self.wiring.announcement_of(host.name)), now_s)
 
     def host_send(self, host: str, to: str, now_s: float) -> bool:
-        """One frame of each kind that the invariants follow, for a controller to react to."""
+        """Makes a host send another host one real frame of each kind that the invariants check."""
         sender = self.wiring.hosts.get(host)
         if sender is None or to not in self.wiring.hosts or not self.wiring.is_attached(sender):
             return False
@@ -176,7 +183,7 @@ class Network:
         return True
 
     def expire(self, now_s: float) -> None:
-        """Remove the flow entries whose time is up."""
+        """Removes the flow entries whose timeouts have passed, on every switch."""
         if now_s >= self.next_expiry_s:
             due = [switch for switch, due_s in self._expiries_s.items() if due_s <= now_s]
             for switch in due:
@@ -190,7 +197,10 @@ class Network:
             self._absorb(switch, self.switches[switch].set_port(port, link_up))
 
     def _absorb(self, switch: int, effects: Effects) -> None:
-        """Take in all that a switch did, but for the frames that it sent."""
+        """Updates the network after a call to one switch: queues the messages that the switch sent,
+        and notes any change to its tables, its master or its timers. The caller forwards any
+        frames.
+        """
         for replica, message in effects.messages:
             self.outbox.append((switch, replica, message))
         if effects.changed:
@@ -202,22 +212,14 @@ class Network:
             self.revision += 1
             self.paths.note_switch(switch)
         if effects.master != self._masters[switch]:
-            self._set_master(switch, effects.master)
+            self.revision += 1
+            self._mastered[self._masters[switch]] -= 1
+            self._mastered[effects.master] += 1
+            self._masters[switch] = effects.master
         if (due_s := effects.next_expiry_s) != self._expiries_s[switch]:
             self._set_expiry(switch, due_s)
         if effects.warning:
             self._warn(effects.warning)
-
-    def _set_master(self, switch: int, master: int | None) -> None:
-        self.revision += 1
-        old, self._masters[switch] = self._masters[switch], master
-        if old is not None:
-            self._mastered_counts[old] -= 1
-        if master is None:
-            self.masterless.add(switch)
-        else:
-            self._mastered_counts[master] += 1
-            self.masterless.discard(switch)
 
     def _set_expiry(self, switch: int, due_s: float) -> None:
         old_s, self._expiries_s[switch] = self._expiries_s[switch], due_s
@@ -231,25 +233,33 @@ class Network:
             self.warnings[warning] = None
 
     def _cross_links(self, switch: int, frames: list[tuple[int, Frame]]) -> list[Arrival]:
+        """Says at which switches and ports the frames that have left this switch arrive next.
+
+        If a frame reaches a host that answers it with an ARP reply, that reply arrives at the
+        host's port.
+        """
         arrivals = []
         for port, frame in frames:
-            far_end = self.wiring.far_ends[switch][port]
-            if far_end is not None:
+            if (far_end := self.wiring.far_ends[switch][port]) is not None:
                 arrivals.append((*far_end, frame))
-            elif (host := self.wiring.host_at.get((switch, port))) and self.wiring.is_attached(
-                host
-            ):
+            elif host := self._attached_host(switch, port):
                 self.frames_received[host.name] += 1
                 if (answer := self.wiring.answer_of(host, frame)) is not None:
                     arrivals.append((switch, port, answer))
         return arrivals
+
+    def _attached_host(self, switch: int, port: int) -> Host | None:
+        host = self.wiring.host_at.get((switch, port))
+        return host if host and self.wiring.is_attached(host) else None
 
     def _enter(self, arrival: Arrival, now_s: float) -> None:
         self._storms.note_sent(arrival[2])
         self._carry(deque([arrival]), now_s)
 
     def _carry(self, pending: deque[Arrival], now_s: float) -> None:
-        """Forward real frames until none is left. A port takes the same frame only once."""
+        """Forwards frames that a host or a controller has sent, from switch to switch until none is
+        left. A port accepts the same frame only once, so that a forwarding loop comes to an end.
+        """
         seen: set[Arrival] = set()
         copies = 0
         while pending and copies < MAX_STORM_COPIES:

@@ -1,7 +1,8 @@
 """Ends a broadcast storm that passes through the controller.
 
-A controller that floods by packet-out on a network with a cycle gets each copy back, and floods
-that too. Real links fill up and lose frames. Ours would not, so the run would drown in messages.
+A controller that floods with packet-outs, on a network with a cycle, gets each copy back as a
+packet-in and floods that too. Real links would fill up and lose frames. Emulated links never do, so
+without a limit the run would record messages for ever.
 """
 
 from collections import Counter
@@ -21,7 +22,9 @@ STORM_WARNING = (
 
 
 class Storms:
-    """Only hosts' frames are counted: a controller's own probes are alike every time."""
+    """Counts how often packet-outs have sent each host's frame over each link. A controller's own
+    probes, such as LLDP, are not counted, because they are rightly sent again and again.
+    """
 
     def __init__(self) -> None:
         self._passes: dict[Frame, Counter[Place]] = {}
@@ -30,10 +33,9 @@ class Storms:
         self._passes[frame] = Counter()
 
     def admits(self, arrival: Arrival) -> bool:
-        """For a frame that a packet-out sent over a link."""
+        """Whether a frame that a packet-out sent over a link may arrive, or is part of a storm."""
         switch, port, frame = arrival
-        passes = self._passes.get(frame)
-        if passes is None:
+        if frame not in self._passes:
             return True
-        passes[switch, port] += 1
-        return passes[switch, port] <= MAX_PASSES
+        self._passes[frame][switch, port] += 1
+        return self._passes[frame][switch, port] <= MAX_PASSES

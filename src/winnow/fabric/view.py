@@ -1,12 +1,15 @@
-"""What a user's own invariant may look at. See docs/invariants.md."""
+"""The read-only view of the network that a user's own invariant is given. See
+docs/invariants.md.
+"""
 
 from msgspec import Struct
 
 from winnow.fabric.checking.walk import Arrival, walk
 from winnow.fabric.network import Network
 from winnow.fabric.switches.pipeline import Forwarding
+from winnow.fabric.switches.tables import Rule
 from winnow.fabric.wiring import LinkEnds
-from winnow.trace.targets.reach import BROADCAST, PLAIN_TRAFFIC
+from winnow.trace.targets.reach import PLAIN_TRAFFIC
 from winnow.trace.topologies.topology import Host
 from winnow.trace.violation import Hop
 
@@ -22,10 +25,10 @@ class Flow(Struct, frozen=True):
 
 
 class Route(Struct, frozen=True):
-    """What becomes of one IPv4 frame, with all its copies."""
+    """What becomes of one IPv4 frame, and of all the copies that switches make of it."""
 
     hops: tuple[Hop, ...]  # every port entered; in order, unless the frame is copied
-    reached: tuple[str, ...]  # hosts
+    reached: tuple[str, ...]  # the names of the hosts that accepted a copy
     to_controller: bool
     loops: bool
 
@@ -35,7 +38,7 @@ class Route(Struct, frozen=True):
 
 
 class NetworkView:
-    """The network as it is now. Nothing here changes it."""
+    """Shows the network as it is at this moment. No method changes the network."""
 
     def __init__(self, network: Network) -> None:
         self._network = network
@@ -43,12 +46,14 @@ class NetworkView:
 
     @property
     def switches(self) -> tuple[int, ...]:
-        """Those that are up."""
+        """The switches that are up."""
         return tuple(filter(self._wiring.is_up, self._network.topology.switches))
 
     @property
     def links(self) -> tuple[LinkEnds, ...]:
-        """Those that are up between live switches, each with the lower switch first."""
+        """The links that are up between live switches, each with its lower-numbered switch
+        first.
+        """
         return tuple(
             (switch, neighbour)
             for switch in self.switches
@@ -58,33 +63,24 @@ class NetworkView:
 
     @property
     def hosts(self) -> dict[str, Host]:
-        """By name, each where it is plugged in now."""
+        """The hosts by name, each with the switch and port that it is plugged into now."""
         return dict(self._wiring.hosts)
 
     def master_of(self, switch: int) -> int | None:
         return self._network.master_of(switch)
 
     def joined(self, one_host: str, other_host: str) -> bool:
-        """Whether live links and switches lead from one to the other."""
-        hosts = self._wiring.hosts
-        return self._wiring.joined_hosts(hosts[one_host], hosts[other_host])
+        """Whether live links and switches lead from one host to the other."""
+        return self._wiring.joined_hosts(one_host, other_host)
 
     def tables(self, switch: int) -> list[Flow]:
-        """A switch's entries, by table and then from the highest priority down."""
+        """A switch's flow entries, sorted by table and then from the highest priority down."""
         rules = self._network.switches[switch].rules()
         rules.sort(key=lambda rule: (rule.table, -rule.priority, rule.match.mask, rule.match.value))
-        return [
-            Flow(
-                rule.table,
-                rule.priority,
-                rule.match.by_field(),
-                str(rule.instructions),
-                rule.instructions.out_ports,
-            )
-            for rule in rules
-        ]
+        return [_flow_of(rule) for rule in rules]
 
     def follow(self, sender: str, addressee: str, traffic: str = PLAIN_TRAFFIC) -> Route:
+        """Works out where a frame from one host to another would go, without sending it."""
         hops = []
 
         def probe(arrival: Arrival) -> Forwarding:
@@ -92,12 +88,10 @@ class NetworkView:
             hops.append(Hop(switch, in_port))
             return self._network.switches[switch].probe(in_port, frame)
 
-        wiring = self._wiring
-        frame = wiring.frame_between(sender, addressee, traffic)
-        is_routed = traffic != BROADCAST and wiring.is_routed(sender, addressee)
-        result = walk(
-            wiring, wiring.hosts[sender], frame, probe, is_routed=is_routed, past_loops=True
-        )
-        return Route(
-            tuple(hops), tuple(result.reached), result.to_controller, result.loop is not None
-        )
+        result = walk(self._wiring, sender, addressee, traffic, probe)
+        return Route(tuple(hops), tuple(result.reached), result.to_controller, bool(result.loop))
+
+
+def _flow_of(rule: Rule) -> Flow:
+    match, actions = rule.match.by_field(), rule.instructions
+    return Flow(rule.table, rule.priority, match, str(actions), actions.out_ports)

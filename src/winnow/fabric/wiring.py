@@ -1,6 +1,8 @@
-"""What is plugged into what, and which links and switches are up."""
+"""Keeps track of what is plugged into each port, and of which links and switches are up."""
 
+from functools import cache
 from ipaddress import IPv4Address, IPv4Network
+from typing import Any
 
 from msgspec import structs
 
@@ -33,9 +35,7 @@ class Wiring:
         self.down_links: set[LinkEnds] = set()
         self.down_ports: set[Place] = set()  # edge ports
         # For each switch, where each port leads: None for an edge port.
-        self.far_ends: dict[int, dict[int, Place | None]] = {
-            switch: {} for switch in topology.switches
-        }
+        self.far_ends: dict[int, dict[int, Place | None]] = {each: {} for each in topology.switches}
         # For each switch, the port that leads to each neighbour.
         self.port_towards: dict[int, dict[int, int]] = {switch: {} for switch in topology.switches}
         for link in topology.links:
@@ -58,18 +58,20 @@ class Wiring:
             for host in topology.hosts
             if IPv4Address(host.ip) in IPv4Network(subnet.prefix)
         }
+        self.frame_between = cache(self._frame_between)
         self._has_tagged_hosts = any(host.vlan for host in topology.hosts)
+        # Switches that live links join have the same value here. It is filled in when needed.
         self._islands: dict[int, int] = {}
 
     def is_up(self, switch: int) -> bool:
         return switch in self.far_ends and switch not in self.down_switches
 
     def is_attached(self, host: Host) -> bool:
-        """Whether the host can send and receive at all."""
+        """Whether the host's port and switch are up, so that it can send and receive."""
         return self.is_up(host.switch) and (host.switch, host.port) not in self.down_ports
 
     def carries(self, switch: int, neighbour: int) -> bool:
-        """Whether a live switch sees its link to this neighbour as up."""
+        """Whether the link from a live switch to this neighbour is up, and the neighbour too."""
         return (
             neighbour not in self.down_switches
             and link_between(switch, neighbour) not in self.down_links
@@ -77,36 +79,37 @@ class Wiring:
 
     def port_states(self, switch: int) -> dict[int, bool]:
         states = {port: (switch, port) not in self.down_ports for port in self.far_ends[switch]}
-        if self.down_links or self.down_switches:
-            for neighbour, port in self.port_towards[switch].items():
-                states[port] = self.carries(switch, neighbour)
+        for neighbour, port in self.port_towards[switch].items():
+            states[port] = self.carries(switch, neighbour)
         return states
 
     def set_link(self, one: int, other: int, up: bool) -> bool:
-        link = link_between(one, other)
-        if other not in self.port_towards.get(one, ()) or (link not in self.down_links) == up:
-            return False
-        self.down_links ^= {link}
-        self._islands.clear()
-        return True
+        exists = other in self.port_towards.get(one, ())
+        return exists and self._set(self.down_links, link_between(one, other), up)
 
     def set_switch(self, switch: int, up: bool) -> bool:
-        if switch not in self.far_ends or self.is_up(switch) == up:
-            return False
-        self.down_switches ^= {switch}
-        self._islands.clear()
-        return True
+        return switch in self.far_ends and self._set(self.down_switches, switch, up)
 
     def set_edge_port(self, switch: int, port: int, up: bool) -> bool:
         ports = self.far_ends.get(switch, {})
         is_edge = port in ports and ports[port] is None
-        if not is_edge or ((switch, port) not in self.down_ports) == up:
+        return is_edge and self._set(self.down_ports, (switch, port), up)
+
+    def _set(self, those_down: set[Any], part: object, up: bool) -> bool:
+        """Marks a link, switch or port as up or down in the set `those_down`.
+
+        Returns False if it was in that state already.
+        """
+        if (part not in those_down) == up:
             return False
-        self.down_ports ^= {(switch, port)}
+        those_down ^= {part}
+        self._islands.clear()
         return True
 
     def move_host(self, name: str, switch: int, port: int) -> Host | None:
-        """Returns the host as it was, or None if it cannot go there."""
+        """Plugs a host into another edge port. Returns the host as it was before the move, or None
+        if that port is taken by a link or a host.
+        """
         ports = self.far_ends.get(switch)
         if name not in self.hosts or ports is None:
             return None
@@ -119,23 +122,23 @@ class Wiring:
         self.hosts[name] = self.host_at[switch, port] = moved
         return old
 
-    def joined(self, one: int, other: int) -> bool:
-        """Whether live links and switches lead from one switch to the other."""
-        if one in self.down_switches or other in self.down_switches:
+    def joined_hosts(self, one_name: str, other_name: str) -> bool:
+        """Whether live ports, links and switches lead from one host to the other."""
+        one, other = self.hosts[one_name], self.hosts[other_name]
+        if not (self.is_attached(one) and self.is_attached(other)):
             return False
-        if one not in self._islands:
-            self._explore_from(one)
-        return self._islands[one] == self._islands.get(other)
+        if one.switch not in self._islands:
+            self._explore_from(one.switch)
+        return self._islands[one.switch] == self._islands.get(other.switch)
 
-    def joined_hosts(self, one: Host, other: Host) -> bool:
-        are_attached = self.is_attached(one) and self.is_attached(other)
-        return are_attached and self.joined(one.switch, other.switch)
+    def is_routed(self, sender: str, addressee: str, traffic: str = PLAIN_TRAFFIC) -> bool:
+        subnet = self._subnets.get(sender)
+        return subnet not in (None, self._subnets.get(addressee)) and traffic != BROADCAST
 
-    def is_routed(self, sender: str, addressee: str) -> bool:
-        return sender in self._subnets and self._subnets[sender] != self._subnets.get(addressee)
-
-    def frame_between(self, sender: str, addressee: str, traffic: str = PLAIN_TRAFFIC) -> Frame:
-        """A broadcast is the same for every addressee."""
+    def _frame_between(self, sender: str, addressee: str, traffic: str = PLAIN_TRAFFIC) -> Frame:
+        """Builds the frame that `sender` sends to `addressee`, by way of its router if need be. A
+        broadcast is the same frame for every addressee.
+        """
         mac, ip = self._addresses[addressee]
         if traffic == BROADCAST:
             (mac, ip), traffic = _EVERYONE, PLAIN_TRAFFIC
@@ -154,10 +157,10 @@ class Wiring:
         return None if answer is None else answer.in_vlan(host.vlan)
 
     def why_refused(self, host: Host, frame: Frame, is_routed: bool) -> str:
-        """Why the host would ignore a frame that comes out of its port. Empty if it takes it.
+        """Says why a host would ignore a frame that comes out of its port, or "" if it accepts it.
 
-        Only what the topology asks the controller to rewrite is looked at. Where no host has a tag
-        or a router, a controller may label its frames as it likes.
+        The VLAN tag is checked only if the topology has tagged hosts, and the MAC address only if
+        the frame was routed. Elsewhere a controller may rewrite both as it likes.
         """
         if self._has_tagged_hosts and (frame.vlan != host.vlan or frame.inner_tags):
             return "wrong-tag"

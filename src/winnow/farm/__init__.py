@@ -1,1 +1,1 @@
-"""Campaigns and minimization on a cluster."""
+"""The farm, which fuzzes controllers and minimizes failing traces on a cluster of machines."""

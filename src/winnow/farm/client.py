@@ -9,48 +9,18 @@ import time
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote
 
 import httpx
 import msgspec
 
-from winnow.farm.api.shapes import (
-    AttemptList,
-    BuildListing,
-    BuildUse,
-    BundleState,
-    CampaignReceipt,
-    CampaignRequest,
-    FarmView,
-    FileName,
-    JobPage,
-    Named,
-    NewToken,
-    NightReport,
-    NightRequest,
-    Problem,
-    TokenInfo,
-    TokenListing,
-    WorkerListing,
-)
+from winnow.farm.api import shapes
 from winnow.farm.config import Right
 from winnow.farm.jobs import Job, Receipt
 from winnow.farm.records.history import JobHistory
-from winnow.farm.records.roster import WorkerState
-from winnow.farm.triage.records import (
-    Bug,
-    BugDetail,
-    BugEdit,
-    BugFilter,
-    BugListing,
-    FixCheck,
-    MergeRequest,
-    ReplayRequest,
-    SplitRequest,
-    StoredBuild,
-    SuspectBuilds,
-)
+from winnow.farm.triage import records
+from winnow.farm.triage.records import Bug, BugFilter, StoredBuild
 from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
 from winnow.trace.errors import BadInputError
@@ -79,10 +49,17 @@ class RefusedError(FarmError):
 
 
 class UnknownError(FarmError):
-    """The request may have taken effect. Repeating it with the same key settles that."""
+    """The farm's answer was lost, so the request may have taken effect.
+
+    Repeat it with the same key to find out. It will not take effect twice.
+    """
 
 
 class _TryAgainError(Exception):
+    """One try of a request to the farm failed, and another may work, perhaps at another
+    coordinator.
+    """
+
     def __init__(self, text: str, may_have_landed: bool = False) -> None:
         super().__init__(text)
         self.may_have_landed = may_have_landed
@@ -90,14 +67,14 @@ class _TryAgainError(Exception):
 
 class _Call(NamedTuple):
     method: str
-    path: str
-    query: Mapping[str, str] | None = None
-    body: bytes | Path = b""
-    into: Path | None = None
+    path: str  # under /v1/
+    query: Mapping[str, Any] | None = None
+    body: bytes | Path = b""  # a file is streamed
+    into: Path | None = None  # a file to which the answer is streamed
 
 
 class Client:
-    """Threads may share one."""
+    """The farm's API as Python methods (see docs/farm-api.md). Threads may share one client."""
 
     def __init__(
         self,
@@ -106,9 +83,9 @@ class Client:
         authority: str | None = None,
         patience_s: float = PATIENCE_S,
     ) -> None:
-        """`authority` is the file of the certificate that signed the coordinators' own."""
-        self._urls = [url.strip().rstrip("/") for url in urls]
-        for url in self._urls:
+        """`authority` is the file of the CA that signed the coordinators' certificates."""
+        self.urls = [url.strip().rstrip("/") for url in urls]
+        for url in self.urls:
             _check_url(url)
         if not (token and token.isascii() and token.isprintable()):
             raise BadInputError("the token is missing or wrong (set WINNOW_TOKEN)")
@@ -116,7 +93,7 @@ class Client:
         self._chosen: str | None = None
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"},
-            verify=_tls_context(self._urls, authority),
+            verify=_tls_context(self.urls, authority),
             trust_env=False,
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
         )
@@ -137,152 +114,159 @@ class Client:
         build: str = "",
         may_be_duplicate: bool = False,
     ) -> Receipt:
-        """`build` is a label, in place of the one that the trace has."""
-        self.send_bundle(_bundle_named_in(trace))
-        query = {"key": key or uuid.uuid4().hex, "minimize": str(minimize).lower(), "build": build}
-        query["may_be_duplicate"] = str(may_be_duplicate).lower()
-        return _decode(self._request("POST", "/v1/traces", query, trace), Receipt)
+        """Saves a trace on the farm, and by default starts a job that minimizes it.
 
-    def start_campaign(self, request: CampaignRequest, key: str | None = None) -> list[str]:
-        self.send_bundle(request.target.bundle)
-        query, body = {"key": key or uuid.uuid4().hex}, msgspec.json.encode(request)
-        return _decode(self._request("POST", "/v1/campaigns", query, body), CampaignReceipt).jobs
+        `build` is a label for the controller's version, in place of the one that was recorded.
+        """
+        self._send_bundle(_bundle_named_in(trace))
+        options = {"minimize": minimize, "build": build, "may_be_duplicate": may_be_duplicate}
+        return self._post("traces", trace, Receipt, key, **options)
 
-    def start_night(self, request: NightRequest, key: str | None = None) -> Job:
-        self.send_bundle(request.target.bundle)
-        query, body = {"key": key or uuid.uuid4().hex}, msgspec.json.encode(request)
-        return _decode(self._request("POST", "/v1/nights", query, body), Job)
+    def start_campaign(self, request: shapes.CampaignRequest, key: str | None = None) -> list[str]:
+        """Starts fuzzing runs on the farm's workers, and returns the id of each run's job."""
+        self._send_bundle(request.target.bundle)
+        return self._post("campaigns", request, shapes.CampaignReceipt, key).jobs
 
-    def night(self, job: str) -> NightReport:
-        return _decode(self._request("GET", f"/v1/nights/{_segment(job)}"), NightReport)
+    def start_night(self, request: shapes.NightRequest, key: str | None = None) -> Job:
+        self._send_bundle(request.target.bundle)
+        return self._post("nights", request, Job, key)
 
-    def store_build(self, target: Target, use: BuildUse, key: str | None = None) -> StoredBuild:
-        self.send_bundle(target.bundle)
-        query, body = {"key": key or uuid.uuid4().hex, "use": use}, msgspec.json.encode(target)
-        return _decode(self._request("POST", "/v1/builds", query, body), StoredBuild)
+    def store_build(
+        self, target: Target, use: shapes.BuildUse, key: str | None = None
+    ) -> StoredBuild:
+        self._send_bundle(target.bundle)
+        return self._post("builds", target, StoredBuild, key, use=use)
 
-    def make_token(self, name: str, right: Right, secret: str) -> None:
-        self._request("POST", "/v1/tokens", body=msgspec.json.encode(NewToken(name, right, secret)))
-
-    def revoke_token(self, name: str) -> None:
-        self._request("POST", "/v1/tokens/revoke", body=msgspec.json.encode(Named(name)))
-
-    def tokens(self) -> list[TokenInfo]:
-        return _decode(self._request("GET", "/v1/tokens"), TokenListing).tokens
-
-    def workers(self) -> list[WorkerState]:
-        return self.worker_listing().workers
-
-    def worker_listing(self) -> WorkerListing:
-        return _decode(self._request("GET", "/v1/workers"), WorkerListing)
-
-    def forget_missing_workers(self) -> WorkerListing:
-        return _decode(self._request("POST", "/v1/workers/forget-missing"), WorkerListing)
-
-    def revoke_machine(self, name: str) -> WorkerListing:
-        body = msgspec.json.encode(Named(name))
-        return _decode(self._request("POST", "/v1/workers/revoke", body=body), WorkerListing)
-
-    def send_bundle(self, bundle: Bundle | None) -> None:
-        """Unless the farm has it."""
-        if bundle is None:
-            return
-        path = f"/v1/bundles/{bundle.blob_id}"
-        if not _decode(self._request("GET", path), BundleState).is_saved:
-            self._request("PUT", path, body=bundles.require_archive(bundle))
-
-    def fetch_bundle_of(self, trace: bytes) -> None:
-        """Unless this machine has it."""
-        bundle = _bundle_named_in(trace)
-        if bundle is None or bundles.archive_of(bundle).exists():
-            return
-        with bundles.draft_file() as draft:
-            self._request("GET", f"/v1/traces/{bundle.blob_id}", into=draft)
-            bundles.keep_archive(draft, bundle)
-
-    def builds(self) -> list[StoredBuild]:
-        """Of every night and campaign, oldest first."""
-        return _decode(self._request("GET", "/v1/builds"), BuildListing).builds
-
-    def start_replays(self, request: ReplayRequest, key: str | None = None) -> Job:
-        query, body = {"key": key or uuid.uuid4().hex}, msgspec.json.encode(request)
-        return _decode(self._request("POST", "/v1/replays", query, body), Job)
-
-    def attempts(self, job: str) -> list[Attempt]:
-        path = f"/v1/jobs/{_segment(job)}/attempts"
-        return _decode(self._request("GET", path), AttemptList).attempts
-
-    def status(self, job: str) -> Job:
-        return _decode(self._request("GET", f"/v1/jobs/{_segment(job)}"), Job)
-
-    def jobs(self, **filters: str) -> Iterator[Job]:
-        """Newest first. The filters are `state`, `kind`, `group`, `trace`; `limit` is a page."""
-        query = filters
-        while True:
-            page = _decode(self._request("GET", "/v1/jobs", query), JobPage)
-            yield from page.jobs
-            if page.next is None:
-                return
-            query = filters | {"before": page.next}
+    def start_replays(self, request: records.ReplayRequest, key: str | None = None) -> Job:
+        return self._post("replays", request, Job, key)
 
     def cancel(self, job: str) -> Job:
-        return _decode(self._request("POST", f"/v1/jobs/{_segment(job)}/cancel"), Job)
+        return self._post(f"jobs/{_segment(job)}/cancel", b"", Job)
+
+    def status(self, job: str) -> Job:
+        return self._get(f"jobs/{_segment(job)}", Job)
+
+    def jobs(self, **filters: str) -> Iterator[Job]:
+        """Every job, newest first. The filters are `state`, `kind`, `group` and `trace`.
+
+        They are fetched a page at a time, and `limit` is the size of a page.
+        """
+        page = self._get("jobs", shapes.JobPage, **filters)
+        yield from page.jobs
+        while page.next is not None:
+            page = self._get("jobs", shapes.JobPage, **filters, before=page.next)
+            yield from page.jobs
 
     def history(self, job: str) -> JobHistory:
-        return _decode(self._request("GET", f"/v1/jobs/{_segment(job)}/history"), JobHistory)
+        return self._get(f"jobs/{_segment(job)}/history", JobHistory)
 
-    def farm(self) -> FarmView:
-        return _decode(self._request("GET", "/v1/farm"), FarmView)
+    def attempts(self, job: str) -> list[Attempt]:
+        return self._get(f"jobs/{_segment(job)}/attempts", shapes.AttemptList).attempts
 
-    def bugs(
-        self, since_unix_s: float | None = None, wanted: BugFilter | None = None
-    ) -> BugListing:
-        fields = {"since_unix_s": since_unix_s, **msgspec.structs.asdict(wanted or BugFilter())}
-        query = {name: str(value) for name, value in fields.items() if value not in (None, "")}
-        return _decode(self._request("GET", "/v1/bugs", query), BugListing)
+    def night(self, job: str) -> shapes.NightReport:
+        return self._get(f"nights/{_segment(job)}", shapes.NightReport)
 
-    def bug(self, bug: str) -> BugDetail:
-        return _decode(self._request("GET", f"/v1/bugs/{_segment(bug)}"), BugDetail)
-
-    def merge(self, bug: str, into: str, key: str | None = None) -> Bug:
-        return self._decide(bug, "merge", MergeRequest(into), key)
-
-    def split(self, bug: str, jobs: Sequence[str], key: str | None = None) -> Bug:
-        return self._decide(bug, "split", SplitRequest(tuple(jobs)), key)
-
-    def note_check(self, bug: str, check: FixCheck, key: str | None = None) -> Bug:
-        return self._decide(bug, "checks", check, key)
-
-    def edit(self, bug: str, edit: BugEdit, key: str | None = None) -> Bug:
-        return self._decide(bug, "edit", edit, key)
-
-    def note_suspects(self, bug: str, builds: Sequence[Build], key: str | None = None) -> Bug:
-        return self._decide(bug, "suspects", SuspectBuilds(tuple(builds)), key)
+    def builds(self) -> list[StoredBuild]:
+        """The controller builds that have been fuzzed on the farm, the oldest first."""
+        return self._get("builds", shapes.BuildListing).builds
 
     def fetch(self, identifier: str) -> bytes:
-        """A trace's id gives that trace, a job's its result, and a bug's its smallest result."""
+        """Downloads a trace file by the id of a trace, a job or a bug.
+
+        A job's id gives its best result, and a bug's id gives the smallest result of its failures.
+        """
         blob = identifier
         if not hashing.is_blob_id(blob):
-            blob = _decode(self._request("GET", f"/v1/files/{_segment(blob)}"), FileName).trace
-        data = self._request("GET", f"/v1/traces/{blob}")
+            blob = self._get(f"files/{_segment(blob)}", shapes.FileName).trace
+        data = self._request(_Call("GET", f"traces/{blob}"))
         if hashing.blob_id(data) != blob:
             raise RefusedError(f"{blob} was damaged on its way here (fetch it again)")
         return data
 
-    def _decide(self, bug: str, what: str, request: object, key: str | None) -> Bug:
-        query, body = {"key": key or uuid.uuid4().hex}, msgspec.json.encode(request)
-        return _decode(self._request("POST", f"/v1/bugs/{_segment(bug)}/{what}", query, body), Bug)
+    def fetch_bundle_of(self, trace: bytes) -> None:
+        """Downloads the large build that the trace names by its hash, unless it is here already."""
+        bundle = _bundle_named_in(trace)
+        if bundle is not None and not bundles.archive_of(bundle).exists():
+            with bundles.draft_file() as draft:
+                self._request(_Call("GET", f"traces/{bundle.blob_id}", into=draft))
+                bundles.keep_archive(draft, bundle)
 
-    def _request(
-        self,
-        method: str,
-        path: str,
-        query: Mapping[str, str] | None = None,
-        body: bytes | Path = b"",
-        into: Path | None = None,
-    ) -> bytes:
-        """A `body` that is a file is streamed, and so is an answer that goes `into` one."""
-        call = _Call(method, path, query, body, into)
+    # Bugs
+
+    def bugs(
+        self, since_unix_s: float | None = None, wanted: BugFilter | None = None
+    ) -> records.BugListing:
+        filters = msgspec.structs.asdict(wanted or BugFilter())
+        return self._get("bugs", records.BugListing, since_unix_s=since_unix_s, **filters)
+
+    def bug(self, bug: str) -> records.BugDetail:
+        return self._get(f"bugs/{_segment(bug)}", records.BugDetail)
+
+    def merge(self, bug: str, into: str, key: str | None = None) -> Bug:
+        return self._post(f"bugs/{_segment(bug)}/merge", {"into": into}, Bug, key)
+
+    def split(
+        self, bug: str, jobs: Sequence[str], key: str | None = None, with_roads: bool = False
+    ) -> Bug:
+        wanted = {"jobs": jobs, "with_roads": with_roads}
+        return self._post(f"bugs/{_segment(bug)}/split", wanted, Bug, key)
+
+    def note_check(self, bug: str, check: records.FixCheck, key: str | None = None) -> Bug:
+        return self._post(f"bugs/{_segment(bug)}/checks", check, Bug, key)
+
+    def edit(self, bug: str, edit: records.BugEdit, key: str | None = None) -> Bug:
+        return self._post(f"bugs/{_segment(bug)}/edit", edit, Bug, key)
+
+    def note_suspects(self, bug: str, builds: Sequence[Build], key: str | None = None) -> Bug:
+        return self._post(f"bugs/{_segment(bug)}/suspects", {"builds": builds}, Bug, key)
+
+    # For operators
+
+    def farm(self) -> shapes.FarmView:
+        return self._get("farm", shapes.FarmView)
+
+    def tokens(self) -> list[shapes.TokenInfo]:
+        return self._get("tokens", shapes.TokenListing).tokens
+
+    def make_token(self, name: str, right: Right, secret: str) -> None:
+        self._post("tokens", shapes.NewToken(name, right, secret), shapes.TokenInfo)
+
+    def revoke_token(self, name: str) -> None:
+        self._post("tokens/revoke", {"name": name}, shapes.TokenListing)
+
+    def workers(self) -> shapes.WorkerListing:
+        return self._get("workers", shapes.WorkerListing)
+
+    def forget_missing_workers(self) -> shapes.WorkerListing:
+        return self._post("workers/forget-missing", b"", shapes.WorkerListing)
+
+    def revoke_machine(self, name: str) -> shapes.WorkerListing:
+        return self._post("workers/revoke", {"name": name}, shapes.WorkerListing)
+
+    def _send_bundle(self, bundle: Bundle | None) -> None:
+        """Uploads the archive of a large build, unless the farm has it already."""
+        if bundle and not self._get(f"bundles/{bundle.blob_id}", shapes.BundleState).is_saved:
+            archive = bundles.require_archive(bundle)
+            self._request(_Call("PUT", f"bundles/{bundle.blob_id}", body=archive))
+
+    def _get(self, path: str, shape: type[Shape], **query: Any) -> Shape:
+        query = {name: value for name, value in query.items() if value not in (None, "")}
+        return _decode(self._request(_Call("GET", path, query)), shape)
+
+    def _post(
+        self, path: str, body: object, shape: type[Shape], key: str | None = None, **query: Any
+    ) -> Shape:
+        """Sends a POST, and decodes the answer as `shape`.
+
+        Every retry carries the same key, so the farm acts on the request only once.
+        """
+        data = body if isinstance(body, bytes) else msgspec.json.encode(body)
+        query["key"] = key or uuid.uuid4().hex
+        return _decode(self._request(_Call("POST", path, query, data)), shape)
+
+    def _request(self, call: _Call) -> bytes:
+        """Sends a request, and repeats it after growing pauses until it is answered or time is
+        up."""
         give_up_s = time.monotonic() + self._patience_s
         may_have_landed = False
         pause_s = 0.1
@@ -290,7 +274,7 @@ class Client:
             try:
                 return self._try(call)
             except _TryAgainError as error:
-                may_have_landed |= error.may_have_landed and method == "POST"
+                may_have_landed |= error.may_have_landed and call.method == "POST"
                 if time.monotonic() > give_up_s:
                     raise (UnknownError if may_have_landed else RefusedError)(str(error)) from None
             except RefusedError as error:
@@ -314,12 +298,15 @@ class Client:
             raise
         except RefusedError as error:
             self._chosen = None
-            if was_chosen:  # it may be the only one that is cut off from the stores
+            if was_chosen:  # only this coordinator may be cut off, so ask the others
                 raise _TryAgainError(str(error)) from None
             raise
 
     def _choose(self, to_write: bool) -> str:
-        """Races the coordinators, so that one that is frozen or cut off costs no timeout."""
+        """Asks all coordinators whether they are ready, and takes the first that says so.
+
+        That way one that is frozen or cut off costs no timeout.
+        """
         answers: queue.SimpleQueue[str | Exception] = queue.SimpleQueue()
         is_over = threading.Event()
 
@@ -327,16 +314,15 @@ class Client:
             if is_over.wait(delay_s):
                 return
             try:
-                query = {"to_write": str(to_write).lower()}
-                self._exchange(url, _Call("GET", "/v1/ready", query), CHOOSE_WITHIN_S)
+                self._exchange(url, _Call("GET", "ready", {"to_write": to_write}), CHOOSE_WITHIN_S)
                 answers.put(url)
             except Exception as error:
                 answers.put(error)
 
-        for rank, url in enumerate(random.sample(self._urls, len(self._urls))):
+        for rank, url in enumerate(random.sample(self.urls, len(self.urls))):
             threading.Thread(target=ask, args=(url, HEAD_START_S * bool(rank)), daemon=True).start()
         errors = []
-        for _ in self._urls:
+        for _ in self.urls:
             if isinstance(found := answers.get(), str):
                 is_over.set()
                 return found
@@ -344,13 +330,15 @@ class Client:
         raise _most_telling(errors)
 
     def _exchange(self, coordinator: str, call: _Call, timeout_s: float) -> bytes:
-        url = coordinator + call.path
-        body = _pieces_of(call.body) if isinstance(call.body, Path) else call.body
+        url = f"{coordinator}/v1/{call.path}"
         timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, CHOOSE_WITHIN_S))
         try:
-            with self._http.stream(
-                call.method, url, params=call.query, content=body, timeout=timeout
-            ) as response:
+            with (
+                hashing.open_source(call.body) as body,
+                self._http.stream(
+                    call.method, url, params=call.query, content=body, timeout=timeout
+                ) as response,
+            ):
                 if response.is_success and call.into is not None:
                     with call.into.open("wb") as stream:
                         stream.writelines(response.iter_bytes())
@@ -363,11 +351,9 @@ class Client:
         if response.is_success:
             return response.content
         try:
-            problem = msgspec.json.decode(response.content, type=Problem)
+            problem = msgspec.json.decode(response.content, type=shapes.Problem)
         except (msgspec.DecodeError, UnicodeError):
-            raise _TryAgainError(
-                f"{url} answered with status {response.status_code}", True
-            ) from None
+            raise _TryAgainError(f"{url} answered with {response.status_code}", True) from None
         if problem.code in ("busy", "recovering", "unknown"):
             raise _NotYetError(problem.error, problem.code == "unknown")
         if problem.code in ("refused", "no-token", "not-allowed"):
@@ -376,13 +362,7 @@ class Client:
 
 
 class _NotYetError(_TryAgainError):
-    """A coordinator answered, and expects to do better soon."""
-
-
-def _pieces_of(path: Path) -> Iterator[bytes]:
-    with path.open("rb") as stream:
-        while piece := stream.read(hashing.CHUNK_BYTES):
-            yield piece
+    """A coordinator answered that it is busy or recovering, so it is worth waiting for."""
 
 
 def _bundle_named_in(trace: bytes) -> Bundle | None:
@@ -393,6 +373,10 @@ def _bundle_named_in(trace: bytes) -> Bundle | None:
 
 
 def _most_telling(errors: list[Exception]) -> Exception:
+    """Picks the error to report when every coordinator has failed.
+
+    A coordinator's own answer says more about the farm than a connection that failed.
+    """
     for error in errors:
         if isinstance(error, _NotYetError):
             return error
@@ -421,6 +405,7 @@ def _tls_context(urls: list[str], authority: str | None) -> ssl.SSLContext:
 
 
 def _segment(identifier: str) -> str:
+    """Quotes an id that a user typed, so that it cannot change the rest of a URL."""
     return quote(identifier, safe="", errors="replace").replace(".", "%2E") or "%20"
 
 
@@ -428,6 +413,4 @@ def _decode(body: bytes, shape: type[Shape]) -> Shape:
     try:
         return msgspec.json.decode(body, type=shape)
     except msgspec.DecodeError as error:
-        raise UnknownError(
-            f"the farm's answer makes no sense (another version?): {error}"
-        ) from None
+        raise UnknownError(f"the farm's answer is not valid (another version?): {error}") from None

@@ -8,15 +8,15 @@ from msgspec import Meta, Struct
 
 from winnow.trace.errors import BadInputError
 
-REPLICAS = 5
-QUORUM = 3
+REPLICAS = 5  # the stores that hold the ledger
+QUORUM = 3  # how many of them must agree
 COPIES = 3  # of each blob
 
-Right = Literal["read", "submit", "admin"]  # each includes those before it
+Right = Literal["read", "submit", "admin"]  # of a token. Each includes those before it
 
 
-class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """People edit these files, so a misspelt key is an error."""
+class Section(Struct, frozen=True, forbid_unknown_fields=True):
+    """A part of a configuration file. People edit these, so an unknown key is an error."""
 
 
 class StoreAddress(Section, frozen=True):
@@ -29,31 +29,34 @@ class StoreAddress(Section, frozen=True):
 
 
 class Identity(Section, frozen=True):
-    """What a server shows under TLS, as PEM."""
+    """A server's TLS certificate and its private key, both as PEM."""
 
     certificate: str
     key: str
 
 
-class Access(Section, frozen=True):
-    """How to reach the stores, and as whom."""
+class Access(Struct, forbid_unknown_fields=True):
+    """Where a node finds the stores, and the secrets with which it proves its role to them."""
 
     farm_id: str
     stores: tuple[StoreAddress, ...]
     role: Literal["store", "coordinator", "worker"]
-    password: str  # for a worker, its machine's key; if empty, that is in a file of its own
-    ledger_secret: str = ""  # workers have none
-    authority: str | None = None  # as PEM; turns TLS on
-    has_bucket: bool = False  # the stores pass blobs on to it, and keep no copies
+    password: str  # for a worker, its machine's key. If this is empty, that is in machine.key
+    ledger_secret: str = ""  # opens the ledger, so workers do not get it
+    authority: str | None = None  # the certificate of the stores' CA, as PEM. It turns TLS on
+    has_bucket: bool = False  # if so, the stores pass blobs on to S3, and keep no copies
 
     @property
     def voters(self) -> tuple[StoreAddress, ...]:
-        """The stores that hold the ledger and carry the bus. Any others hold only blobs."""
+        """The first five stores, which hold the replicated log and run NATS.
+
+        Others hold only files.
+        """
         return self.stores[:REPLICAS]
 
 
 class BucketConfig(Section, frozen=True):
-    """An S3 bucket for the blobs. What is left empty comes from the usual AWS_ variables."""
+    """An S3 bucket for traces, logs and builds. Empty fields come from the usual AWS_ variables."""
 
     url: Annotated[str, Meta(pattern="^s3://[^/]+")]  # s3://NAME, or s3://NAME/PREFIX
     endpoint: str = ""
@@ -68,7 +71,7 @@ class Token(Section, frozen=True):
     secret: str
 
     def __post_init__(self) -> None:
-        # A request with no token at all offers the empty secret.
+        # An empty secret would let in every request that has no token at all.
         if not self.secret or self.secret != self.secret.strip():
             raise ValueError(
                 f"the secret of the token {self.name!r} is empty, or has spaces around it "
@@ -76,7 +79,7 @@ class Token(Section, frozen=True):
             )
 
 
-class StoreConfig(Section, frozen=True):
+class StoreConfig(Struct, forbid_unknown_fields=True):
     access: Access
     coordinator_password: str
     listen: str | None = None  # by default, each store's own `host`
@@ -94,13 +97,13 @@ class CoordinatorAddress(Section, frozen=True):
 
 
 class Webhook(Section, frozen=True):
-    """Where to post the news of each new bug."""
+    """Where coordinators post a message when a bug is new, is fixed or has come back."""
 
     url: Annotated[str, Meta(pattern="^https?://")]
-    secret: str = ""  # to sign it with
+    secret: str = ""  # the key with which each message is signed
 
 
-class CoordinatorConfig(Section, frozen=True):
+class CoordinatorConfig(Struct, forbid_unknown_fields=True):
     access: Access
     coordinators: tuple[CoordinatorAddress, ...]
     tokens: tuple[Token, ...]
@@ -117,6 +120,11 @@ class CoordinatorConfig(Section, frozen=True):
         if len({token.secret for token in self.tokens}) < len(self.tokens):
             raise ValueError("two tokens share a secret, so one would get the other's rights")
 
+    def url_of(self, name: str) -> str:
+        """Where clients reach the coordinator that has this name."""
+        (own,) = (each for each in self.coordinators if each.name == name)
+        return f"{'https' if self.identity else 'http'}://{host_and_port(own.host, own.port)}"
+
 
 class JobLimits(Section, frozen=True):
     """How much one job may take of a worker's machine, with all of its controller's processes."""
@@ -127,7 +135,7 @@ class JobLimits(Section, frozen=True):
     threads: int = 4096
 
 
-class WorkerConfig(Section, frozen=True):
+class WorkerConfig(Struct, forbid_unknown_fields=True):
     access: Access
     sandbox: str = "auto"
     # What controllers see besides the system's programs, and what they must not see even in those.
@@ -140,7 +148,9 @@ class WorkerConfig(Section, frozen=True):
 
 
 class AnyConfig(Struct, frozen=True):
-    """What the three files have in common."""
+    """The settings that stores, coordinators and workers all have, for commands that take any of
+    their files.
+    """
 
     access: Access
 
@@ -158,4 +168,7 @@ def load_config(path: Path, kind: type[Config]) -> Config:
     except OSError as error:
         raise BadInputError(f"{path}: {error.strerror} (`winnow configure` makes it)") from error
     except msgspec.DecodeError as error:
-        raise BadInputError(f"{path}: not a good file for this kind of node: {error}") from error
+        raise BadInputError(
+            f"{path}: not a good file for this kind of node: {error} (if an older release made it,"
+            " see docs/operations.md, Upgrading)"
+        ) from error

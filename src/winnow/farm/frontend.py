@@ -1,7 +1,9 @@
-"""What clients may ask of the farm, apart from how they ask it.
+"""What clients may ask of the farm. The HTTP API and the pages call these methods.
 
-A request is either done, refused with nothing changed (UnavailableError, BadInputError), or of
-unknown outcome (UnknownOutcomeError). Repeating it with the same key settles the last kind.
+A request ends in one of three ways. It is done; or it is refused, with nothing changed
+(UnavailableError, BadInputError); or its outcome is unknown (UnknownOutcomeError), and the client
+finds out by repeating it with the same key. Before calling a method that saves new work, the caller
+must have checked with `Storage.require_writable` that the stores can take it.
 """
 
 import asyncio
@@ -12,32 +14,14 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from winnow.farm.jobs import (
-    CAMPAIGNS,
-    REPLAYS,
-    UNDATED,
-    Campaign,
-    CampaignPlan,
-    Job,
-    NotFoundError,
-    Receipt,
-    Replaying,
-    group_of,
-    job_id_for,
-)
+from winnow.diagnosis.record import FIRST_GUESS, first_guess_in
+from winnow.farm import jobs
+from winnow.farm.jobs import CampaignPlan, Job, NotFoundError, Receipt, job_id_for
 from winnow.farm.records import history
 from winnow.farm.records.archive import read_history
 from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
-from winnow.farm.store.interface import (
-    EMPTY,
-    ConflictError,
-    NoSuchBlobError,
-    Storage,
-    StoreError,
-    UnavailableError,
-    UnknownOutcomeError,
-)
+from winnow.farm.store import interface as store
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.minimize.entries import Ended
 from winnow.replay.attempt import Attempt
@@ -61,7 +45,7 @@ class KeyInUseError(BadInputError):
 
 
 class Frontend:
-    def __init__(self, storage: Storage, catalog: Catalog) -> None:
+    def __init__(self, storage: store.Storage, catalog: Catalog) -> None:
         self.registry = TraceRegistry(storage, catalog)
         self._storage = storage
         self._catalog = catalog
@@ -77,7 +61,10 @@ class Frontend:
         label: str = "",
         may_be_duplicate: bool = False,
     ) -> Receipt:
-        """The caller has seen to it that storage is writable. `label` replaces the trace's own."""
+        """Saves a user's trace, and starts a job to minimize it if `minimize` is set.
+
+        `label`, if given, replaces the name that the trace has for its controller's build.
+        """
         cover, trace, build = await self._examine(data)
         await self.require_bundle(cover.header.target)
         build = replace(build, label=label or build.label)
@@ -91,16 +78,19 @@ class Frontend:
         return await self._acknowledge(data, cover, trace, job, by)
 
     async def take_finding(self, campaign: str, trace: str) -> Receipt:
+        """Creates the job that minimizes a failing trace, which a worker found in the fuzzing job
+        `campaign`.
+
+        The worker has already saved the trace on the stores.
+        """
         await self._storage.require_writable()
         if await self._storage.blobs.size_bytes(trace) > MAX_FILE_BYTES:
             raise BadInputError("it is larger than any trace")
         data = await self._storage.blobs.get(trace)
         cover, _, build = await self._examine(data)
-        by = f"campaign {campaign}"
-        # No client's key holds a line break.
-        job = _minimization(
-            cover, trace, build, job_id_for(f"found\n{trace}"), by, self._farm_time()
-        )
+        # No client's key holds a line break, so no client can take this job's id.
+        job_id, by = job_id_for(f"found\n{trace}"), f"campaign {campaign}"
+        job = _minimization(cover, trace, build, job_id, by, self._farm_time())
         await self._catalog.refresh()
         run = self._catalog.get(campaign)
         job = replace(
@@ -108,56 +98,62 @@ class Frontend:
             may_be_duplicate=True,
             part_of=run.part_of if run else None,
             # The date in the trace is by a worker's clock. The farm knows when it gave the task.
-            recorded_unix_s=run.submitted_unix_s if run else UNDATED,
+            recorded_unix_s=run.submitted_unix_s if run else jobs.UNDATED,
         )
         return await self._acknowledge(data, cover, trace, job, by)
 
     async def start_campaign(
         self, plan: CampaignPlan, seeds: range, events: int, key: str, by: str
     ) -> list[str]:
-        """The caller has seen to it that storage is writable."""
+        """Creates one fuzzing job for each seed, and returns their ids."""
         await self.require_bundle(plan.target)
         blob = await self._put(msgspec.msgpack.encode(plan))
         build = await asyncio.to_thread(build_of, plan.target)
-        jobs = [
+        runs = [
             Job(
                 job=job_id_for(key, run),
                 kind="campaign",
                 target=plan.target.name[:MAX_NAME_LENGTH],
                 build=build,
-                group=CAMPAIGNS,
-                campaign=Campaign(blob, seed, events),
+                group=jobs.CAMPAIGNS,
+                campaign=jobs.Campaign(blob, seed, events),
                 submitted_by=by,
                 submitted_unix_s=self._farm_time(),
             )
             for run, seed in enumerate(seeds)
         ]
-        await self._create(jobs[0])
+        await self._create(runs[0])
         with _partly_done():
-            for start in range(1, len(jobs), CREATE_AT_ONCE):
-                await asyncio.gather(*map(self._create, jobs[start : start + CREATE_AT_ONCE]))
-        return [job.job for job in jobs]
+            for start in range(1, len(runs), CREATE_AT_ONCE):
+                await asyncio.gather(*map(self._create, runs[start : start + CREATE_AT_ONCE]))
+        return [job.job for job in runs]
 
     async def store_build(self, target: Target) -> StoredBuild:
-        """The caller has seen to it that storage is writable."""
+        """Saves one version of a controller on the stores, so that workers can replay traces
+        against it.
+        """
         await self.require_bundle(target)
         blob = await self._put(msgspec.msgpack.encode(target))
         build = await asyncio.to_thread(build_of, target)
         return StoredBuild(target.name[:MAX_NAME_LENGTH], build, blob)
 
     async def save_bundle(self, archive: Path, by: str) -> None:
-        """Traces and results share a bundle, so it is kept for good."""
+        """Saves the archive of a large build. Many traces may name it, so it is never deleted."""
         bundle = await self._put(archive)
-        # Finding the blob would not do for proof: a put that failed may have left one copy.
+        # The ledger records that it is saved. To find the blob would prove nothing, since an upload
+        # that failed may have left a single copy.
         mark = msgspec.json.encode(Saved(self._farm_time(), by, is_kept_for_good=True))
-        with suppress(ConflictError):
-            await append_settled(self._storage.ledger, f"bundle.{bundle}", mark, EMPTY)
+        with suppress(store.ConflictError):
+            await append_settled(self._storage.ledger, f"bundle.{bundle}", mark, store.EMPTY)
 
     async def has_bundle(self, bundle: str) -> bool:
         return bool((await self._storage.ledger.read(f"bundle.{bundle}")).appends)
 
     async def require_bundle(self, target: Target) -> None:
-        """A trace without its build cannot be replayed, so it would not really be saved."""
+        """Refuses a controller whose files are in a separate archive that the farm does not have.
+
+        No worker could run it.
+        """
         if target.bundle is not None and not await self.has_bundle(target.bundle.blob_id):
             raise BadInputError(
                 f"the farm does not have the bundle of {target.name[:MAX_NAME_LENGTH]} "
@@ -165,22 +161,24 @@ class Frontend:
             )
 
     async def start_replays(self, wanted: ReplayRequest, key: str, by: str) -> Job:
-        """The caller has seen to it that storage is writable."""
+        """Creates a job that replays a saved trace, on the controller build in the trace or on
+        another.
+        """
         stored = wanted.build
-        # A job waits for ever for a blob that is not there, since a store may bring it back.
+        # Checked now, since a job would wait for ever for a missing blob to come back.
         for blob in (wanted.trace, *([stored.blob] if stored else [])):
             try:
                 await self._storage.blobs.size_bytes(blob)
-            except NoSuchBlobError:
+            except store.NoSuchBlobError:
                 raise NotFoundError(f"the farm has no trace or build {blob}") from None
         job = Job(
             job=job_id_for(key),
             kind="replay",
             target=stored.target if stored else "the build that it carries",
             build=stored.build if stored else None,
-            group=REPLAYS,
+            group=jobs.REPLAYS,
             trace=wanted.trace,
-            replaying=Replaying(wanted.times, stored.blob if stored else None),
+            replaying=jobs.Replaying(wanted.times, stored.blob if stored else None),
             submitted_by=by,
             submitted_unix_s=self._farm_time(),
         )
@@ -188,12 +186,13 @@ class Frontend:
         return job
 
     async def attempts(self, job: Job) -> list[Attempt]:
+        """The record of each of the job's replays that has ended."""
         log = await read_history(self._storage, job.job)
         entries = await asyncio.to_thread(lambda: [*map(history.decode, log)])
         return [each.entry.attempt for each in entries if isinstance(each.entry, Ended)]
 
     async def status(self, job_id: str) -> Job:
-        """The id may be cut short."""
+        """A job's latest record, freshly read from the stores. The start of its id is enough."""
         await self._catalog.refresh()
         job = self._catalog.find(job_id)
         if job is None:
@@ -201,7 +200,7 @@ class Frontend:
         return job
 
     async def cancel(self, job_id: str, by: str) -> Job:
-        """A job that has ended stays as it is."""
+        """Ends a job. One that has ended already stays as it is."""
 
         def change(job: Job) -> Job:
             if not job.is_open:
@@ -224,6 +223,10 @@ class Frontend:
     async def _acknowledge(
         self, data: bytes, cover: Cover, trace: str, job: Job | None, by: str
     ) -> Receipt:
+        """Records that a trace is safely on the stores, and then creates its job, if it has one.
+
+        Returns the ids of both, which tell the sender that the farm has the trace.
+        """
         saved = Saved(self._farm_time(), by, is_kept_for_good=cover.header.made_by == "replay")
         await self.registry.register(trace, data, saved)
         if job is None:
@@ -235,19 +238,23 @@ class Frontend:
     async def _put(self, data: bytes | Path) -> str:
         try:
             return await self._storage.blobs.put(data)
-        except UnknownOutcomeError as error:
+        except store.UnknownOutcomeError as error:
             # Nothing refers to the blob yet, so it makes no difference whether it landed.
-            raise UnavailableError(str(error)) from error
+            raise store.UnavailableError(str(error)) from error
 
     async def _create(self, job: Job) -> None:
+        """Saves a new job, unless a request with the same key has done so already."""
         _require_same(await self._catalog.create(job), job)
 
 
 def _examine(data: bytes) -> tuple[Cover, str, Build]:
+    """Checks a trace file, and gives its header and summary, its id, and its build."""
     cover = parse_cover(data)
-    # A small file may unpack to large ones, and these are not needed here.
+    # The controller's files are dropped at once, since unpacked they may take much memory.
     header = replace(cover.header, target=replace(cover.header.target, files=()))
-    return Cover(header, cover.summary, {}), hashing.blob_id(data), build_of(cover.header.target)
+    guess = {FIRST_GUESS: cover.attachments.get(FIRST_GUESS, b"")}
+    build = build_of(cover.header.target)
+    return Cover(header, cover.summary, guess), hashing.blob_id(data), build
 
 
 def _minimization(
@@ -266,10 +273,11 @@ def _minimization(
         kind="minimize",
         target=target[:MAX_NAME_LENGTH],
         build=build,
-        recorded_unix_s=min(recorded_unix_s, now_unix_s) if is_credible else UNDATED,
-        group=group_of(target, violation),
+        recorded_unix_s=min(recorded_unix_s, now_unix_s) if is_credible else jobs.UNDATED,
+        group=jobs.group_of(target, violation),
         invariant=violation.invariant[:MAX_NAME_LENGTH],
         symptom=violation.witnesses[0].text[:MAX_NAME_LENGTH],
+        first_guess=first_guess_in(cover.attachments),
         trace=trace,
         original_inputs=cover.summary.inputs,
         submitted_by=by,
@@ -278,6 +286,10 @@ def _minimization(
 
 
 def _require_same(existing: Job, wanted: Job) -> None:
+    """Raises KeyInUseError if a request reuses the idempotency key of a different request.
+
+    `existing` is the job that the key already has, and `wanted` the one that is asked for now.
+    """
     is_same = (existing.campaign, existing.replaying) == (wanted.campaign, wanted.replaying) and (
         wanted.kind == "campaign" or existing.trace == wanted.trace
     )
@@ -287,8 +299,12 @@ def _require_same(existing: Job, wanted: Job) -> None:
 
 @contextmanager
 def _partly_done() -> Iterator[None]:
-    """Once part of a request is saved, no failure may be called a refusal."""
+    """Turns any storage error in this block into UnknownOutcomeError.
+
+    It is for the later steps of a request. Part of the request is saved by then, so the client must
+    not be told that nothing was changed.
+    """
     try:
         yield
-    except StoreError as error:
-        raise UnknownOutcomeError(str(error)) from error
+    except store.StoreError as error:
+        raise store.UnknownOutcomeError(str(error)) from error

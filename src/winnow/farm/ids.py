@@ -1,4 +1,4 @@
-"""An id may be cut short, as git's are, for as long as it is the start of only one."""
+"""Users may type just the start of an id, as with git, as long as only one id starts so."""
 
 from collections.abc import Iterable
 
@@ -13,7 +13,10 @@ def starting_with(short: str, ids: Iterable[str]) -> list[str]:
 
 
 def the_only(short: str, found: Iterable[str]) -> str | None:
-    """Of the ids that begin with `short`. None if there is none."""
+    """Gives the one id in `found`, which are the ids that begin with `short`, or None.
+
+    Raises BadInputError if there are several, since the user must then type more of the id.
+    """
     distinct = sorted(set(found))
     if len(distinct) > 1:
         named = ", ".join(each[:20] for each in distinct[:_NAMED])

@@ -1,11 +1,12 @@
-"""A job as the ledger holds it and as clients see it."""
+"""The record of a job, as the farm stores it and as clients see it."""
 
 import hashlib
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from winnow.minimize.causes import Cause
+from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.entries import SearchProgress
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
@@ -16,32 +17,29 @@ from winnow.trace.words import counted
 
 Kind = Literal["minimize", "campaign", "replay", "night"]
 State = Literal["queued", "running", "done", "duplicate", "not-certified", "failed", "cancelled"]
-# A group's share is divided among its lanes. All its jobs are ordinary unless some have to wait.
-Lane = Literal["ordinary", "probing", "front"]
-Line = Literal["unprobed", "novel", "unexplained", "alike", "duplicate", "set-aside"]
+# Why a search was let in: in its turn, as a possible new bug, or as a sample of a known one. See
+# coordinator/backlog.py. Only the records of earlier versions have "probing".
+Lane = Literal["ordinary", "front", "sample", "probing"]
 
 OPEN_STATES = ("queued", "running")
 
-# Campaigns take their turns together, whatever their targets.
-CAMPAIGNS = "campaigns"
-# So do the jobs that only replay, such as those that check a fix.
-REPLAYS = "replays"
-# A night needs no worker itself: it starts campaigns.
-NIGHTS = "nights"
+# Workers are shared out among *groups* of jobs (coordinator/scheduler.py). A failure's group is
+# that of its look-alikes, from `group_of`. Other jobs are in one of these.
+CAMPAIGNS = "campaigns"  # all of them, whatever their targets
+REPLAYS = "replays"  # the jobs that only replay, such as those that check a fix
+SAMPLES = "samples"  # searches of known bugs, which must not crowd out those of new ones
+NIGHTS = "nights"  # these need no workers: they start campaigns
 
-# Why a night's campaign was cancelled, if all went well.
+# The reason of a campaign that was cancelled only because its night had ended.
 NIGHT_IS_OVER = "its night has no more time for it"
 
-# The `recorded_unix_s` of a trace whose date cannot be believed. It is not taken for a later one.
+# The `recorded_unix_s` of a trace whose date cannot be believed. It counts as older than any fix,
+# so such a trace cannot reopen a bug by its date.
 UNDATED = 0.0
 
-_WAITS: dict[Line, str] = {
-    "unprobed": "it waits for a place among the active jobs",
-    "novel": "it waits ahead of its look-alikes",
-    "unexplained": "it waits ahead of the duplicates",
-    "alike": "it waits between the unexplained and the duplicates",
-    "duplicate": "it waits behind those that may be new",
-    "set-aside": "it has been set aside",
+_LET_IN: dict[Lane, str] = {
+    "front": "it was moved to the front: no result explains it, so it may be a new bug",
+    "sample": "it is searched as a sample: it looks like failures that were searched before",
 }
 
 
@@ -50,21 +48,30 @@ class NotFoundError(BadInputError):
 
 
 class CampaignPlan(Struct, frozen=True):
-    """What the runs of a campaign share. It is saved as a blob, which pins them to one build."""
+    """The controller and the network that a fuzzing job uses.
+
+    It is saved once on the stores, so that every worker runs exactly the same build.
+    """
 
     target: Target
     topology: Topology
 
 
 class Campaign(Struct, frozen=True):
+    """The settings of a fuzzing job: its controller and network, its seed, and how long a run may
+    be.
+    """
+
     plan: str  # the blob that holds its CampaignPlan
     seed: int
     events: int
-    topology: str = ""  # in a night, the name that its book has for the plan's topology
+    topology: str = ""  # in a night, the name of the plan's topology, such as "fat-tree:20"
 
 
 class Night(Struct, frozen=True, kw_only=True):
-    """What a job of the kind `night` was asked to do, and how far it has come."""
+    """The settings and the progress of an overnight job, which keeps the workers fuzzing
+    for hours.
+    """
 
     plans: dict[str, str]  # a CampaignPlan's blob, by the name of its topology; the main one first
     seed: int
@@ -73,36 +80,31 @@ class Night(Struct, frozen=True, kw_only=True):
     fuzz_until_unix_s: float
     until_unix_s: float
     kinds: tuple[str, ...] = ()  # the faults that the target allows
-    states: tuple[str, ...] = ()  # that it declares
-    book: str  # the blob of its night.book.Book
-    earlier_book: str | None = None  # workers may still be fetching it
-    booked_up_to: int = 0  # the book has every job of the night that ended by this ledger version
-    workers: int = 0  # that it could count on, when it was last saved
-    # From the book, for those who only ask for the job.
+    states: tuple[str, ...] = ()  # the names of the states that the target declares
+    book: str  # the blob of all that the night has counted and learned (night/book.py)
+    earlier_book: str | None = None  # the one before, which workers may still be fetching
+    booked_up_to: int = 0  # `book` counts every job that had ended by this ledger version
+    workers: int = 0  # how many the night had for itself when this was last saved
+    # Totals that are copied from `book`, so that a status needs no download.
     runs: int = 0
     faults: int = 0
     situations: int = 0
-    failures: int = 0  # that have been settled
+    failures: int = 0  # those whose jobs have ended
 
 
 class Replaying(Struct, frozen=True):
-    """What a job of the kind `replay` does with its trace."""
+    """How often a job of the kind `replay` replays its trace, and on which build."""
 
     times: int
     build: str | None = None  # the blob of a Target, in place of the one that the trace carries
 
 
-class Ranking(Struct, frozen=True):
-    """Why a job waits where it does. It bears on the order of work, and on no result."""
-
-    line: Line
-    why: str
-    like: str | None = None  # the job whose cause it seems to share
-    probed_for: tuple[str, ...] = ()  # the identities of causes
-
-
 class Job(Struct, frozen=True, kw_only=True):
-    """A minimization, a campaign, some replays or a night. Each change gets a new `version`."""
+    """One piece of work on the farm: to minimize a trace, to fuzz, to replay, or to lead hours of
+    fuzzing.
+
+    Every change to the record gives it a higher `version`.
+    """
 
     job: str
     kind: Kind
@@ -111,8 +113,8 @@ class Job(Struct, frozen=True, kw_only=True):
     reason: str = ""  # why it ended as it did; while it is open, why it cannot go on
     target: str
     build: Build | None = None
-    recorded_unix_s: float | None = None  # when the trace that it minimizes was
-    group: str  # of look-alike failures, which share one turn
+    recorded_unix_s: float | None = None  # when the trace that it minimizes was recorded
+    group: str  # the jobs of one group split one share of the workers
     invariant: str | None = None
     symptom: str = ""  # the violation, in a sentence
     trace: str | None = None  # that it minimizes; or, for a campaign, that it found
@@ -120,31 +122,34 @@ class Job(Struct, frozen=True, kw_only=True):
     inputs: int | None = None  # of the best result yet
     orderings: int | None = None
     result: str | None = None
-    shape: str | None = None  # of that result: what was done, whichever switches it was done to
-    pattern: str | None = None  # of that result's diagnosis, by which failures are grouped
-    mistake: str | None = None  # of that result: its diagnosis, as a sentence
+    shape: str | None = None  # the inputs of that result in words: "master killed, link A down"
+    diagnosis: Diagnosis | None = None  # of that result
+    pattern: str | None = None  # a digest of that diagnosis, by which results are sorted into bugs
+    form: str | None = None  # what earlier releases had in place of the pattern
+    mistake: str | None = None  # that diagnosis, as a sentence
     doubt: str | None = None  # why that result may show another bug than its trace, if it may
-    cause: Cause | None = None  # of the final result, for probing the group's other jobs
+    needed_kinds: tuple[str, ...] = ()  # the kind of each input of that result
+    first_guess: Diagnosis | None = None  # the diagnosis of the trace that it minimizes
     explanation: str | None = None  # the blob that its page is drawn from
     uncertified: str | None = None  # the best trace of a job that is not certified; never a result
-    lead: SearchProgress | None = None  # what its search builds on. It is no result, and may grow
+    lead: SearchProgress | None = None  # its smallest failing replay yet, which is not certified
     replays: int = 0
     worker_s: float = 0.0
     campaign: Campaign | None = None
     replaying: Replaying | None = None
     found_job: str | None = None  # the minimization of what a campaign found
     night: Night | None = None
-    part_of: str | None = None  # the night, of a campaign or of what it found
-    lesson: str | None = None  # the blob of what a night's campaign learned, until it is booked
-    suspected: Cause | None = None  # of its smallest hit. Nights steer round it until it is done
-    may_be_duplicate: bool = False  # whether a probe may settle it, with no search of its own
+    part_of: str | None = None  # the night that this campaign or failure belongs to
+    clean_runs: int = 0  # of a night's campaign that makes many runs
+    lesson: str | None = None  # the blob of what a campaign learned, until its night has read it
+    may_be_duplicate: bool = False  # whether it may end without a search, if its bug is known
     duplicate_of: str | None = None  # the job whose result explains it
     submitted_by: str
     submitted_unix_s: float
     started_unix_s: float | None = None
     ended_unix_s: float | None = None
-    lane: Lane = "ordinary"  # in its latest tenure
-    ranking: Ranking | None = None
+    lane: Lane = "ordinary"  # in which a coordinator last took it
+    set_aside: str = ""  # why its search was interrupted to let others by, if it ever was
     owner: str | None = None  # the coordinator that is at work on it
     tenure: int = 0  # how many times a coordinator has taken it
 
@@ -154,37 +159,80 @@ class Job(Struct, frozen=True, kw_only=True):
 
     @property
     def is_active(self) -> bool:
-        """Open, and neither waiting for a blob that no store can give, nor resting."""
+        """Whether the job has not ended and can use workers now.
+
+        It cannot while it waits for a file that no store has, or pauses after losing many workers.
+        """
         return self.is_open and not self.reason
 
+    @property
+    def traits(self) -> frozenset[str]:
+        """The circumstances in which this job's trace failed, such as a takeover or a lost write.
+
+        They come from the diagnosis that was made before minimizing, so many are mere chance.
+        """
+        return self.first_guess.traits if self.first_guess else frozenset()
+
+    @property
+    def needs_no_search(self) -> bool:
+        """Whether this failure may end without being minimized, if similar ones have been."""
+        return self.may_be_duplicate and self.first_guess is not None and self.result is None
+
+    def left_out(self, like: str | None, now_unix_s: float) -> "Job":
+        """The record of this waiting failure once it has been ended without being minimized.
+
+        `like` is the job whose result shows the same mistake. If there is none, the job ends as
+        `not-certified`.
+        """
+        if not self.is_open or self.owner is not None or not self.needs_no_search:
+            return self
+        what = f"its search was given up after {self.replays:,} replays"
+        why = f"its first diagnosis is like that of job {like}"
+        reason = (
+            f"{what if self.replays else 'it was never examined'}, because "
+            f"{why if like else 'several failures like it were searched in vain'} "
+            f"(`winnow submit {(self.trace or '')[:12]}` minimizes it all the same)"
+        )
+        state: State = "duplicate" if like else "not-certified"
+        return replace(self, state=state, reason=reason, duplicate_of=like, ended_unix_s=now_unix_s)
+
     def standing(self) -> str:
-        """Why it waits, or has been moved up; empty if there is nothing to tell."""
-        why = f": {self.ranking.why}" if self.ranking else ""
+        """A sentence for the user on why this job is waiting, or why it went before others.
+
+        It is empty if there is nothing to tell.
+        """
         if not self.is_open or self.kind != "minimize":
             return ""
-        if self.owner is None and self.may_be_duplicate:
-            return "it waits for a probe, or for the results of its look-alikes" + why
-        if self.owner is None:
-            return _WAITS[self.ranking.line if self.ranking else "unprobed"] + why
-        if self.lane == "probing":
-            return "a probe is looking for a known cause in it"
-        if self.lane == "front":
-            return "it was moved to the front" + (why or ": its group has no known cause yet")
-        return ""
+        if self.owner is not None:
+            return _LET_IN.get(self.lane, "")
+        if self.set_aside:
+            return f"it has been set aside: {self.set_aside}"
+        if self.needs_no_search:
+            return "it waits for the results of failures that look like it"
+        return "it waits for a place among the active jobs"
 
     def describe_lead(self) -> str:
-        """Empty if it has none, or has ended."""
+        """Describes for the user the smallest failing trace that the job has found but not yet
+        certified.
+
+        It is empty if there is none, or if the job has ended.
+        """
         if self.lead is None or not self.is_open:
             return ""
         lead, rate = self.lead, self.lead.lead_rate
         return (
-            f"its best lead, which is not certified, has {counted(lead.lead_inputs, 'input')} and "
+            f"its best candidate, which is not certified, has "
+            f"{counted(lead.lead_inputs, 'input')} and "
             f"{counted(lead.lead_orderings or 0, 'ordering')}, and came back in {rate.hits} of "
             f"{counted(rate.replays, 'replay')}"
         )
 
     def file(self) -> str:
-        """The id of its best result yet; or, for a campaign, of the failing trace."""
+        """The id of the file that `winnow fetch` gives for this job.
+
+        That is its best minimized trace so far or, for a fuzzing job, the failing trace that it
+        found.
+        """
         blob = self.trace if self.kind == "campaign" else self.result
         if self.state == "duplicate":
             raise NotFoundError(f"job {self.job} has no result: {self.reason}")
@@ -195,21 +243,21 @@ class Job(Struct, frozen=True, kw_only=True):
 
 
 class Receipt(Struct, frozen=True):
-    """The acknowledgement of a trace."""
+    """The farm's answer once it has saved a trace: the trace's id, and its job's if it has one."""
 
     trace: str
     job: str | None
 
 
 def job_id_for(key: str, run: int = 0) -> str:
-    """A request's key names its jobs, so a request that is repeated finds them already there."""
+    """Makes a job's id from its request's key, so that a repeated request finds the same job."""
     return _short_hash(key, str(run))
 
 
 def group_of(target_name: str, violation: Violation) -> str:
-    """The same for failures that look alike, whichever switches they happened on."""
+    """An id that is the same for failures that look alike, whichever switches they happened on."""
     witness = violation.witnesses[0]
-    # The place of a crash is its error, with the numbers masked.
+    # For a crash, the witness's `place` is its error message, with any numbers left out.
     error = witness.place if violation.invariant == "crash" else ""
     return _short_hash(target_name, violation.invariant, witness.kind, error)
 

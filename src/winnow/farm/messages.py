@@ -1,11 +1,12 @@
-"""What workers and coordinators say to each other, over a bus that may lose or reorder anything.
+"""What workers and coordinators say to each other, over messaging that may lose or reorder
+anything.
 
-A worker repeats where it stands (a Call), and its coordinator answers with where it should stand
-(an Order). Two rules let a coordinator know that a replay will never start:
+A worker keeps saying which task it holds (a Call), and its coordinator answers with the task that
+it should hold (an Order). Two rules let a coordinator know that a replay will never start:
 
 - A worker takes a new task only from an answer to its latest call.
-- A replay starts only under a permit, which runs out PERMIT_S after the call that earned it, by
-  the worker's own clock. A worker is written off after a longer silence than that.
+- A replay starts only under a permit, which runs out PERMIT_S after the call that earned it, by the
+  worker's own clock. A coordinator gives a worker up only after a longer silence than that.
 """
 
 import re
@@ -26,14 +27,14 @@ CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
 WRITE_OFF_S = 6.0
 
-ROLL = "winnow.roll"  # each coordinator says its session's name here, for workers to find it
-BULLETINS = "winnow.bulletins"
-NEWS = "winnow.news"  # the ledger's version, once a job's record has changed
+# The subjects on the bus that all coordinators publish to.
+ROLL = "winnow.roll"  # the coordinator's session, so that workers can find it
+BULLETINS = "winnow.bulletins"  # its workers and jobs, for the other coordinators' schedulers
 
 
-# Safe as a word of a subject.
+# A name that is safe to use as one word of a NATS subject.
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,100}\Z")]
-# A worker's session: its machine's identity, its own name, and a word for this life of it.
+# A worker's session: its machine's identity, its own name, and a word that is new at each start.
 WorkerSession = Annotated[
     str, Meta(pattern=r"^[A-Za-z0-9_-]{1,100}(\.[A-Za-z0-9_-]{1,100}){0,2}\Z")
 ]
@@ -41,7 +42,10 @@ BlobId = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 
 
 def new_session(name: str, machine: str = "") -> str:
-    """A name for one life of a coordinator, or of a worker on that machine."""
+    """A name for one run of a coordinator, or of a worker on `machine`, with a random ending.
+
+    It is new at each start, so that a message from before a restart cannot be taken for a new one.
+    """
     word, life = re.sub("[^A-Za-z0-9_-]", "-", name)[:80], secrets.token_hex(4)
     return f"{machine}.{word}.{life}" if machine else f"{word}-{life}"
 
@@ -67,7 +71,7 @@ def unpack_outline(packed: bytes) -> Outline:
 
 
 class Place(Struct, frozen=True, array_like=True, gc=False):
-    """Where a worker is. Both names are unique in the farm, and outlast the worker's restart."""
+    """Identifies a worker by its machine and its own name, both of which survive its restart."""
 
     machine: Annotated[str, Meta(max_length=200)]
     worker: Annotated[str, Meta(max_length=400)]
@@ -81,38 +85,53 @@ class _Tagged(Struct, frozen=True, tag=True, omit_defaults=True):
 
 
 class Survey(_Tagged, frozen=True):
-    """Work out the trace's outline, so that no coordinator has to parse its records."""
+    """A task for a worker: read a trace and list its inputs, so that no coordinator has to parse
+    it.
+    """
 
     trace: str
 
 
 class Replay(_Tagged, frozen=True):
+    """A task for a worker: replay a trace once, keeping only the parts that `subsequence` names.
+
+    `number` identifies this replay within its job.
+    """
+
     trace: str
     number: int
     subsequence: Subsequence
     keep_log: bool
-    study: str | None = None  # the survey's; without it, a worker studies the trace itself
-    is_whole: bool = False  # all of the trace, and not `subsequence`; a result as it was certified
+    study: str | None = None  # a blob from the survey, which saves analysing the trace again
+    is_whole: bool = False  # ignore `subsequence`, and replay the whole trace or result
     build: str | None = None  # the blob of a Target, in place of the one that the trace carries
     real_time: bool = False
+    has_rival: bool = False  # a busy loop shares its core
 
 
 class Assemble(_Tagged, frozen=True):
-    """Make the result file out of a certificate and its logs."""
+    """A task for a worker: make a minimized trace's file, from the five replays that
+    certified it.
+    """
 
     certificate: Certificate
     logs: dict[int, str]  # a blob for each attempt's number
 
 
 class CleanRun(Struct, frozen=True):
-    """A fuzzing run with no violation."""
+    """A worker's claim that a fuzzing run had no violation in so many events, for another
+    to check.
+    """
 
     least_events: int
     seed: int | None = None  # None for any
 
 
 class Audit(_Tagged, frozen=True):
-    """Check another worker's file: a replay's log, a result, or the trace of a clean run."""
+    """A task for a worker: check that another worker's file shows what that worker claimed.
+
+    The file is a replay's log, a minimized trace, or the trace of a fuzzing run with no violation.
+    """
 
     trace: str  # the original; for a clean run, the campaign's plan
     file: str
@@ -124,11 +143,13 @@ class Audit(_Tagged, frozen=True):
 
 
 class Fuzz(_Tagged, frozen=True):
+    """A task for a worker: fuzz a controller, and upload the traces of the runs that fail."""
+
     campaign: Campaign
-    # For a shift of a night, which has many runs: the night's book, and how long it lasts.
+    # For a campaign of a night: the blob of what the night knows so far, and how long to fuzz.
     book: str | None = None
     seconds: float = 0.0
-    is_one_run: bool = True  # which hands in its trace even if it is clean
+    is_one_run: bool = True  # if so, the run hands in its trace even if it is clean
 
 
 Work = Survey | Replay | Assemble | Audit | Fuzz
@@ -138,7 +159,7 @@ class Task(Struct, frozen=True):
     id: str
     job: str
     work: Work
-    limit_s: float  # far more than it should take
+    limit_s: float  # after which the worker stops it. It is far more than the task should take
 
 
 # "load" is starting a sandbox, parsing the trace and preparing its replays.
@@ -148,7 +169,7 @@ Activity = Literal[
 
 
 class Timing(Struct, frozen=True):
-    """Where a task's time went, by its worker's clock. Nothing is decided by it."""
+    """How a task's time was spent, by its worker's clock. It is only shown, and decides nothing."""
 
     began_unix_s: float
     ended_unix_s: float
@@ -156,7 +177,7 @@ class Timing(Struct, frozen=True):
 
 
 class Surveyed(_Tagged, frozen=True):
-    outline: bytes  # packed
+    outline: bytes  # as `pack_outline` gives it
     timing: Timing | None = None
     study: BlobId | None = None
 
@@ -183,7 +204,8 @@ class Fuzzed(_Tagged, frozen=True):
     events: int
     invariant: str | None = None
     receipt: Receipt | None = None
-    lesson: BlobId | None = None  # of a shift
+    lesson: BlobId | None = None  # what a night's campaign has counted
+    clean_runs: Annotated[int, Meta(ge=0, le=10**9)] = 0  # of a night's campaign
     unjudged: str = ""  # why the lack of a violation proves nothing, if it does not
     log: BlobId | None = None  # the trace of a single run that was clean
 
@@ -194,7 +216,8 @@ class Fuzzed(_Tagged, frozen=True):
 
 class Failed(_Tagged, frozen=True):
     reason: str
-    # "task" if it may be the job's doing; "blob" if no store in reach has a good copy of one.
+    # "task" if the job may be at fault, "worker" if the worker is, and "blob" if no store in reach
+    # has a good copy of a file that the task needs.
     blame: Literal["task", "worker", "blob"]
 
 
@@ -202,41 +225,55 @@ Outcome = Surveyed | Assembled | Audited | Replayed | Fuzzed | Failed
 
 
 class Call(_Tagged, frozen=True):
+    """What a worker tells its coordinator: which task it holds, and how far that has come.
+
+    It sends one every second, and at once when something changes.
+    """
+
     worker: WorkerSession
-    serial: int
-    clock_s: float  # the worker's own
-    task: str | None = None
+    serial: int  # rises with each call
+    clock_s: float  # the worker's monotonic clock, by which its permit will run out
+    task: str | None = None  # the id of the one that it holds
     outcome: Outcome | None = None
     wants_permit: bool = False
     has_started: bool = False  # it has used a permit for that task
-    warm_job: str | None = None  # whose trace it has parsed
-    referrals: int = 0  # since its last task
-    failures: int = 0  # of its latest tasks, in a row
+    warm_job: str | None = None  # the job whose trace it has loaded
+    referrals: int = 0  # how often it was sent to another coordinator since its last task
+    failures: int = 0  # how many of its latest tasks have failed in a row
     resting: bool = False  # it takes no task for now
     spent_s: dict[Activity, float] = {}  # since its last call
 
     @property
     def is_suspect(self) -> bool:
-        """Whether it has failed several tasks in a row, as a broken worker does."""
+        """Whether the worker has failed several tasks in a row, as a broken one does."""
         return self.failures > 1
 
     @property
     def where(self) -> Place:
-        """The coordinator has checked the machine. The worker's own name is only its word."""
+        """The worker's machine and its own name, without the ending that changes at each restart.
+
+        The machine's name is proved by its key, but the worker can choose its own name freely.
+        """
         return Place(machine_of(self.worker), self.worker.rpartition(".")[0] or self.worker)
 
 
 class Order(_Tagged, frozen=True):
+    """A coordinator's answer to a worker's regular call: the task that the worker should hold, if
+    any.
+    """
+
     session: str
-    answers: int  # a call's serial
+    answers: int  # the serial of the call that this answers
     task_id: str | None = None  # any other task that the worker holds must stop
     task: Task | None = None  # left out once the worker has it
     permit_until_s: float | None = None  # by the worker's clock
-    refer_to: str | None = None  # the session of a coordinator with a hungrier job
+    refer_to: str | None = None  # the session of a coordinator with a needier job
 
 
 class Found(_Tagged, frozen=True):
-    """A worker has saved a campaign's failing trace as a blob, and asks for a job for it."""
+    """A worker's message that fuzzing found a failing trace, now on the stores, which needs
+    a job.
+    """
 
     worker: WorkerSession
     campaign: Name
@@ -244,7 +281,10 @@ class Found(_Tagged, frozen=True):
 
 
 class Taken(_Tagged, frozen=True):
-    """The answer to Found. The worker may delete its copy, unless there is a complaint."""
+    """A coordinator's answer to a worker that has reported a failing trace.
+
+    Unless there is a complaint, the trace is safe, and the worker may delete its own copy.
+    """
 
     receipt: Receipt
     complaint: str = ""

@@ -1,8 +1,10 @@
-"""What became of a night's fuzzing runs. A list of no bugs means something only beside this."""
+"""Counts how many fuzzing runs were clean, failed, or could not be judged.
+
+The list of bugs shows these counts, since finding no bug means nothing if no run was made.
+"""
 
 from collections import Counter
 from collections.abc import Iterable
-from itertools import takewhile
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
@@ -16,7 +18,9 @@ MOST_REASONS = 5
 
 
 class Setback(Struct, frozen=True):
-    """Some runs that ended without a verdict, for one reason."""
+    """A count of the fuzzing runs that could not be judged as passing or failing, for one same
+    reason.
+    """
 
     runs: int
     target: str
@@ -32,7 +36,7 @@ class RunTally(Struct, frozen=True):
     setbacks: tuple[Setback, ...] = ()  # the commonest
 
     def warning(self) -> str:
-        """Why the lack of new bugs is not good news; empty if it is."""
+        """A sentence that says why a lack of new bugs would prove little. Empty if all is well."""
         ended = self.clean + self.failing + self.unjudged
         if self.unjudged:
             return f"{self.unjudged:,} of {ended:,} fuzzing runs came to no verdict."
@@ -42,34 +46,37 @@ class RunTally(Struct, frozen=True):
 
 
 def tally_since(catalog: "Catalog", since_unix_s: float) -> RunTally:
-    """Of a night that began before then, each campaign counts as one run."""
-    nights = takewhile(lambda job: job.submitted_unix_s >= since_unix_s, catalog.nights())
-    clean_by_night = {
-        job.job: job.night.runs - len(catalog.ids_in(job.job, "minimize"))
-        for job in nights
-        if job.night
-    }
-    return tally_runs(catalog.runs_since(since_unix_s), clean_by_night)
+    """Counts the clean, failing and unjudged runs of fuzzing jobs that ended after that time or go
+    on.
+    """
+    return tally_runs(catalog, catalog.runs_since(since_unix_s))
 
 
-def tally_runs(runs: Iterable[Job], clean_by_night: dict[str, int]) -> RunTally:
-    """A night's campaign makes many runs, so those that were clean are counted by the night."""
+def tally_runs(catalog: "Catalog", campaigns: Iterable[Job]) -> RunTally:
+    """Counts the clean, failing, unfinished and unjudged runs of these fuzzing jobs.
+
+    Failing runs are counted by the traces that were saved, and clean runs by what workers reported.
+    A crash can lose a worker's report after its trace was saved, and the job is then run again. So
+    a job's own record does not tell whether it has ever failed.
+    """
+    # A campaign makes one run, unless it belongs to a night that is limited only by time.
+    timed = {each.job for each in catalog.nights() if each.night and not each.night.most_campaigns}
     counts: Counter[str] = Counter()
-    clean_shifts: Counter[str | None] = Counter()  # by night
     alike: dict[tuple[str, str], list[Job]] = {}
-    for run in runs:
+    for run in campaigns:
+        failures = catalog.count_found_by(run.job)
+        if run.part_of in timed:
+            counts.update(clean=run.clean_runs, failing=failures)
+        elif failures or run.state == "done":
+            counts["failing" if failures or run.invariant else "clean"] += 1
+            continue
         if run.is_open:
             counts["open"] += 1
-        elif run.state == "done":
-            counts["clean" if run.invariant is None else "failing"] += 1
-            clean_shifts[run.part_of] += run.invariant is None
-        elif run.reason != NIGHT_IS_OVER:
+        elif run.state != "done" and run.reason != NIGHT_IS_OVER:
             counts["unjudged"] += 1
-            # A reason ends with the controller's log, whose last line is the part that repeats.
+            # Reasons are compared by their last line, which is usually the controller's error.
             last_line = run.reason.strip().rpartition("\n")[2]
             alike.setdefault((run.target, last_line), []).append(run)
-    for night, clean in clean_by_night.items():
-        counts["clean"] += max(clean - clean_shifts[night], 0)
     setbacks = tuple(
         Setback(len(some), some[0].target, some[0].reason or some[0].state, some[0].job)
         for some in sorted(alike.values(), key=len, reverse=True)[:MOST_REASONS]

@@ -1,4 +1,7 @@
-"""Finds the first bad one of some builds, which are taken to be good and then bad. No I/O."""
+"""Finds the first build that has a bug, by binary search over builds from oldest to newest.
+
+No I/O.
+"""
 
 from collections.abc import Callable
 from typing import Literal
@@ -24,14 +27,20 @@ class BisectionStep(Struct, frozen=True):
 
 
 class Bisection(Struct, frozen=True):
-    """The bug came in with one of `suspects`. They are several if some could not be judged."""
+    """The outcome of a bisection.
+
+    The bug came in with one of `suspects`, which are several if some builds could not be judged.
+    """
 
     suspects: list[int]  # empty if the last build does not show the bug
     probes: list[BisectionStep]  # in the order in which they were made
 
 
 def bisect(builds: int, check: Callable[[int], FixReport]) -> Bisection:
-    """`check` says whether the build with this index is free of the bug."""
+    """Searches builds 0 to `builds` - 1.
+
+    `check` is given a build's index, and says whether that build is free of the bug.
+    """
 
     def probe(build: int) -> BisectionStep:
         report = check(build)

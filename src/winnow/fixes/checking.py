@@ -1,18 +1,27 @@
 """Decides whether a build is free of a bug. No I/O.
 
 `fixed`, `regress`, `bisect`, the pytest plugin and a night's rechecks all ask this one question.
-One hit proves that the bug is there. No number of misses proves that it is gone, so every replay
-on the new build is paired with one on the old build, under the same conditions and the same load.
+One *hit* (a replay that reproduces the bug) proves that it is there. No number of clean replays
+proves that it is gone, so every replay on the new build is paired with one on the old build, under
+the same conditions and the same load.
 
-First comes the result itself. If the two builds are alike, each hit is as likely to fall to the one
-as to the other. So seven hits on the old build, and none on the new, happen by luck less than once
-in a hundred checks, whatever the bug's rate is. That takes 7 pairs of a result that always comes
-back, and about 21 of one that comes back a third of the time.
+First comes the bug's minimized trace, the *result*. If the two builds are alike, each hit is as
+likely to fall to the one as to the other. So seven hits on the old build, and none on the new,
+happen by luck less than once in a hundred checks, whatever the bug's rate is. That takes 7 pairs of
+a result that always comes back, and about 21 of one that comes back a third of the time.
 
-Then come its neighbours, its original and its other shapes. Each is replayed so often that a bug
-with the rate that was just measured would show in it, with the same confidence. A neighbour may
-meet another bug with the very same violation. Its hit is put down to that only if its diagnosis is
-unlike the result's, and the old build fails in that other way there too.
+Then come its *neighbours* (copies with slightly different timing), the recording that it came from,
+and the other minimized traces of the same bug. Each is replayed so often that a bug with the rate
+that was just measured would show in it, with the same confidence. A neighbour may meet another bug
+with the very same violation. Its hit is put down to that only if its diagnosis is unlike the
+result's, and the old build fails in that other way there too.
+
+Two kinds of neighbour only search for a place to which the bug may have moved, so the old build
+replays them only when something has gone wrong on the new one:
+
+- Many delays between the inputs, close to each other, look for a race whose window has moved.
+- Ever longer endings look for a timer that fires later. Each is tried if the one before it was
+  quick, which it is when the controller is idle and the clock skips that time.
 """
 
 import math
@@ -33,6 +42,7 @@ from winnow.trace.violation import Violation
 from winnow.trace.words import counted
 
 Verdict = Literal["fixed", "still-there", "inconclusive"]
+NeighbourKind = Literal["paired", "one-of-many-delays", "longer-ending"]
 
 DEFAULT_CONFIDENCE = 0.99
 # A trace is given up when fewer than about one in so many of its replays tell anything.
@@ -41,10 +51,15 @@ _PATIENCE = 6
 _MOST_FALSE_STARTS = 2
 # A result must meet all of its few messages. A long trace has hundreds, and some come by chance.
 _LEAST_SHARE_MET = 0.85
+# A neighbour that only searches gets one in so many of the replays that it takes to see the bug.
+# Four of the delays fall in the window of most races, and the longer endings are dear.
+_SEARCHERS_SHARE = 4
+# A longer ending is tried if each replay of the one before it took fewer real seconds than this.
+_QUICK_S = 12
 
 
 class Assurance(Struct, frozen=True):
-    """What it takes to call a build free of a bug."""
+    """How much evidence is needed before a build is called free of a bug."""
 
     confidence: float = DEFAULT_CONFIDENCE  # that a build with the bug as it was does not pass
     least_clean: int = 1  # replays of the result; this can only add to what the confidence needs
@@ -77,19 +92,27 @@ class FixReport(Struct, frozen=True):
 
 @dataclass(eq=False)
 class PairedReplays:
-    """The replays of one trace on both builds. Whoever makes them adds them to `old` and `new`."""
+    """The replays of one trace on the old build and on the new one.
+
+    The caller runs them, and appends each outcome to `old` or `new`.
+    """
 
     name: str
     violation: Violation
     result: "PairedReplays | None" = None  # of a neighbour: the replays of the result itself
     # It lacks the seeds that make the result dependable, so the result's rate says nothing of it.
     has_other_seeds: bool = False
+    kind: NeighbourKind = "paired"
     old: list[Attempt] = field(default_factory=list)
     new: list[Attempt] = field(default_factory=list)
 
     @property
     def on_old(self) -> Counts:
-        """A starved hit is left out as a starved miss is, or the rate would be too high."""
+        """Counts the old build's replays.
+
+        Any replay that was short of CPU is left out, whatever its outcome, since keeping only the
+        failing ones would inflate the bug's rate.
+        """
         starved = Attempt("inconclusive", "", reason="the machine is overloaded")
         return count([starved if each.was_starved else each for each in self.old])
 
@@ -99,16 +122,22 @@ class PairedReplays:
 
     @property
     def hits(self) -> list[Attempt]:
-        """On the new build."""
+        """Lists the replays in which the new build reproduced the bug."""
         return [
             each for each in map(self._less_known_bugs, self.new) if each.outcome == "reproduced"
         ]
 
     @property
-    def was_set_up(self) -> bool:
-        """Whether a replay on the new build met the messages that every hit on the old one met.
+    def needs_old_build(self) -> bool:
+        return self.kind == "paired" or self.on_new.clean < len(self.new) or bool(self.old)
 
-        It does not if one has been renamed, and then its misses say nothing about the bug.
+    @property
+    def was_set_up(self) -> bool:
+        """Says whether the new build sent the messages that the replay waits for, as the old build
+        did whenever it failed.
+
+        If one of them has been renamed, the replay cannot set up the race, and a clean replay then
+        says nothing about the bug.
         """
         hits = [each for each in self.old if each.outcome == "reproduced"]
         of_old, of_new = (
@@ -118,11 +147,15 @@ class PairedReplays:
         return bool(hits) and max(of_new, default=-1) >= _LEAST_SHARE_MET * min(of_old)
 
     def is_unlike_the_result(self, attempt: Attempt) -> bool:
-        """Whether it is a neighbour's hit with another diagnosis than any hit of the result has."""
+        """Says whether this replay, of a minimized trace with its timing varied, shows a mistake
+        that no failure of the unvaried trace showed. If so, it may have met another bug.
+        """
         return self.result is not None and _is_unlike(self.result.old, attempt)
 
     def _less_known_bugs(self, attempt: Attempt) -> Attempt:
-        """What looks like another bug may be this one in disguise, unless the old build has it."""
+        """Counts a replay that ended in another bug as clean, but only if the old build has that
+        other bug too. Otherwise it may be the same bug, showing in a new way.
+        """
         if self.is_unlike_the_result(attempt):
             others = [*filter(self.is_unlike_the_result, self.old)]
             is_known = others and not _is_unlike(others, attempt)
@@ -138,13 +171,17 @@ class PairedReplays:
         return attempt
 
     def replays_to_have(self, times: int) -> list[tuple["PairedReplays", bool]]:
-        """So that each build has had so many conclusive ones. The two builds take turns."""
+        """Lists the replays that are still needed for each build to have had `times` conclusive
+        ones. The two builds take turns, so that they meet the same load.
+        """
         lacking = {}
         for is_old, made, counts in ((False, self.new, self.on_new), (True, self.old, self.on_old)):
             false_starts = sum(not each.has_run for each in made)
             if false_starts >= _MOST_FALSE_STARTS or _is_futile(counts.replays, counts.conclusive):
                 return []
             lacking[is_old] = times - counts.conclusive
+        if not self.needs_old_build:
+            del lacking[True]
         return [(self, side) for turn in range(times) for side in lacking if turn < lacking[side]]
 
 
@@ -158,10 +195,16 @@ def _is_futile(replays: int, telling: int) -> bool:
 
 
 class BugCheck:
-    """Ask it what it wants replayed until that is nothing, and then for its report."""
+    """The check of one bug against one build.
+
+    Run the replays that `wanted()` asks for until it asks for none, and then call `report()`.
+    """
 
     def __init__(self, trials: Iterable[PairedReplays], assurance: Assurance) -> None:
-        """The first of `trials` is the result. The others are not taken if that reproduces."""
+        """Each of `trials` collects the replays of one trace of the bug, the minimized trace first.
+
+        The others are read only if the new build does not fail on that one.
+        """
         self._untaken = iter(trials)
         self._trials: list[PairedReplays] = []
         self._obstacle = ""
@@ -183,7 +226,11 @@ class BugCheck:
         return self._trials[1:]
 
     def wanted(self) -> list[tuple[PairedReplays, bool]]:
-        """Each replay as its trial and whether it is on the old build, the most urgent first."""
+        """Lists the replays to run next, the most urgent first.
+
+        Each is a pair: the trace to replay, with its outcomes so far, and True if it is to run on
+        the old build.
+        """
         hits = ((trial, each) for trial in self._trials for each in trial.hits)
         if not self._trials or any(not trial.is_unlike_the_result(each) for trial, each in hits):
             return []
@@ -202,10 +249,11 @@ class BugCheck:
     def report(self) -> FixReport:
         verdict, reason = self._judge()
         made = [each for each in self._trials if each.new]
+        compared = [each for each in made if each.needs_old_build]
         return FixReport(
             verdict,
             reason,
-            [BuildComparison(each.name, each.on_old, each.on_new) for each in made],
+            [BuildComparison(each.name, each.on_old, each.on_new) for each in compared],
             count([attempt for each in made for attempt in each.new]),
             round(sum(attempt.seconds for each in made for attempt in (*each.old, *each.new)), 3),
         )
@@ -219,16 +267,26 @@ class BugCheck:
         return ""
 
     def _times(self, trial: PairedReplays) -> int:
-        """By the result's rate on the old build, or by the trial's own there if that is lower."""
+        """Says how many replays of this trace the new build must pass, before the bug counts as
+        gone.
+
+        That follows from how often the old build fails on the minimized trace, or on this trace if
+        that is less often.
+        """
         if trial.hits:  # they are unlike the result's, so see whether the old build has such too
             return 2 * _PATIENCE
+        if trial.kind == "longer-ending":
+            shorter = self._trials[self._trials.index(trial) - 1]
+            if not shorter.on_new.clean or max(each.seconds for each in shorter.new) > _QUICK_S:
+                return 0
         result, own = self._result.on_old, trial.on_old
         measured = [result] if result.reproduced else []
         if own.reproduced < own.conclusive and (own.reproduced or trial.has_other_seeds):
             measured.append(own)
         # Half a miss is added, since a few hits in a row do not show that it never misses.
         rates = [(each.reproduced + 0.5) / (each.conclusive + 1) for each in measured]
-        return self._assurance.replays_to_see(max(min(rates), 1 / _PATIENCE)) if rates else 1
+        times = self._assurance.replays_to_see(max(min(rates), 1 / _PATIENCE)) if rates else 1
+        return times if trial.kind == "paired" else math.ceil(times / _SEARCHERS_SHARE)
 
     def _judge(self) -> tuple[Verdict, str]:
         if hit := self._hit():
@@ -248,6 +306,11 @@ class BugCheck:
             f"{counted(telling, 'related run')} in which the old one fails "
             f"({100 * self._assurance.confidence:g}% confidence)"
         )
+        longer = [
+            each for each in self._others if each.kind == "longer-ending" and each.on_new.clean
+        ]
+        if longer:
+            reason += f"; the longest run that it survives is the {longer[-1].name}"
         if other := next((each for each in self._others if each.on_new.other_violations), None):
             reason += f"; but the {other.name} meets another bug ({other.on_new.complaint})"
         return "fixed", reason

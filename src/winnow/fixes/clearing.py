@@ -1,7 +1,7 @@
-"""Makes the replays that the checks of some bugs want, against one build. checking.py decides.
+"""Runs the replays that are needed to check one build for some bugs; checking.py decides which.
 
-The replays go in rounds, each with every bug that is still undecided. So when time runs out, every
-bug has been tried, and all about equally.
+The replays go in rounds, and each round includes every bug that is still undecided. So when time
+runs out, every bug has been tried, and all about equally.
 """
 
 import math
@@ -33,9 +33,10 @@ def check_bugs(
     assurance: Assurance,
     budget_s: float = math.inf,
 ) -> dict[str, FixReport]:
-    """Whether `build` is free of each bug. No round but the first begins after `budget_s`.
+    """Checks `build` for each of the bugs. After `budget_s` it begins no further round of replays.
 
-    A bug's smallest result comes first among its traces. The others are taken only when needed.
+    Each bug is given as its traces, with the smallest minimized one first. The others are read only
+    when they are needed.
     """
     deadline_s = time.monotonic() + budget_s
     orders: dict[tuple[PairedReplays, bool], ReplayOrder] = {}
@@ -68,14 +69,20 @@ def check_build(
 def _with_neighbours(
     traces: Iterator[FailingTrace],
 ) -> Iterator[tuple[FailingTrace, PairedReplays]]:
-    """A neighbour is the result with another plan, so a farm replays it like any trace."""
+    """Yields the traces that a fix must pass: the bug's minimized trace, copies of it with slightly
+    different timing, and then the bug's other traces.
+
+    Each copy is a whole trace file with another replay plan in it, so a farm replays it like any
+    trace.
+    """
     result = next(traces)
     yield result, (of_result := PairedReplays(result.name, result.violation))
     trace = parse_trace(result.data, result.name)
     own_plan = Replayer(trace).whole_plan()
-    for words, plan in neighbours_of(own_plan).items():
+    for words, (plan, kind) in neighbours_of(own_plan).items():
         name = f"{result.name} {words}"
         data = encode_trace(replace(trace, attachments={PLAN: msgpack.encode(plan)}))
-        replays = PairedReplays(name, result.violation, of_result, plan.seeds != own_plan.seeds)
+        has_other_seeds = plan.seeds != own_plan.seeds
+        replays = PairedReplays(name, result.violation, of_result, has_other_seeds, kind)
         yield FailingTrace(name, data), replays
     yield from ((each, PairedReplays(each.name, each.violation)) for each in traces)

@@ -17,7 +17,7 @@ _LINES_OF_A_FAILED_BUILD = 5
 
 class Repository:
     def __init__(self, folder: Path, scratch: Path) -> None:
-        """`folder` is anywhere inside it. The clone is made in `scratch`."""
+        """Opens the git repository that contains `folder`, and clones it into `scratch`."""
         self._top = Path(_git(folder, "rev-parse", "--show-toplevel"))
         self._clone = scratch / "clone"
         _git(self._top, "clone", "--quiet", "--shared", "--no-checkout", ".", str(self._clone))
@@ -29,13 +29,19 @@ class Repository:
             raise BadInputError(f"{revision} is no commit of the repository {self._top}") from None
 
     def leading_to(self, last: str, after: str) -> list[str]:
-        """The commits of one branch, the oldest first. A merge stands for all that it brought."""
+        """Lists the commits after `after` up to `last`, oldest first.
+
+        It follows first parents only, so a merge stands for the whole branch that it brought in.
+        """
         return _git(
             self._top, "rev-list", "--first-parent", "--reverse", f"{after}..{last}"
         ).split()
 
     def merged_by(self, commit: str) -> list[str]:
-        """The commits of the branch that this one merged. None, if it is no merge."""
+        """Lists the commits of the branch that this commit merged.
+
+        The list is empty if it is not a merge.
+        """
         parents = _git(self._top, "rev-parse", f"{commit}^@").split()
         return self.leading_to(parents[1], after=parents[0]) if len(parents) == 2 else []
 
@@ -43,14 +49,17 @@ class Repository:
         return _git(self._top, "log", "-1", "--format=%h (%s)", "--abbrev=10", commit)
 
     def path_of(self, target_file: Path) -> Path:
-        """From the top of the repository."""
+        """Gives the path of a target file, relative to the top of the repository."""
         path = (target_file / "target.toml" if target_file.is_dir() else target_file).resolve()
         if not path.is_relative_to(self._top):
             raise BadInputError(f"{target_file} is outside the repository {self._top}")
         return path.relative_to(self._top)
 
     def find_target(self, recorded: Target) -> Path:
-        """The target file that a trace was recorded with, known by its name and then its `env`."""
+        """Finds the repository's target file that has the trace's target name.
+
+        Of several, it takes the one with the same `env`.
+        """
         listed = _git(self._top, "ls-files", "-z", "-co", "--exclude-standard", "*.toml")
         named: dict[Path, Target] = {}
         for path in map(Path, filter(None, listed.split("\0"))):
@@ -66,7 +75,10 @@ class Repository:
         return found[0]
 
     def build(self, commit: str, target_file: Path, command: str | None) -> Path:
-        """Gives the commit's target file. Raises BadInputError if the commit does not build."""
+        """Checks the commit out, builds it, and returns its target file.
+
+        Raises BadInputError if it does not build.
+        """
         # Only ignored files stay, so a compiler need not begin again at each commit.
         _git(self._clone, "checkout", "--quiet", "--force", "--detach", commit)
         _git(self._clone, "clean", "--quiet", "--force", "-d")

@@ -6,6 +6,7 @@ of the user's own would each "fix" any bug, and so would a controller that never
 """
 
 import re
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -24,7 +25,10 @@ _SHORTEST_TELLING_LINE = 20
 
 
 def comparable_build(recorded: Target, build: Target) -> Target:
-    """`build`, to be judged as `recorded` was. Raises BadInputError if that would prove nothing."""
+    """Returns `build` with the invariants of the `recorded` one, and with the same time to mend a
+    broken invariant, so that both are judged alike. Raises BadInputError if the two cannot be
+    compared.
+    """
     if obstacle := _obstacle(recorded, build):
         raise BadInputError(f"this target cannot be compared with the trace's: {obstacle}")
     old, new = recorded.check, build.check
@@ -58,9 +62,11 @@ def comparable_build(recorded: Target, build: Target) -> Target:
 
 
 def control_for(recorded: Target, build: Target) -> Target | None:
-    """The old build, with the start that `build` gets. None if that is its own.
+    """Gives the old build with the longer start-up times that the new one asks for, or None if it
+    asks for none.
 
-    A longer `warmup` or `quiet` can hide a bug by itself. Then the control misses too.
+    A longer wait at start-up (`warmup`) or for the network to go quiet (`quiet`) can hide a bug by
+    itself. The old build then stops failing too, and the check is inconclusive.
     """
     judged = comparable_build(recorded, build)
     new = judged.check
@@ -70,7 +76,9 @@ def control_for(recorded: Target, build: Target) -> Target | None:
 
 
 def _declared_invariants(recorded: Target, build: Target) -> tuple[DeclaredInvariant, ...]:
-    """Those of the recording, which run its own scripts, and then any that the build adds."""
+    """Lists the user's own invariants by which to judge the new build: those of the recording,
+    which still run the recorded scripts, and then any that the new build adds.
+    """
     theirs = {"here": f"{{here}}/{RECORDED_FILES}"}
     kept = {
         each.name: replace(each, command=tuple(fill_in(word, theirs) for word in each.command))
@@ -91,7 +99,7 @@ def _obstacle(recorded: Target, build: Target) -> str:
             f"the trace was recorded with {recorded.replicas} replicas, and the target has "
             f"{build.replicas} (give a target with as many)"
         )
-    if bool(build.openflow.own_switches) != bool(recorded.openflow.own_switches):
+    if build.openflow.own_switches != recorded.openflow.own_switches:
         return "only one of them brings its own switches, whose tables cannot be judged"
     if build.peers.framing != recorded.peers.framing:
         return (
@@ -110,9 +118,7 @@ def _obstacle(recorded: Target, build: Target) -> str:
     for port, channel in old.channels.items():
         if port not in new.channels or replace(new.channels[port], tls=channel.tls) != channel:
             return f'its port "{port}" is gone or framed otherwise, so faults on it would differ'
-    if (old.groups, recorded.openflow.own_switches) != (new.groups, build.openflow.own_switches):
-        return "its [machines] or its switches are not those of the trace"
-    return ""
+    return "" if old.groups == new.groups else "its [machines] are not those of the trace"
 
 
 def _groups_of(state: str, target: Target) -> set[frozenset[str]]:
@@ -126,17 +132,16 @@ def is_one_controller(recorded: Target, build: Target) -> bool:
     is_kindred = names[0][:1] == names[1][:1]
     old_lines, new_lines = _source_lines(recorded), _source_lines(build)
     if not (old_lines and new_lines):
-        return is_kindred or (recorded.command, recorded.processes, recorded.files) == (
-            build.command,
-            build.processes,
-            build.files,
-        )
+        program_of = attrgetter("command", "processes", "files")
+        return is_kindred or program_of(recorded) == program_of(build)
     shared = len(old_lines & new_lines) / min(len(old_lines), len(new_lines))
     return shared >= (_SHARED_UNDER_ONE_NAME if is_kindred else _SHARED_UNDER_TWO_NAMES)
 
 
 def _source_lines(target: Target) -> set[bytes]:
-    """Empty for a compiled controller, whose builds need not look alike."""
+    """Gives the longer lines of a target's files, by which two builds are recognized as one
+    controller. A compiled controller has none, since its builds need not look alike.
+    """
     if any(b"\0" in file.content for file in target.files):
         return set()
     lines = (line.strip() for file in target.files for line in file.content.splitlines())

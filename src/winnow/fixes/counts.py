@@ -1,4 +1,4 @@
-"""What some replays of one trace on one build came to."""
+"""Counts how the replays of one trace on one build ended."""
 
 from collections.abc import Sequence
 
@@ -8,7 +8,10 @@ from winnow.replay.attempt import Attempt
 
 
 class Counts(Struct, frozen=True):
-    """Each replay is in exactly one of the first four."""
+    """How many replays ended in each way.
+
+    Each replay is counted in exactly one of the four numbers.
+    """
 
     reproduced: int = 0
     clean: int = 0  # it ran to its end, and every invariant held

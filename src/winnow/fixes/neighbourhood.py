@@ -1,4 +1,5 @@
-"""The runs that are nearly a result's own, all of which a fix must survive. No I/O.
+"""Varies the timing of a minimized trace (a *result*), since a fix must pass those runs too. No
+I/O.
 
 A result is fitted to the timers of the build that it was found in. Say that it is
 
@@ -6,48 +7,77 @@ A result is fitted to the timers of the build that it was found in. Say that it 
 
 A build whose timer has gone from 2 s to 5 s replays that cleanly, and has the same bug. It fails
 once the run has a longer ending. In the same way a longer timer between two inputs shows under
-stretched waits, and a race whose window has moved or narrowed shows under a nearby order.
-If the result names a random seed, a build may only have moved the bug to other seeds.
+stretched waits, and a race whose window has moved or narrowed shows under a nearby order. If the
+result names a random seed, a build may only have moved the bug to other seeds.
 
-A neighbour has the same inputs in the same order, with the same settles between them. That keeps
-it away from most races of other bugs, which may end in the very same violation.
+Each such variant, a *neighbour*, has the same inputs in the same order, and lets the network go
+quiet at the same points. That keeps it away from most races of other bugs, which may end in the
+very same violation.
 """
 
 from collections.abc import Callable, Iterator
 from functools import partial
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from winnow.fixes.checking import NeighbourKind
 from winnow.replay.plan import ReplayPlan
 from winnow.testbed.gate.player import Cue
 from winnow.trace.scenarios.lines import Line, Ordering
 
 # The long ending lasts this many times the longer of `grace` and the result's own longest wait.
 _ENDING_FACTOR = 30
+# Longer endings follow, each so many times the first, for as long as skipping makes them cheap.
+_LONGER_ENDINGS = (5, 25, 125)
 _STRETCHES = (0.25, 2, 4, 16)
-# From 5 ms to 432. One of them falls in any window that opens at t and lasts for half of t.
-_DELAYS_S = tuple(round(0.005 * 1.5**step, 3) for step in range(12))
+# From 5 ms to a second. One of them falls in any window that opens at t and lasts for a tenth of t.
+_DELAYS_S = tuple(round(0.005 * 1.1**step, 4) for step in range(57))
 # No neighbour waits for longer than this in all, since a controller may have to run in real time.
 _MOST_WAITING_S = 600.0
 # A trace with more inputs has not been minimized. It has hundreds of orderings and no one race.
 _MOST_INPUTS = 32
 
 
-def neighbours_of(plan: ReplayPlan) -> dict[str, ReplayPlan]:
-    """Each under words that follow "the result", as in "with its waits 4 times as long"."""
+class Neighbour(NamedTuple):
+    """The replay plan of a minimized trace with its timing changed a little, and how the check of a
+    fix should use it. It catches a change that only moves the bug to another moment.
+    """
+
+    plan: ReplayPlan
+    kind: NeighbourKind = "paired"
+
+
+def neighbours_of(plan: ReplayPlan) -> dict[str, Neighbour]:
+    """Returns variants of a minimized trace's replay plan, with other waits, orders or random
+    seeds.
+
+    A fix must pass them all. Each is keyed by words that describe it, such as "with its waits 4
+    times as long". Those with a longer ending come first, from the shortest to the longest.
+    """
     lines, grace_s = [cue.line for cue in plan.cues], plan.habits.grace_s
-    longest_s = max(grace_s, *map(_wait_of, lines))
-    ending_s = min(_ENDING_FACTOR * longest_s, _MOST_WAITING_S)
-    ending = replace(lines[-1], wait_s=lines[-1].wait_s + ending_s)
-    scenarios = {f"with {ending_s:.0f} s more at its end": [*lines[:-1], ending]}
+    ending_s = min(_ENDING_FACTOR * max(grace_s, *map(_wait_of, lines)), _MOST_WAITING_S)
+    neighbours = {}
+    for factor in (1, *_LONGER_ENDINGS):
+        ending = replace(lines[-1], wait_s=lines[-1].wait_s + factor * ending_s)
+        neighbours[f"with {factor * ending_s:,.0f} s more at its end"] = Neighbour(
+            _playing(plan, [*lines[:-1], ending]), "paired" if factor == 1 else "longer-ending"
+        )
     if sum(cue.number is not None for cue in plan.cues) <= _MOST_INPUTS:
+        seen = [lines]
         for words, scenario in (*_other_waits(plan), *_other_orders(plan.cues)):
-            is_new = scenario != lines and scenario not in scenarios.values()
-            if is_new and sum(map(_wait_of, scenario)) <= _MOST_WAITING_S:
-                scenarios[words] = scenario
-    neighbours = {words: _playing(plan, scenario) for words, scenario in scenarios.items()}
+            if scenario not in seen and sum(map(_wait_of, scenario)) <= _MOST_WAITING_S:
+                seen.append(scenario)
+                neighbours[words] = Neighbour(_playing(plan, scenario))
+        for delay_s in _DELAYS_S:
+            spread = _with_inputs_after(
+                plan.cues, partial(_delayed, delay_s=delay_s), settles=False
+            )
+            if spread != lines:
+                words = f"with {1000 * delay_s:g} ms more between the inputs of a burst"
+                neighbours[words] = Neighbour(_playing(plan, spread), "one-of-many-delays")
     if plan.seeds:  # the others are drawn afresh in every replay anyway
-        neighbours["with other random seeds"] = replace(_playing(plan, lines), seeds=())
+        neighbours["with other random seeds"] = Neighbour(replace(_playing(plan, lines), seeds=()))
     return neighbours
 
 
@@ -64,9 +94,6 @@ def _other_waits(plan: ReplayPlan) -> Iterator[tuple[str, list[Line]]]:
 
 
 def _other_orders(cues: tuple[Cue, ...]) -> Iterator[tuple[str, list[Line]]]:
-    for delay_s in _DELAYS_S:
-        spread = _with_inputs_after(cues, partial(_delayed, delay_s=delay_s), settles=False)
-        yield f"with {1000 * delay_s:g} ms more between the inputs of a burst", spread
     lines, count = [cue.line for cue in cues], 0
     for at, line in enumerate(lines):
         for reversed_line in _reversals_of(line):
@@ -77,7 +104,10 @@ def _other_orders(cues: tuple[Cue, ...]) -> Iterator[tuple[str, list[Line]]]:
 def _with_inputs_after(
     cues: tuple[Cue, ...], change: Callable[[Line], Line], *, settles: bool
 ) -> list[Line]:
-    """Changes the inputs that follow a settle, or else those that follow another input."""
+    """Returns the plan's lines, with `change` applied to each input that directly follows a wait
+    for the network to go quiet. If `settles` is False, it is applied to each that directly follows
+    another input.
+    """
     lines = [cue.line for cue in cues]
     for at in range(1, len(cues)):
         if cues[at].number is not None and (cues[at - 1].number is None) == settles:
@@ -90,7 +120,10 @@ def _wait_of(line: Line) -> float:
 
 
 def _stretched(line: Line, factor: float) -> Line:
-    """An event that is waited for may come later too, but never gets less time to come."""
+    """Multiplies all the waits before one step of a scenario by `factor`.
+
+    Its time limits for awaited events grow too, but never shrink.
+    """
 
     def patient(within_s: float | None) -> float | None:
         return within_s and within_s * max(factor, 1)
@@ -105,12 +138,19 @@ def _stretched(line: Line, factor: float) -> Line:
 
 
 def _hurried(line: Line, quiet_s: float) -> Line:
-    """A settle still lasts until the invariants hold."""
+    """If this step of a scenario waits for the network to go quiet, makes it accept a shorter
+    silence.
+
+    It still waits until the invariants hold.
+    """
     return replace(line, quiet_s=quiet_s) if line.do == "settle" else line
 
 
 def _delayed(line: Line, delay_s: float) -> Line:
-    """A message that is held until the line is in, is held for as much longer."""
+    """Makes an input go in `delay_s` later.
+
+    A message that is held back until that input is held for as much longer.
+    """
     orderings = tuple(
         replace(each, within_s=each.within_s and each.within_s + delay_s) for each in line.orderings
     )
@@ -118,18 +158,18 @@ def _delayed(line: Line, delay_s: float) -> Line:
 
 
 def _reversals_of(line: Line) -> Iterator[Line]:
-    """The line, with one of the messages that it is ordered against just on the other side.
+    """Yields copies of an input, each with one of its rules on the order of events turned round.
 
-    A message that the line waits for is still waited for, but is then held until the line is in.
-    Not to wait at all could put two moves of a host in at one instant, which no controller can
-    tell the order of.
+    A message that the input waited for is still waited for, but is then held back until the input
+    is in. Not to wait at all could put two moves of a host in at one instant, and no controller
+    could tell their order.
     """
     orderings = line.orderings
     awaited = [Ordering(first=line.after, within_s=line.within_s)] if line.after else []
     for at, each in enumerate((*orderings, *awaited)):
         flipped = replace(each, first=each.then, then=each.first)
-        if each.first and each.first.state:
-            continue  # a change of state cannot be held back
+        if each.is_of_timers or (each.first and each.first.state):
+            continue  # neither an election nor a change of state can be turned round
         if each.then:
             yield replace(line, orderings=(*orderings[:at], flipped, *orderings[at + 1 :]))
         elif each.first:
@@ -137,7 +177,11 @@ def _reversals_of(line: Line) -> Iterator[Line]:
 
 
 def _playing(plan: ReplayPlan, scenario: list[Line]) -> ReplayPlan:
-    """Its edges no longer say what the lines do, and only a result's story needs them."""
+    """Returns a copy of a replay plan that plays the lines of `scenario` in place of its own.
+
+    Its separate list of timing constraints (`edges`) is emptied, since that would no longer match
+    the lines, and is only used to describe a result.
+    """
     cues = tuple(replace(cue, line=line) for cue, line in zip(plan.cues, scenario, strict=True))
     # To hold a message for longer may rightly bring an election. A longer ending may not.
     is_steady = plan.has_steady_master and cues[:-1] == plan.cues[:-1]

@@ -1,7 +1,10 @@
-"""Replays of several traces on several builds, here or on a farm."""
+"""Runs replays of traces on the builds that are being compared.
+
+On a farm, farm/rechecks does that instead.
+"""
 
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -20,7 +23,6 @@ from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
 from winnow.trace.targets.target import Target
 from winnow.trace.violation import Violation
 
-_WHOLE = Subsequence(())
 # A build's first replay may have to install it.
 _LEAST_PATIENCE_S = 900
 
@@ -60,11 +62,16 @@ class ReplaySite(Protocol):
     at_once: int
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
-        """One attempt for each. One that hangs, dies or cannot be made is inconclusive."""
+        """Runs each replay, and returns their outcomes in the same order.
+
+        A replay that hangs, dies or cannot be started is inconclusive.
+        """
 
 
 def default_jobs() -> int:
-    """A starved replay is inconclusive, so on a busy machine they go one at a time."""
+    """Chooses how many replays to run at once: one for every four idle cores, since a replay that
+    is short of CPU does not count.
+    """
     return max(1, int(len(os.sched_getaffinity(0)) - os.getloadavg()[0]) // 4)
 
 
@@ -78,26 +85,18 @@ class LocalReplays:
         self._replayers: dict[tuple[FailingTrace, int], tuple[Replayer, Target | None]] = {}
 
     def run(self, orders: Sequence[ReplayOrder]) -> list[Attempt]:
-        """They begin in their order, so that two builds which alternate meet the same load."""
-        replayers = [*map(self._replayer_for, orders)]
-        ended: dict[int, Attempt] = {}
-        pools: dict[int, Pool] = {}
-        try:
-            while len(ended) < len(orders):
-                number = len(ended) + len(pools)
-                if number < len(orders) and len(pools) < self.at_once:
-                    patience_s = _LEAST_PATIENCE_S + 10 * orders[number].trace.cover.summary.seconds
-                    pools[number] = Pool(partial(_replay, replayers[number]))
-                    pools[number].start(number, _WHOLE, Path(), patience_s)
-                    continue
-                for number, pool in list(pools.items()):
-                    if answers := pool.collect(0.02):
-                        with closing(pools.pop(number)):
-                            ended |= answers
-                        self._tell(orders[number], answers[number])
-        finally:
-            for pool in pools.values():
-                pool.close()
+        """Starts the replays in the order given, so that two builds which alternate meet the same
+        load.
+        """
+        replays = []
+        for order in orders:
+            # In real time, since a verdict on a fix must not depend on skipping idle time.
+            replay = partial(self._replayer_for(order).attempt, real_time=True)
+            replays.append((replay, _LEAST_PATIENCE_S + 10 * order.trace.cover.summary.seconds))
+        ended = {}
+        for number, attempt in side_by_side(replays, self.at_once):
+            ended[number] = attempt
+            self._tell(orders[number], attempt)
         return [ended[number] for number in range(len(orders))]
 
     def _replayer_for(self, order: ReplayOrder) -> Replayer:
@@ -109,17 +108,34 @@ class LocalReplays:
         return self._replayers[key][0]
 
 
-def _replay(replayer: Replayer, subsequence: Subsequence, log: Path, *_: object) -> Attempt:
-    """A verdict on a fix is about the real thing, as a certificate is."""
-    return replayer.attempt(real_time=True)
+def side_by_side(
+    replays: Sequence[tuple[Callable[[], Attempt], float]], at_once: int
+) -> Iterator[tuple[int, Attempt]]:
+    """Runs replays in other processes, and yields the index and the outcome of each as it ends.
+
+    Each replay comes with the seconds after which it is taken to hang.
+    """
+    started = running = 0
+    # The pool tells its processes which replay to run by a subsequence, so that holds the index.
+    with closing(Pool(lambda index, *_: replays[index.inputs[0]][0]())) as pool:
+        while started < len(replays) or running:
+            while started < len(replays) and running < at_once:
+                pool.start(started, Subsequence((started,)), Path(), replays[started][1])
+                started, running = started + 1, running + 1
+            ended = pool.collect(timeout_s=1.0)
+            running -= len(ended)
+            yield from ended.items()
 
 
 def original_of(result: FailingTrace, data: bytes) -> FailingTrace:
-    """The original, which follows the same one of its causes as the search did."""
-    original, certificate = (
-        FailingTrace("original", data),
-        read_certificate(result.cover.attachments),
-    )
+    """Wraps the recording (`data`) that `result` was minimized from, so that a fix is tested on it
+    too.
+
+    If that recording ended in two violations, its replays look only for the one that the minimized
+    trace reproduces.
+    """
+    original = FailingTrace("original", data)
+    certificate = read_certificate(result.cover.attachments)
     if certificate is None or certificate.original.run_id != original.cover.header.run_id:
         return original
     if certificate.original.violation == original.cover.summary.violation:

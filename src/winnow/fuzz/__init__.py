@@ -1,1 +1,1 @@
-"""Chooses inputs, and learns from what they make the controller do. Start at fuzzer.py."""
+"""Chooses faults and their timing, aimed by what the controller does. Start at fuzzer.py."""

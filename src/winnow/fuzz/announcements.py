@@ -1,11 +1,14 @@
 """Sees to it that the controller hears of every move of a host.
 
-A host announces a move only once. If a fault of ours lost the announcement, the blackhole that
-follows would be no bug. So a host moves only while the replicas and its new switch are steady, and
-whatever could lose the announcement waits until the controller has acted on it.
+A host announces a move only once. If one of the fuzzer's own faults lost the announcement, the
+blackhole that follows would be no bug. So a host moves only while the replicas and its new switch
+are steady, and whatever could lose the announcement waits until the controller has acted on it.
 """
 
+from collections import Counter
 from collections.abc import Collection
+from itertools import dropwhile
+from math import inf
 
 from msgspec.structs import replace
 
@@ -16,7 +19,8 @@ from winnow.trace.topologies.topology import EdgePort
 
 # These may be caught while the next fault waits for the controller to act on a move.
 _ANSWERS = ("FLOW_MOD", "BARRIER_REQUEST", "BARRIER_REPLY")
-# In bursts. If its table-miss entry was dropped, a switch is deaf until the next audit.
+# For so many bursts after a switch has reconnected, no host moves to it. If its table-miss entry
+# may have been dropped, it sends no packet-ins until the controller next checks its tables.
 _UNSTEADY_AFTER_RECONNECT = 2
 _UNSTEADY_AFTER_LOSSY_RECONNECT = 20
 # With messages held for longer than this part of `grace`, a controller may call an election.
@@ -29,21 +33,40 @@ class Announcements:
         self._grace_s = grace_s
         self._burst = 0
         self._now_s = self._calm_from_s = 0.0
-        self._steady_from: dict[int, int] = {}  # a burst, by switch
+        self._steady_from: Counter[int] = Counter()  # by switch: the first burst for a move to it
         self._lines: list[Line] = []  # of this burst
-        self._unheard: list[Line] = []
+        self._unheard: list[Line] = []  # the moves that the controller may not have read yet
         # The controller might hear of a newcomer before it hears that the other host has left.
         self._left: set[EdgePort] = set()
-        self._is_rough = False
+        self._is_rough = False  # this burst may set off a timeout or an election
 
     @property
     def calm_in_s(self) -> float:
-        """A settle cannot see an election timer that is about to fire, so a move waits longer."""
+        """How many more seconds a host's move must wait, after a fault of a replica.
+
+        Waiting for the network to go quiet is not enough, since that does not show an election
+        timer which is about to fire.
+        """
         return max(self._calm_from_s - self._now_s, 0.0)
 
     @property
     def longest_pause_s(self) -> float:
+        """The longest wait that the fuzzer may put between two inputs just now.
+
+        It is short while the controller may not yet have heard of a host's move.
+        """
         return self._grace_s * (_LONG_HOLD if self._unheard else 1.5)
+
+    @property
+    def may_be_known_to_one_replica(self) -> bool:
+        """Whether the latest group of inputs both moves a host and drops a message between
+        replicas.
+
+        Only one replica may then have heard of the move. The next inputs must not cut that replica
+        off before it has told the others again.
+        """
+        drops = (each.selector for each in self._lines if each.do == "drop" and each.selector)
+        return any(map(_is_move, self._lines)) and any(each.type is None for each in drops)
 
     def begin_burst(self, now_s: float) -> None:
         self._burst += 1
@@ -61,6 +84,10 @@ class Announcements:
         self._left.clear()
 
     def free_ports(self, out_of_order: Collection[int | None]) -> list[EdgePort]:
+        """Lists the free ports to which a host may move.
+
+        They are those from which the frame that announces its move is sure to reach the controller.
+        """
         terrain = self._terrain
         taken = {*terrain.places.values(), *self._left}
         return [
@@ -68,11 +95,18 @@ class Announcements:
             for port in terrain.edge_ports
             if port not in taken
             and port.switch not in out_of_order
-            and self._steady_from.get(port.switch, 0) <= self._burst
+            and self._steady_from[port.switch] <= self._burst
         ]
 
-    def timing_for(self, line: Line, wanted: Line) -> Line | None:
-        """When the line may go in, as a settle's `wait` and `after`. None if not in this burst."""
+    def timing_for(self, line: Line, wanted: Line, answer_s: float = inf) -> Line | None:
+        """Decides when an input may go in, so that the controller still hears of every host that
+        moves.
+
+        `wanted` is the timing that the fuzzer would like, and the answer is the timing to use. Both
+        are scenario lines of which only the waits (`wait` and `after`) matter. The answer is None
+        if the input must be put off until the network has next gone quiet. `answer_s` is a generous
+        bound on the time that the controller takes to answer a move.
+        """
         is_rough = self._is_rough or self._holds_too_long(wanted)
         if _is_move(line) and (is_rough or (self.calm_in_s and self._lines)):
             return None
@@ -85,15 +119,24 @@ class Announcements:
         # Only if nothing else is under way does a flow-mod at the new switch show that it heard.
         *traps, move = self._lines
         acted = Selector(move.switch, "to-switch", "FLOW_MOD")
-        if not all(trap.selector and trap.selector.type in _ANSWERS for trap in traps):
+        caught = {trap.selector.type if trap.selector else "an input" for trap in traps}
+        # A second move needs only that the first has been read, and may race with its replication.
+        # It has been once the controller has been idle for longer than its answer usually takes.
+        is_quick = answer_s <= self._grace_s * _LONG_HOLD
+        if _is_move(line) and _is_move(move) and is_quick and caught <= {None, *_ANSWERS}:
+            return Line("settle", after=acted, within_s=answer_s)
+        if not caught <= set(_ANSWERS):
             return None
         # A controller that sets up routes only on demand never shows that it heard.
         return Line("settle", after=acted, within_s=self._grace_s / 5) if _is_move(move) else None
 
     def take(self, line: Line) -> None:
-        """The line has been added to the burst. The terrain does not yet know of its move."""
-        is_calm_wait = not self._lines and line.wait_s == round(self.calm_in_s, 3)
-        if is_calm_wait:
+        """Notes an input that the fuzzer has just chosen, to keep track of which hosts' moves are
+        at risk.
+
+        For a move, call it before `Terrain.move`, while the host is still at its old port.
+        """
+        if not self._lines and line.wait_s == round(self.calm_in_s, 3):  # it has waited that out
             self._calm_from_s = 0.0
         else:
             self._is_rough |= self._holds_too_long(line)
@@ -110,14 +153,16 @@ class Announcements:
             self._left.add(self._terrain.places[line.host])
 
     def _holds_too_long(self, waiting: Line) -> bool:
-        """Whether messages are kept back for so long, while this line waits for its turn."""
-        is_long = max(waiting.wait_s, waiting.within_s or 0) > self._grace_s * _LONG_HOLD
-        return is_long and any(KINDS[each.do].delays for each in self._lines)
+        """Whether messages that are being held or delayed would be kept so long that the replicas
+        might call an election, if the wait before the input `waiting` were added.
+        """
+        lines = dropwhile(lambda each: not KINDS[each.do].delays, self._lines)
+        waits_s = [max(each.wait_s, each.within_s or 0) for each in (*lines, waiting)]
+        return sum(waits_s[1:]) > self._grace_s * _LONG_HOLD
 
     def _unsteady(self, line: Line, bursts: int) -> None:
         assert line.switch is not None
-        earlier = self._steady_from.get(line.switch, 0)
-        self._steady_from[line.switch] = max(earlier, self._burst + bursts)
+        self._steady_from[line.switch] = max(self._steady_from[line.switch], self._burst + bursts)
 
 
 def _is_move(line: Line) -> bool:
@@ -125,7 +170,7 @@ def _is_move(line: Line) -> bool:
 
 
 def _left_deaf(lines: list[Line]) -> list[Line]:
-    """The pauses and partitions that these lines begin, and do not end."""
+    """Returns the pauses and partitions of replicas that these inputs begin and do not end."""
     untimed = {replace(line, wait_s=0.0, after=None, within_s=None, orderings=()) for line in lines}
     deafening = (line for line in lines if KINDS[line.do].cuts_off and KINDS[line.do].delays)
     return [line for line in deafening if undo_of(line) not in untimed]
@@ -136,6 +181,9 @@ def _reconnects(line: Line) -> bool:
 
 
 def _could_lose(line: Line, move: Line) -> bool:
+    """Whether the input `line` could keep the controller from seeing the frame with which a host
+    announces its `move`.
+    """
     if _is_move(line):  # announcements from two switches may be read in either order
-        return line.host == move.host
+        return line.host == move.host and line.switch != move.switch
     return KINDS[line.do].upsets or line.switch == move.switch

@@ -1,18 +1,15 @@
-"""Drives the testbed with the fuzzer, for one run."""
+"""Makes one fuzzing run: starts the controller, and feeds it the fuzzer's inputs."""
 
 import random
 from collections.abc import Callable, Iterator
-from itertools import takewhile
 from pathlib import Path
 
 from winnow.fabric.view import NetworkView
 from winnow.fuzz.fuzzer import Fuzzer
 from winnow.testbed.options import Options
 from winnow.testbed.recorder import record
-from winnow.testbed.recording import Recording
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
-from winnow.trace.output import OutputLine
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.seeds import Seed, with_the_rest_drawn
 from winnow.trace.targets.target import Target
@@ -31,19 +28,19 @@ def fuzz(
     on_burst: Callable[[int], bool] = lambda _events: True,
     fuzzer: Fuzzer | None = None,
 ) -> Summary:
-    """Runs until the first violation, or the end of the burst that brings it to `events` events.
+    """Fuzzes a controller until the first violation, or until the run has had `events` events.
 
-    `on_burst` is told the count of events before each burst, and ends the run by returning False.
-    Without a `fuzzer`, the run starts from no knowledge of the controller.
+    Faults go in as small groups, and the count is checked only between groups. `on_burst` is told
+    that count before each group, and ends the run by returning False. Without a `fuzzer`, the run
+    starts from no knowledge of the controller.
     """
     fuzzer = fuzzer or Fuzzer(seed, topology, target)
 
     def bursts(testbed: Testbed) -> Iterator[Line]:
-        view, recording = NetworkView(testbed.network), testbed.recording
+        view = NetworkView(testbed.network)
         fuzzer.find_route = lambda sender, addressee: view.follow(sender, addressee).switches
         while True:
-            seen = recording.take_news()
-            fuzzer.learn(seen, _output_since(recording, recording.next_position - len(seen)))
+            fuzzer.learn(testbed.recording.take_news())
             if testbed.events >= events or not on_burst(testbed.events):
                 return
             yield from fuzzer.next_burst()
@@ -52,15 +49,11 @@ def fuzz(
 
 
 def _seeds_for(target: Target, seed: int) -> tuple[Seed, ...]:
-    """In most runs the replicas share their seeds, so a failure comes back whichever leads then.
+    """Draws the random seeds of the controller itself, such as PYTHONHASHSEED.
 
+    In most runs all replicas get the same, so that a failure comes back whichever of them leads.
     In the others each has its own, as in production, since a bug may need two to disagree.
     """
     chance = random.Random(f"seeds {seed}")
     count = 1 if chance.random() < _SHARE_OF_RUNS_WITH_ONE_SEED else target.replicas
     return with_the_rest_drawn((), target.drawn_seeds, count, chance)
-
-
-def _output_since(recording: Recording, position: int) -> list[OutputLine]:
-    """The latest first."""
-    return list(takewhile(lambda line: line.before >= position, reversed(recording.output)))

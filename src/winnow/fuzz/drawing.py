@@ -1,10 +1,10 @@
-"""Fills in the line of each kind of fault.
+"""Makes a fault concrete, once the fuzzer has chosen its kind: which link, host or command.
 
 A kind whose fields are a switch, a link, an edge port or a replica needs nothing here. Any other
 needs a function in DRAWERS.
 
 All else that the fuzzer needs to know of a kind (its weight, its recovery, whether it costs a
-replica or must end before the settle) it reads from trace/scenarios/kinds.py.
+replica or must end before the network is judged) it reads from trace/scenarios/kinds.py.
 """
 
 import random
@@ -28,12 +28,12 @@ TRAP_KINDS: tuple[Action, ...] = ("hold", "drop")
 
 @dataclass(frozen=True)
 class Setting:
-    """What a fault may be drawn from."""
+    """The kind of one fault, the place and replica chosen for it, and the state of the network."""
 
     do: Action
     spot: Spot
     replica: ReplicaName
-    variant: random.Random  # makes the same choices whenever this step of a sketch is played
+    variant: random.Random  # makes the same choices each time that this step is repeated
     target: Target
     terrain: Terrain
     scene: Scene
@@ -41,7 +41,11 @@ class Setting:
 
 
 def _by_its_row(setting: Setting) -> Line | None:
-    """Takes each field that the kind requires from the spot, and may narrow it by others."""
+    """Builds the input for a fault that needs only a link, a switch, an edge port or a replica.
+
+    The table of kinds (KINDS) says which of those it needs, and they are taken from the place and
+    the replica that the fuzzer has chosen. Returns None if that place lacks one.
+    """
     kind, (switch, neighbour, host) = KINDS[setting.do], setting.spot
     at_hand: dict[str, Any] = {"switch": switch, "replica": setting.replica, "delay_s": 0.0}
     if switch is not None and neighbour is not None:
@@ -79,7 +83,7 @@ def _command(setting: Setting) -> Line | None:
 
 
 def _declared(setting: Setting) -> Line | None:
-    """One of the target's own inputs."""
+    """Draws one of the inputs that the target file declares, with values for its arguments."""
     target, variant, spot = setting.target, setting.variant, setting.spot
     inputs = [each for each in target.inputs if each.action == setting.do and each.weight]
     if not inputs:
@@ -109,15 +113,15 @@ DRAWERS: dict[Action, Callable[[Setting], Line | None]] = {
     "invoke": _declared,
 }
 
-_TRIES = 20
-
 
 def usable_weights(target: Target, topology: Topology) -> dict[Action, float]:
-    """The target's weights over the defaults, less the kinds that cannot be had here at all."""
+    """Returns the kinds of fault that this controller and this topology allow, each with a weight
+    that says how often the fuzzer picks it.
+    """
     chance = random.Random(0)
     terrain = Terrain(chance, topology, lambda *_: ())
     free = [port for port in terrain.edge_ports if port not in set(terrain.places.values())]
-    scenes = [Scene(terrain) for _ in range(_TRIES)]
+    scenes = [Scene(terrain) for _ in range(20)]  # some have no host, or no link
 
     def can_be_had(kind: Action) -> bool:
         settings = (

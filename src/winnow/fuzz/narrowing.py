@@ -1,4 +1,4 @@
-"""Draws the fields that narrow a fault of a replica, for any kind whose row in KINDS allows them.
+"""Limits a fault of a replica, at random, to one process, peer, direction or channel.
 
     partition replica 0   ->   as it is; or only towards replica 2; or only what its etcd sends; ...
 
@@ -24,7 +24,11 @@ _DELAYS = (1 / 200, 1 / 4)
 
 
 def narrowed(line: Line, target: Target, switch: int | None, chance: random.Random) -> Line | None:
-    """None if this target has nothing that the fault could act on. `switch` is one near it."""
+    """Returns this fault as it is, or limited at random to one process, peer, direction or channel,
+    or to `switch`.
+
+    None if the target has nothing that the fault could act on.
+    """
     kind, layout = KINDS[line.do], Layout(target)
     if "delay_s" in kind.required:
         least, most = (math.log(share * target.check.grace_s) for share in _DELAYS)

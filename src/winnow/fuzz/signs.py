@@ -4,7 +4,6 @@
     peers append host              a message between replicas, by its first words
     peers on store: POST /v3/put   the same on a port that the target names, or by its label
     state leader                   a line of its log that the target file names
-    prints lost the lease          any line of its log, by its first words. Nothing can wait for it
 
 A sign says nothing of places, numbers or replicas, and depends on nothing but the message. So it
 means the same in every run and on every topology, and workers can share what they learn about it.
@@ -28,12 +27,12 @@ _JSON_VALUE = re.compile(rb'[:\[]\s*"(%s)\d?"(?!\s*:)' % _WORD)
 _ANY_WORD = re.compile(rb"(?<!\w)%s(?!\w)" % _WORD)
 # Further into a binary message, four letters in a row are more often chance than a name.
 _BINARY_HEAD_BYTES = 48
-_LINE_HEAD = 200
-_WORDS_OF_A_LINE = 8  # the first few may be only the level and the name of the logger
 
 
 def sign_of(record: Message | StateChange) -> Sign | None:
-    """None for a keepalive, which tells nothing."""
+    """Names the kind of a message or state change, such as "to-switch FLOW_MOD delete", with no
+    switch or replica in it. Returns None for a keepalive, which tells nothing.
+    """
     if isinstance(record, StateChange):
         return f"state {record.name}"
     data = record.data
@@ -44,13 +43,12 @@ def sign_of(record: Message | StateChange) -> Sign | None:
     return f"{'to-switch' if record.dest >= 0 else 'to-controller'} {full_type_of(data)}"
 
 
-def sign_of_output(text: str) -> Sign:
-    words = _ANY_WORD.findall(text[:_LINE_HEAD].encode(errors="replace"))
-    return b" ".join([b"prints", *words[:_WORDS_OF_A_LINE]]).decode()
-
-
 def selector_for(sign: Sign) -> Selector:
-    """Between replicas it goes by one word, and so may also name messages of other signs."""
+    """Turns the name of a kind of event, such as "to-switch FLOW_MOD", into a filter by which a
+    scenario can hold, drop or wait for such events.
+
+    For traffic between replicas it looks for one word, and so may match other messages too.
+    """
     where, _, rest = sign.partition(" ")
     if where == "state":
         return Selector(state=rest)
@@ -64,6 +62,9 @@ def selector_for(sign: Sign) -> Selector:
 
 
 def is_message(sign: Sign) -> bool:
+    """Whether this name of a kind of event is that of a message, which can be held or dropped, and
+    not that of a state change in a log.
+    """
     return sign.startswith(("to-switch", "to-controller", "peers"))
 
 

@@ -1,16 +1,17 @@
-"""Plays sketches on one network: turns their steps into the lines of bursts.
+"""Turns planned faults (sketch.py) into scenario lines, by choosing their places on one network.
 
-A sketch may ask for anything. Here it is held to three rules, by leaving a step out, by mending
-something, or by a settle that the sketch did not have:
+The plan may ask for anything. Here it is held to three rules, by leaving a step out, by mending
+something, or by adding a *settle*, which waits for a quiet network and checks the invariants:
 
 - Every settle is judged. So by then a majority of the replicas runs, and every channel is up.
 - A violation is the controller's fault. See announcements.py, and _DROPPABLE_TYPES.
-- Known bugs are left alone. See steering.py.
+- Known mistakes are made rarer. See steering.py.
 """
 
+import math
 import random
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -37,22 +38,19 @@ _DROPPABLE_TYPES = frozenset(
 )
 _HOLDS_PER_BURST = 8
 _LEAST_PATIENCE_S = 0.005
-# Of the outages, so many outlast each sketch. Each run draws one: a tidy network makes a sketch
-# come out the same again, and a lasting outage lets the controller's slower timers run out.
+# The share of the outages that are left in place between two sketches. Each run draws one, since
+# some bugs need a healthy network to start from, and others need several lasting faults.
 _LEFT_BROKEN_SHARES = (0.15, 0.5, 0.85)
 _LEFT_APPLIED_SHARE = 0.8  # and of the changes to the configuration, which has to build up
 _MOST_APPLIED = 32
+# Some timers run only while a thing stays broken. So this share of the outages is left alone for
+# up to so many times `grace`, while the other faults go on around it.
+_LONG_OUTAGE_SHARE, _LONGEST_OUTAGE_IN_GRACES = 0.02, 32
+# The share of the sketches that use the same places as the one before. Each run draws one.
 _SAME_SCENE_SHARES = (0.1, 0.3, 0.7)
 # The recoveries between two sketches get a settle of their own this often. Otherwise they open the
 # next sketch's burst, which saves the wait and lets them race with its faults.
 _TIDY_SETTLE_SHARE = 0.25
-
-
-@dataclass
-class Burst:
-    lines: list[Line] = field(default_factory=list)
-    # For each line, how many of the sketch's steps have been played by then.
-    played: list[int] = field(default_factory=list)
 
 
 @dataclass(eq=False)
@@ -60,6 +58,7 @@ class _Outage:
     failure: Line
     recovery: Line
     spot: int | None  # None once its sketch is over
+    kept_until_s: float = 0.0
 
 
 class SketchPlayer:
@@ -87,10 +86,11 @@ class SketchPlayer:
         self._left_broken_share = self._chance.choice(_LEFT_BROKEN_SHARES)
         self._same_scene_share = self._chance.choice(_SAME_SCENE_SHARES)
         self._scene = Scene(terrain)
-        self._sketch: Sketch = ()
+        self._sketch: Sketch = []
         self._played = self._aliases = 0
+        self._now_s = 0.0
         self._outages: list[_Outage] = []
-        self._burst = Burst()
+        self._burst: list[Line] = []
         self._holds: list[tuple[Selector, int]] = []  # each with the step that releases it
         self._laid: Counter[Action] = Counter()
 
@@ -99,9 +99,10 @@ class SketchPlayer:
         return self._played >= len(self._sketch)
 
     def begin_burst(self, now_s: float) -> None:
+        self._now_s = now_s
         self.announcements.begin_burst(now_s)
-        self._steering.end_burst()
-        self._burst, self._holds = Burst(), []
+        self._steering.begin_burst()
+        self._burst, self._holds = [], []
         self._laid.clear()
 
     def begin_sketch(self, sketch: Sketch) -> None:
@@ -109,39 +110,56 @@ class SketchPlayer:
         if self._chance.random() > self._same_scene_share:
             self._scene = Scene(self._terrain)
 
-    def tidy_up(self) -> Burst:
-        """Mends some of what is broken, between two sketches. With no lines, the burst goes on."""
-        self._sketch, self._played = (), 0
+    def tidy_up(self) -> list[Line]:
+        """Mends some of what is broken, before the fuzzer begins its next plan of faults.
+
+        Returns those recoveries with a wait for the network to go quiet after them. Or it returns
+        nothing, and they then go in together with the next plan's first faults.
+        """
+        self._sketch, self._played = [], 0
         for outage in self._chance.sample(self._outages, len(self._outages)):
             outage.spot = None
             share = _LEFT_APPLIED_SHARE if outage.failure.name else self._left_broken_share
             if KINDS[outage.failure.do].cuts_off:  # meanwhile no other replica could fail for long
                 share = min(share, 0.5)
-            if self._chance.random() > share:
+            if self._chance.random() > share and outage.kept_until_s <= self._now_s:
                 self._add_step([outage.recovery], SETTLE)
-        return self._end_burst(SETTLE) if self._chance.random() < _TIDY_SETTLE_SHARE else Burst()
+        return self._end_burst(SETTLE) if self._chance.random() < _TIDY_SETTLE_SHARE else []
 
-    def play(self) -> Burst:
-        """The sketch's next burst. It has no lines if every step of it had to be left out."""
+    def play(self) -> list[Line]:
+        """Returns the next inputs of the current plan of faults, up to and including the wait for
+        the network to go quiet. Empty if every planned step had to be left out.
+        """
         timing = SETTLE  # of the next line
         while not self.is_sketch_over:
             step = self._sketch[self._played]
             line = self._line_for(step)
-            allowed = self.announcements.timing_for(line, timing) if line else timing
-            if allowed is None:
-                break
+            allowed = line and self.announcements.timing_for(line, timing, self._answer_s())
+            if line and not allowed:
+                break  # it must wait for the next burst
             self._played += 1
-            if line and self._add_step(self._with_aim(step, line), allowed, step):
+            if line and allowed and self._add_step(self._with_aim(step, line), allowed, step):
                 self._release_due()
                 timing = self._timing_after(step, line)
-            if step.settles and self._burst.lines:
+            if step.settles and self._burst:
                 break
         return self._end_burst(timing)
 
-    def _end_burst(self, timing: Line) -> Burst:
+    def _answer_s(self) -> float:
+        """A generous bound on the time from a host's move to the first flow-mod, if one comes."""
+        reactions = self._knowledge.reactions.get("host-move", {})
+        delays_s = (each.delay_s for sign, each in reactions.items() if "FLOW_MOD" in sign)
+        return round(3 * min(delays_s, default=math.inf) + _LEAST_PATIENCE_S, 4)
+
+    def _end_burst(self, timing: Line) -> list[Line]:
+        """Ends a group of inputs, and returns it.
+
+        It adds recoveries from any faults that would keep the invariants from being judged, and
+        then the wait for the network to go quiet.
+        """
         for outage in list(self._outages):
             if self._must_end_in_its_burst(outage.failure):
-                self._add_step([outage.recovery], self._time_to_bite(outage.failure, timing))
+                self._add_step([outage.recovery], self._wait_before_ending(outage.failure, timing))
                 timing = SETTLE
         while len(cut_off := self._cut_off()) > (self._target.replicas - 1) // 2:
             self._add_step([self._chance.choice(cut_off).recovery], timing)
@@ -151,7 +169,9 @@ class SketchPlayer:
             timing = replace(SETTLE, wait_s=2 * _LEAST_PATIENCE_S)
         elif not self._holds and timing.wait_s < self._target.check.grace_s / 20:
             timing = SETTLE
-        if self._burst.lines:
+        if self.announcements.may_be_known_to_one_replica:
+            timing = replace(SETTLE, wait_s=self._target.check.grace_s / 2)
+        if self._burst:
             self._add(timing)
         return self._burst
 
@@ -162,8 +182,12 @@ class SketchPlayer:
         is_unfair = is_partial and not self._target.fuzz_lasting_partial_partitions
         return KINDS[failure.do].lasts == "burst" or is_unfair
 
-    def _time_to_bite(self, failure: Line, timing: Line) -> Line:
-        """A fault that only keeps messages back would do nothing if it ended at once."""
+    def _wait_before_ending(self, failure: Line, timing: Line) -> Line:
+        """Chooses the wait before the recovery from this fault, and returns it as a line of a
+        scenario.
+
+        A fault such as a slow channel would do nothing if it ended at once.
+        """
         if timing != SETTLE or not KINDS[failure.do].upsets:
             return timing
         timeout_s = self._target.check.grace_s / 3 * 0.1 ** self._chance.random()
@@ -174,12 +198,15 @@ class SketchPlayer:
     # Inputs
 
     def _line_for(self, step: SketchStep) -> Line | None:
+        """Turns a planned step into an input at a real link, switch, host or replica.
+
+        Returns None if there is no such place, or if too much is broken already.
+        """
         if step.do in FAILURE_OF:
-            outages = [each for each in self._outages if each.recovery.do == step.do]
+            due = (each for each in self._outages if each.kept_until_s <= self._now_s)
+            outages = [each for each in due if each.recovery.do == step.do]
             here = [each for each in outages if each.spot == step.spot]
             return (here or outages)[-1].recovery if outages else None
-        if step.do not in self._weights or step.do not in DRAWERS:
-            return None  # the sketch is from a night with other weights
         spot, replica = self._scene.spot(step.spot), self._replica_for(step.role)
         surroundings = (self._target, self._terrain, self._scene, self._free_ports)
         line = DRAWERS[step.do](
@@ -187,6 +214,8 @@ class SketchPlayer:
         )
         if line is None or self._is_too_much(line):
             return None
+        if step.role == "master" and line.replica == replica:
+            line = replace(line, replica=self._leader_for(line))
         if line.replica is not None and self._target.replicas > 1 and KINDS[line.do].undone_by:
             # By the time of its recovery, "master" may mean another replica.
             self._aliases += 1
@@ -202,10 +231,22 @@ class SketchPlayer:
             return self._chance.randrange(self._target.replicas)
         return role
 
+    def _leader_for(self, line: Line) -> ReplicaName | None:
+        """Chooses which leader a fault is to hit, if the fuzzer has aimed it at "the master".
+
+        A fault of a data store's process hits that store's leader, if the target file says how to
+        tell who that is. A fault of a whole replica hits any of the leaders, or the switches'
+        master.
+        """
+        states = self._target.states
+        roles = [it.name for it in states if it.is_role and line.process in (None, it.process)]
+        return self._chance.choice(roles if roles and line.process else [line.replica, *roles])
+
     def _is_too_much(self, failure: Line) -> bool:
+        """Whether so much is broken already that this fault should be left out."""
         alike = [each.failure for each in self._outages if each.failure.do == failure.do]
         # Until a wiped replica has caught up, the others hold the only copies.
-        wipes = [each for each in (*self._burst.lines, failure) if each.do == "controller-wipe"]
+        wipes = [each for each in (*self._burst, failure) if each.do == "controller-wipe"]
         if wipes and KINDS[failure.do].cuts_off:
             return bool(self._cut_off()) or wipes != [failure]
         if self._costs_a_replica(failure):  # one more than the majority can spare, for one burst
@@ -217,16 +258,22 @@ class SketchPlayer:
         return [each for each in self._outages if self._costs_a_replica(each.failure)]
 
     def _costs_a_replica(self, failure: Line) -> bool:
-        """A machine that is no replica, such as a chassis, counts towards no majority."""
+        """Whether this fault takes a replica out of the majority that the controller needs.
+
+        A fault of a machine that is no replica, such as a hypervisor, does not.
+        """
         is_other = isinstance(failure.replica, int) and failure.replica >= self._target.replicas
         return KINDS[failure.do].cuts_off and not is_other
 
     def _add_step(self, lines: list[Line], timing: Line, step: SketchStep | None = None) -> bool:
-        """`lines` are an input's traps, and then the input. False if they had to be left out."""
+        """Adds the last of `lines` to the inputs that go in next, after the holds and drops before
+        it.
+
+        Returns False if they were all left out, because they would bring about a bug that is known.
+        """
         *traps, line = lines
         if not self._steering.admit(lines):
-            # A recovery is never what completes a trigger, but a trap that comes with it may be.
-            return bool(traps) and line.do in FAILURE_OF and self._add_step([line], timing, step)
+            return False
         lines[0] = replace(
             lines[0], wait_s=timing.wait_s, after=timing.after, within_s=timing.within_s
         )
@@ -242,22 +289,36 @@ class SketchPlayer:
         if mended:
             self._outages.remove(mended[-1])
         if step and (recovery := undo_of(line)):
-            self._outages.append(_Outage(line, recovery, step.spot))
+            self._outages.append(_Outage(line, recovery, step.spot, self._keep_until_s(line)))
         if step and line.do == "host-move" and line.host and line.switch and line.port:
             self._terrain.move(line.host, EdgePort(line.switch, line.port))
             self._scene.follow_move(step.spot, line.host, line.switch)
         return True
 
+    def _keep_until_s(self, failure: Line) -> float:
+        """Draws the time until which a new outage must be left unmended. Mostly that is 0.
+
+        A few are kept for long, one at a time, since some timers run only while a thing stays
+        broken. A replica's outage never is. The others would call it less and less often, and after
+        its return a sound controller might need longer than `grace` to notice.
+        """
+        is_one_kept = any(each.kept_until_s > self._now_s for each in self._outages)
+        if is_one_kept or failure.replica is not None or self._chance.random() > _LONG_OUTAGE_SHARE:
+            return 0.0
+        graces = math.pow(_LONGEST_OUTAGE_IN_GRACES, self._chance.random())
+        return self._now_s + graces * self._target.check.grace_s
+
     def _add(self, line: Line) -> None:
-        self._burst.lines.append(line)
-        self._burst.played.append(self._played)
+        self._burst.append(line)
         if not self._target.fuzz_finds_silent_hosts:  # or else no announcement needs care
             self.announcements.take(line)
 
     # Traps and timing
 
     def _with_aim(self, step: SketchStep, line: Line) -> list[Line]:
-        """The step's traps, and then its input."""
+        """Returns this input, preceded by the inputs that hold or drop messages which it will
+        cause.
+        """
         traps = self._traps_for(step, line)
         # Nothing may delay the announcement of a move.
         if step.overtakes and "hold" in self._weights and line.do != "host-move":
@@ -292,6 +353,9 @@ class SketchPlayer:
         return channel is not None and channel.framing != "opaque"
 
     def _aimed(self, trap: SketchTrap, selector: Selector, line: Line) -> list[Selector]:
+        """Narrows the description of the messages to hold or drop (`selector`) to the switches and
+        replicas that the input `line` concerns.
+        """
         has_roles = trap.role != "any" and self._target.replicas > 1
         if selector.type is None:
             if trap.where == "all":
@@ -319,19 +383,23 @@ class SketchPlayer:
             self._add(Line("release", selector=anyones, wait_s=wait_s))
 
     def _timing_after(self, step: SketchStep, line: Line) -> Line:
-        """When the next line goes in, as a settle that carries only `wait` or `after`."""
+        """Works out when the input after this one goes in: after a pause, or once some message is
+        seen.
+
+        The answer is a scenario line of which only the waits (`wait` and `after`) matter.
+        """
         longest_s = self.announcements.longest_pause_s
         if not step.awaits:
             return replace(SETTLE, wait_s=min(step.pause_s, longest_s))
         selector = selector_for(step.awaits)
         reaction = self._knowledge.reactions.get(step.kind, {}).get(step.awaits)
-        traps = [each.selector for each in self._burst.lines if each.selector]
+        traps = [each.selector for each in self._burst if each.selector]
         caught = [each for each in traps if each.type and each.type == selector.type]
         if caught:
             selector = replace(selector, switch=caught[-1].switch)
         elif reaction and 2 * reaction.times_local > reaction.times and switches_of(line):
             selector = replace(selector, switch=self._chance.choice(sorted(switches_of(line))))
-        # An aim that misses must cost little.
+        # If the awaited message does not come, little time should be lost.
         patience_s = 3 * (reaction.delay_s if reaction else 0.01) + _LEAST_PATIENCE_S
         patience_s = min(patience_s, self._target.check.grace_s / 2, longest_s)
         return replace(SETTLE, after=selector, within_s=round(patience_s, 4))

@@ -1,53 +1,48 @@
-"""Writes sketches: fresh ones, and variations of those that reached a rare situation.
+"""Draws a few faults at random, with their order and their timing. sketch.py shows the result.
 
-Suppose that a replica has only twice been seen to send "abort", each time after a switch rebooted
-while a barrier was held. That situation is rare, so its sketch is soon taken up again and varied:
-the abort is held, or the master is killed just as it is sent, or a step changes its place. Whatever
-is new in that run becomes the next rare situation. Step by step this reaches races that no fresh
-sketch would hit by chance.
+The choices are aimed by what the controller has been seen to do. If a link's failure is followed by
+a flow-mod within 3 ms, then the fuzzer may hold that flow-mod, drop it, or kill the master just as
+it is sent. Nothing here favours inputs that did well before: journal/feedback.md has the
+measurements which showed that this does not pay.
 """
 
 import math
 import random
-from collections.abc import Callable
-from itertools import islice
+from typing import Literal
 
 from msgspec.structs import replace
 
 from winnow.fuzz.drawing import TRAP_KINDS
-from winnow.fuzz.knowledge import ALL_INPUTS, Knowledge, Reached
+from winnow.fuzz.knowledge import ALL_INPUTS, Knowledge
 from winnow.fuzz.signs import Sign, is_message
-from winnow.fuzz.situations import JOINT, trapped
-from winnow.fuzz.sketch import MOST_STEPS, MOST_TRAPS, Role, Sketch, SketchStep, SketchTrap
+from winnow.fuzz.sketch import Role, Sketch, SketchStep, SketchTrap, Where
 from winnow.fuzz.terrain import SPOTS
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF
 from winnow.trace.scenarios.lines import Action
+from winnow.trace.targets.target import Target
 
-# Each run draws one. Variations find a deep race several times sooner, and fresh sketches a bug
-# that gives no sign of itself until it strikes. Nobody knows beforehand which a controller has.
-_FRESH_SHARES = (0.35, 0.6, 0.85)
-_BEHAVIOUR_SHARE = 0.6
-_TRIMMED_SHARE = 0.15
-_REPEAT_SHARES = (0.05, 0.1, 0.3)  # of the fresh sketches; each run draws one
-_CONTESTANTS = 8  # the rarest of so many is taken up
 # Faults hide each other: an election rewrites the routes that a lost message had left wrong. So
-# most sketches have only one or two kinds.
+# most sketches have only one or two kinds of fault.
 _KINDS_IN_SKETCH = (1, 1, 2, 2, 2, 3, 3, 8)
-_SAME_KINDS_SHARE = 0.8  # and so do several sketches in a row, so that what they leave builds up
+# The kinds change when their time is up, and also before this share of the sketches.
+_EARLY_CHANGE_SHARE = 0.15
 _STEPS_IN_SKETCH = (2, 2, 3, 3, 4, 4, 5, 6, 8)
+_REPEAT_SHARES = (0.05, 0.1, 0.3)  # of the sketches, so many repeat a step. Each run draws one
 _SPOT_WEIGHTS = (8, 3, 3, 2, 2, 2)
-_TRAPS_IN_STEP = (0, 0.2, 0.5, 1.0)  # on average, with the default weights
+_TRAPS_IN_STEP = (0, 0.2, 0.5, 1.0)  # on average, with the default weights. Each sketch draws one
+_MOST_TRAPS_IN_STEP = 4
+_PLACES_OF_LOCAL_TRAPS: tuple[Where, ...] = ("here", "here", "all", "all", "anywhere")
+_PLACES_OF_OTHER_TRAPS: tuple[Where, ...] = ("all", "nearby", "anywhere", "anywhere")
+_LASTS = (0, 0, 1, 2)  # a hold ends after so many further inputs, or with 0 at the settle
+_ROLES: tuple[Role, ...] = ("master", "master", "master", "backup", "any")
 _USUAL_TRAP_WEIGHT = sum(KINDS[kind].weight or 0 for kind in TRAP_KINDS)
-_CANDIDATES = 3  # for each step
-_RECOVERY_SHARE = 0.3
+_RECOVERY_SHARE = 0.3  # of the steps, so many mend a fault of the same sketch
 _OLD_SHARE = 0.25  # of the other steps, so many mend something that broke before the sketch began
-_REORDERED_SHARE = 0.12
-_SETTLE_SHARE = 0.2
-_LEAST_AWAITED_SHARE = 0.3  # of an input's kind, so many are followed by a sign worth waiting for
-_SLOW_S = 0.1  # a sign that takes this long is awaited half as often as one that comes at once
-_MOST_FAVOUR = 1.4  # what pays is chosen at most so much more often than its weight says
-
-Steps = list[SketchStep]
+_REORDERED_SHARE = 0.12  # so many make one message overtake another
+_SETTLE_SHARE = 0.2  # after so many, the network settles before the next
+_BUSY_TAKEOVER_SHARE = 0.5  # of the faults of replicas, so many are followed by a run of changes
+_LEAST_AWAITED_SHARE = 0.3  # a message is waited for only if it follows so many inputs of a kind
+_SLOW_S = 0.1  # a message that takes this long is awaited half as often as one that comes at once
 
 
 class SketchWriter:
@@ -56,156 +51,80 @@ class SketchWriter:
         chance: random.Random,
         weights: dict[Action, float],
         knowledge: Knowledge,
-        grace_s: float,
-        uses_feedback: bool,
+        target: Target,
     ) -> None:
-        """`knowledge` goes on growing while the writer reads it."""
+        """`knowledge` says which messages follow each kind of input, so that faults can be timed to
+        them. It goes on growing during the run.
+        """
         self._chance = chance
         self._weights = weights
         self._knowledge = knowledge
-        self._grace_s = grace_s
-        self._uses_feedback = uses_feedback
-        self._fresh_share = chance.choice(_FRESH_SHARES)
+        self._grace_s = target.check.grace_s
+        self._weights_during_elections = {
+            kind: weight
+            for kind, weight in weights.items()
+            if kind not in TRAP_KINDS and "replica" not in KINDS[kind].required
+            if kind != "host-move" or target.fuzz_finds_silent_hosts
+        }
         self._repeat_share = chance.choice(_REPEAT_SHARES)
         self._kinds: list[Action] = []
-        self._names: list[str] = []  # of the situations, as a list to draw from
-        self._by_behaviour: dict[str, list[str]] = {}  # those in which the controller did a thing
-        self._begin_sketch()
+        self._new_kinds_at_s = 0.0
 
-    def write(self) -> tuple[Sketch, str | None]:
-        """A sketch, and the situation from which it starts if it is a variation."""
-        self._begin_sketch()
-        is_fresh = not self._uses_feedback or self._chance.random() < self._fresh_share
-        situation = None if is_fresh else self._rare_situation()
-        if situation is None:
-            steps: Steps = []
-            for _ in range(self._chance.choice(_STEPS_IN_SKETCH)):
-                steps = self._append(steps)
-            # Some bugs count: the tenth flap, the entry that fills a table.
-            steps = self._repeat(steps) if self._chance.random() < self._repeat_share else steps
-        else:
-            steps = self._vary(list(self._knowledge.situations[situation].sketch), situation)
-        return tuple(steps[:MOST_STEPS]), situation
+    def write(self, now_s: float) -> Sketch:
+        """Draws the next few faults, with their order and timing but not yet their places.
 
-    def _begin_sketch(self) -> None:
+        `now_s` is the time since the run began, on the controller's clock.
+        """
+        if now_s >= self._new_kinds_at_s or self._chance.random() < _EARLY_CHANGE_SHARE:
+            self._choose_kinds(now_s)
+        mean_traps = self._chance.choice(_TRAPS_IN_STEP)
+        steps: Sketch = []
+        for _ in range(self._chance.choice(_STEPS_IN_SKETCH)):
+            step = self._draw_step(steps, self._kinds)
+            failure = FAILURE_OF.get(step.do)
+            if failure and all(each.do != failure for each in _unmended(steps)):
+                # A race with a recovery needs a failure that is long past.
+                steps.insert(0, replace(step, do=failure, settles=True))
+            step = replace(step, traps=self._traps_for(step, mean_traps))
+            if self._chance.random() < _REORDERED_SHARE:
+                step = self._reordered(step)
+            steps.append(self._timed(step))
+            if KINDS[step.do].cuts_off and self._chance.random() < _BUSY_TAKEOVER_SHARE:
+                self._add_changes_meanwhile(steps)
+        return self._repeat(steps) if self._chance.random() < self._repeat_share else steps
+
+    def _choose_kinds(self, now_s: float) -> None:
+        """Picks the kinds of fault for the next stretch of time.
+
+        A link's failure is over in a tenth of the time that an election takes. If each choice had
+        the same number of faults, elections would take up most of a run.
+        """
         alone = [kind for kind in self._weights if kind not in TRAP_KINDS]
-        rates = [self._knowledge.pay[kind].rate for kind in alone if kind in self._knowledge.pay]
-        usual_rate = sum(rates) / len(rates) if rates and self._uses_feedback else 0.0
-
-        def weight_of(kind: Action) -> float:
-            pay = self._knowledge.pay.get(kind)
-            favour = pay.rate / usual_rate if pay and usual_rate else 1.0
-            return self._weights[kind] * min(max(favour, 1 / _MOST_FAVOUR), _MOST_FAVOUR)
-
         # Each kind draws a time at the rate of its weight, and the earliest few are kept.
-        in_order = sorted(alone, key=lambda kind: self._chance.expovariate(weight_of(kind)))
-        if not self._kinds or self._chance.random() > _SAME_KINDS_SHARE:
-            self._kinds = in_order[: self._chance.choice(_KINDS_IN_SKETCH)]
-        self._mean_traps = self._chance.choice(_TRAPS_IN_STEP)
+        alone.sort(key=lambda kind: self._chance.expovariate(self._weights[kind]))
+        self._kinds = alone[: self._chance.choice(_KINDS_IN_SKETCH)]
+        self._new_kinds_at_s = now_s + self._grace_s * self._chance.expovariate(2)
 
-    def _rare_situation(self) -> str | None:
-        situations = self._knowledge.situations
-        for name in islice(situations, len(self._names), None):
-            self._names.append(name)
-            what = name.partition(JOINT)[0]
-            if what.partition(" ")[0] not in KINDS:
-                self._by_behaviour.setdefault(what, []).append(name)
-        if not self._names:
-            return None
-        # What the controller has done just once is one situation among thousands, and the best lead
-        # of all. Our own faults and traps are not: we can repeat those at will.
-        if self._by_behaviour and self._chance.random() < _BEHAVIOUR_SHARE:
-            some = self._chance.choices(list(self._by_behaviour.values()), k=_CONTESTANTS)
-            names = min(some, key=lambda names: sum(_price(situations[name]) for name in names))
-            drawn = self._chance.choices(names, k=_CONTESTANTS)
-        else:
-            # A reboot makes ten times the situations of a move, but must not be drawn as often.
-            drawn = [
-                name
-                for name in self._chance.choices(self._names, k=8 * _CONTESTANTS)
-                for step in situations[name].sketch[-1:]
-                if FAILURE_OF.get(step.do, step.do) in self._kinds
-            ]
-        usable = [name for name in drawn if situations[name].sketch][:_CONTESTANTS]
-        return min(usable, key=lambda name: _price(situations[name]), default=None)
+    def _add_changes_meanwhile(self, steps: Sketch) -> None:
+        """Plans a few changes to the network for the time of the election that the last planned
+        fault may set off.
 
-    # Variations
+        An election takes long, and a change costs little, so one election can race with several.
+        """
+        chance, count = self._chance, self._chance.randint(2, 6)
+        weights = self._weights_during_elections
+        kinds = chance.choices(list(weights), list(weights.values())) if weights else []
+        longest_pause_s = 2 * self._seconds(self._grace_s / 20, self._grace_s / 2) / count
+        steps[-1] = replace(steps[-1], settles=False)
+        for _ in range(count if kinds else 0):
+            pause_s = round(chance.uniform(0, longest_pause_s), 4)
+            steps.append(replace(self._draw_step(steps, kinds), pause_s=pause_s))
 
-    def _vary(self, steps: Steps, situation: str) -> Steps:
-        what = situation.partition(JOINT)[0]
-        delay_s = self._knowledge.situations[situation].delay_s
-        # Sketches grow with each variation. If the situation comes without the first steps too,
-        # the shorter sketch takes this one's place.
-        if len(steps) > 3 and self._chance.random() < _TRIMMED_SHARE:
-            steps = steps[self._chance.randint(1, len(steps) - 2) :]
-        if delay_s and self._chance.random() < 0.6:
-            return self._extend(self._aim_at(steps, what, delay_s))
-        changes: list[Callable[[Steps], Steps]] = [
-            *[self._extend] * 4,
-            *[self._add_trap] * 2,
-            *[self._retime] * 2,
-            lambda steps: self._change_one(steps, self._reordered),
-            self._insert,
-            self._remove,
-            self._relocate,
-            self._exchange,
-            self._splice,
-            self._repeat,
-        ]
-        for change in self._chance.choices(changes, k=self._chance.choice((1, 1, 2, 3))):
-            steps = change(steps)
-        return steps
+    def _repeat(self, steps: Sketch) -> Sketch:
+        """Makes one of the planned faults and its recovery happen several times over.
 
-    def _aim_at(self, steps: Steps, sign: Sign, delay_s: float) -> Steps:
-        """The sign came `delay_s` after the last step. Have the next come just then."""
-        is_awaitable = sign in self._knowledge.reactions.get(ALL_INPUTS, {})
-        if not is_awaitable or self._chance.random() < 0.2:
-            pause_s = round(min(delay_s * self._chance.uniform(0.7, 1.2), self._grace_s * 1.5), 4)
-            return [*steps[:-1], replace(steps[-1], awaits="", pause_s=pause_s, settles=False)]
-        last = replace(steps[-1], awaits=sign, pause_s=0.0, settles=False)
-        if is_message(sign) and self._chance.random() < 0.6:
-            last = _with_traps(last, self._traps_for(last, 1, sign))
-        return [*steps[:-1], last]
-
-    def _extend(self, steps: Steps) -> Steps:
-        steps = list(steps)
-        if steps[-1].settles and self._chance.random() < 0.7:
-            steps[-1] = replace(steps[-1], settles=False)
-        for _ in range(self._chance.choice((1, 1, 2, 3))):
-            steps = self._append(steps)
-        return steps
-
-    def _add_trap(self, steps: Steps) -> Steps:
-        return self._change_one(steps, lambda step: _with_traps(step, self._traps_for(step, 1)))
-
-    def _retime(self, steps: Steps) -> Steps:
-        return self._change_one(steps, self._timed)
-
-    def _relocate(self, steps: Steps) -> Steps:
-        spot, role = self._chance.randrange(SPOTS), self._draw_role()
-        variant = self._chance.getrandbits(16)
-        return self._change_one(
-            steps, lambda step: replace(step, spot=spot, role=role, variant=variant)
-        )
-
-    def _insert(self, steps: Steps) -> Steps:
-        at = self._chance.randrange(len(steps))
-        return self._append(steps[:at]) + steps[at:]
-
-    def _remove(self, steps: Steps) -> Steps:
-        at = self._chance.randrange(len(steps))
-        return steps[:at] + steps[at + 1 :] or steps
-
-    def _exchange(self, steps: Steps) -> Steps:
-        at = self._chance.randrange(len(steps))
-        return [*steps[:at], *reversed(steps[at : at + 2]), *steps[at + 2 :]]
-
-    def _splice(self, steps: Steps) -> Steps:
-        other = self._rare_situation()
-        return [*steps, *self._knowledge.situations[other].sketch] if other else steps
-
-    def _repeat(self, steps: Steps) -> Steps:
-        """One step again and again, with its recovery if it has one."""
+        That is for bugs that need a count to be reached, such as the tenth flap or a full table.
+        """
         at = self._chance.randrange(len(steps))
         step = replace(steps[at], traps=(), awaits="", pause_s=min(steps[at].pause_s, _SLOW_S))
         undoing = RECOVERY_OF.get(step.do) or FAILURE_OF.get(step.do)
@@ -214,99 +133,56 @@ class SketchWriter:
         most = 2 if KINDS[step.do].upsets else 12
         return [*steps[:at], *once * self._chance.randint(1, most), *steps[at:]]
 
-    def _change_one(self, steps: Steps, change: Callable[[SketchStep], SketchStep]) -> Steps:
-        """More often a late one: the early ones only set the scene."""
-        at = max(self._chance.randrange(len(steps)) for _ in range(2))
-        return [*steps[:at], change(steps[at]), *steps[at + 1 :]]
-
-    # Single steps
-
-    def _append(self, steps: Steps) -> Steps:
-        """With feedback, the one of a few candidates that has least often come at such a moment."""
-        count = _CANDIDATES if steps and self._uses_feedback else 1
-        candidates = [self._draw_step(steps) for _ in range(count)]
-        step = max(candidates, key=lambda each: self._novelty(each, steps))
-        if step.do in FAILURE_OF and all(
-            each.do != FAILURE_OF[step.do] for each in _unmended(steps)
-        ):
-            # A race with a recovery needs a failure that is long past.
-            steps = [replace(step, do=FAILURE_OF[step.do], settles=True), *steps]
-        scale = sum(self._weights.get(kind, 0) for kind in TRAP_KINDS) / _USUAL_TRAP_WEIGHT
-        traps = self._traps_for(
-            step, int(min(self._mean_traps * scale, MOST_TRAPS) + self._chance.random())
-        )
-        if self._chance.random() < _REORDERED_SHARE:
-            step = self._reordered(step)
-        return [*steps, self._timed(_with_traps(step, traps))]
-
-    def _novelty(self, step: SketchStep, before: Steps) -> float:
-        if not before or before[-1].settles:
-            return 0.0
-        last = before[-1]
-        is_near = (
-            last.spot == step.spot
-            and "replica" not in KINDS[last.do].required[:1] + KINDS[step.do].required[:1]
-        )
-        circumstances = [
-            f"just after {last.kind}{' nearby' * is_near}",
-            *([f"just after {last.awaits}"] if last.awaits else ()),
-            *(trapped(trap.do, trap.sign) for trap in last.traps),
-        ]
-        return sum(
-            1 / (1 + self._knowledge.times(step.kind + JOINT + each)) for each in circumstances
-        )
-
-    def _draw_step(self, before: Steps) -> SketchStep:
+    def _draw_step(self, before: Sketch, kinds: list[Action]) -> SketchStep:
+        """Draws a fault of one of these kinds, or the recovery from a fault among the steps
+        `before`.
+        """
         chance, unmended = self._chance, _unmended(before)
         if unmended and chance.random() < _RECOVERY_SHARE:
             failure = chance.choice(unmended)
             return SketchStep(RECOVERY_OF[failure.do], failure.spot)
-        kind, spot = chance.choice(self._kinds), chance.choices(range(SPOTS), _SPOT_WEIGHTS)[0]
+        kind = chance.choice(kinds)
+        (spot,) = chance.choices(range(SPOTS), _SPOT_WEIGHTS)
         if any((each.do, each.spot) == (kind, spot) for each in unmended):
             spot = (spot + 1) % SPOTS
         elif kind in RECOVERY_OF and KINDS[kind].lasts == "long" and chance.random() < _OLD_SHARE:
             kind = RECOVERY_OF[kind]
-        return SketchStep(kind, spot, self._draw_role(), chance.getrandbits(16))
+        return SketchStep(kind, spot, chance.choice(_ROLES), chance.getrandbits(16))
 
-    def _draw_role(self) -> Role:
-        roles: tuple[Role, ...] = ("master", "backup", "any")
-        return self._chance.choices(roles, (6, 2, 2))[0]
+    def _traps_for(self, step: SketchStep, mean_count: float) -> tuple[SketchTrap, ...]:
+        """Draws, at random, which messages to hold back or drop after this planned input.
 
-    def _traps_for(
-        self, step: SketchStep, count: int, sign: Sign | None = None
-    ) -> list[SketchTrap]:
+        It picks among those that inputs of its kind have been seen to cause.
+        """
         chance = self._chance
         hold_weight, drop_weight = (self._weights.get(kind, 0) for kind in TRAP_KINDS)
-        # A trap that stays empty costs nothing, so rare messages are tried too.
+        mean_count *= (hold_weight + drop_weight) / _USUAL_TRAP_WEIGHT
+        count = int(min(mean_count, _MOST_TRAPS_IN_STEP) + chance.random())
+        # A hold or drop that catches nothing costs nothing, so rare messages are tried too.
         odds = {
             each: math.sqrt(share) * oddness
             for each, share, oddness in self._signs_after(step)
             if is_message(each)
         }
         traps = []
-        for _ in range(count if (sign or odds) and hold_weight + drop_weight else 0):
-            target = sign or chance.choices(list(odds), list(odds.values()))[0]
+        for _ in range(count if odds else 0):
+            target = chance.choices(list(odds), list(odds.values()))[0]
             reaction = self._knowledge.reactions.get(step.kind, {}).get(target)
             is_local = reaction and chance.random() * reaction.times < reaction.times_local
             is_hold = chance.random() * (hold_weight + drop_weight) < hold_weight
-            trap = SketchTrap(
-                "hold" if is_hold else "drop",
-                target,
-                chance.choice(
-                    ("here", "here", "all", "all", "anywhere")
-                    if is_local
-                    else ("all", "nearby", "anywhere", "anywhere")
-                ),
-                self._draw_role(),
-                lasts=chance.choice((0, 0, 1, 2)),
+            do: Literal["hold", "drop"] = "hold" if is_hold else "drop"
+            where = chance.choice(_PLACES_OF_LOCAL_TRAPS if is_local else _PLACES_OF_OTHER_TRAPS)
+            traps.append(
+                SketchTrap(do, target, where, chance.choice(_ROLES), chance.choice(_LASTS))
             )
-            traps.append(trap)
-        return traps
+        return tuple(traps)
 
     def _reordered(self, step: SketchStep) -> SketchStep:
-        """Swaps two messages that reach the replicas soon after this kind of input.
+        """Plans for one message to overtake another, of those that reach the replicas soon after
+        this kind of input.
 
-        A race that is won in this way is in the recording as an order, which a replay can keep.
+        A race that is won in this way shows in the recording as an order of messages, which a
+        replay can keep.
         """
         reactions = self._knowledge.reactions.get(step.kind, {})
         odds = {
@@ -321,7 +197,7 @@ class SketchWriter:
         return replace(step, overtakes=(later, sooner))
 
     def _timed(self, step: SketchStep) -> SketchStep:
-        """Draws anew when the next input goes in."""
+        """Draws when the next input goes in: at once, after a pause, or when a message is seen."""
         chance, is_slow = self._chance, KINDS[step.do].upsets
         step = replace(step, awaits="", pause_s=0.0, settles=chance.random() < _SETTLE_SHARE)
         reactions = self._knowledge.reactions.get(step.kind, {})
@@ -343,26 +219,29 @@ class SketchWriter:
         return replace(step, pause_s=self._seconds(0.0005, 0.03) * (chance.random() < 0.25))
 
     def _signs_after(self, step: SketchStep) -> list[tuple[Sign, float, float]]:
-        """How often each follows this kind of input, and how far it is from following them all."""
+        """The messages and state changes that this kind of input seems to cause.
+
+        With each come the share of these inputs that it follows, and a weight that is low if it
+        follows every other input too, as a heartbeat does.
+        """
         inputs, reactions = self._knowledge.inputs, self._knowledge.reactions
         found = []
         for sign, reaction in reactions.get(step.kind, {}).items():
+            share = max(reaction.times, 1) / max(inputs[step.kind], 1)
             anywhere = reactions.get(ALL_INPUTS, {}).get(sign, reaction)
-            oddness = 1.1 - min(anywhere.times / max(inputs.get(ALL_INPUTS, 0), 1), 1)
-            found.append((sign, max(reaction.times, 1) / max(inputs[step.kind], 1), oddness))
+            usual_share = min(anywhere.times / max(inputs.get(ALL_INPUTS, 0), 1), 1)
+            # What is rare after this kind, and commoner after others, was the work of those others.
+            if share >= min(usual_share, _LEAST_AWAITED_SHARE):
+                found.append((sign, share, 1.1 - usual_share))
         return found
 
     def _seconds(self, least_s: float, most_s: float) -> float:
-        """Evenly on a log scale, since we do not know the scale of the controller's timers."""
+        """Draws a time evenly on a log scale, since the controller's timers may be of any size."""
         return round(math.exp(self._chance.uniform(math.log(least_s), math.log(most_s))), 4)
 
 
-def _price(reached: Reached) -> float:
-    """Low for a situation that is rare, has seldom been built on, and is quick to reach."""
-    return (reached.times + reached.tries) * math.sqrt(reached.cost_s + _SLOW_S)
-
-
-def _unmended(steps: Steps) -> Steps:
+def _unmended(steps: Sketch) -> Sketch:
+    """Returns the planned failures among these steps from which no later step recovers."""
     failures: dict[tuple[Action, int], SketchStep] = {}
     for step in steps:
         if step.do in RECOVERY_OF:
@@ -370,7 +249,3 @@ def _unmended(steps: Steps) -> Steps:
         elif step.do in FAILURE_OF:
             failures.pop((FAILURE_OF[step.do], step.spot), None)
     return list(failures.values())
-
-
-def _with_traps(step: SketchStep, traps: list[SketchTrap]) -> SketchStep:
-    return replace(step, traps=(*step.traps, *traps)[-MOST_TRAPS:])

@@ -1,152 +1,141 @@
-"""Keeps a run away from the triggers of known bugs, so that it lives long enough to find others.
+"""Steers the fuzzer away from failures that it already knows, so that they do not use up its time.
 
-A trigger comes from a bug's minimal trace, with the places left open:
+Say that a run fails, and its diagnosis is "a link went down during a takeover, and was never routed
+round". The *recipe* of that mistake is the kind of change and its circumstances:
 
-    switch-down;  switch-up of that switch;  link-down next to it, in the same burst
+    {"link-down", "takeover"}
 
-A run that steers round this may still reboot switches and fail links. It leaves out only the input
-that would complete the pattern. Each run first draws the triggers that it will *not* steer round,
-so a few runs still check that a bug is there, and look for what hides behind the same inputs.
+From then on the fuzzer counts how many bursts (groups of overlapping faults) have both ingredients,
+and how many of those fail. The higher that share, the more often it leaves out the input that would
+complete the recipe. It makes no difference whether the master is killed, paused or cut off, and
+links still fail and masters still change in separate bursts.
+
+No recipe is ever ruled out, since another bug may hide behind the same inputs. One that seldom
+fails is hardly avoided at all.
 """
 
 import random
-from collections import defaultdict
-from collections.abc import Hashable, Sequence
-from dataclasses import dataclass
+from collections import Counter
+from collections.abc import Iterator, Sequence
 
-from msgspec import Struct
-
-from winnow.fuzz.drawing import TRAP_KINDS
-from winnow.fuzz.situations import switches_of
-from winnow.trace.scenarios.kinds import (
-    FAILURE_OF,
-    RECOVERY_OF,
-    REPLICAS,
-    exact_kind_of,
-    subject_of,
-    touched_by,
-    undo_of,
-)
+from winnow.diagnosis.circumstances import LOSSES
+from winnow.diagnosis.record import Diagnosis
+from winnow.fuzz.knowledge import Knowledge
+from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, exact_kind_of, touched_by, undo_of
 from winnow.trace.scenarios.lines import Line
 
-# An input that has no tie to the later ones, and is over, counts for this many bursts.
-_RECENT_BURSTS = 3
-# Bounds on the search for a match, which runs between two bursts.
-_LOOK_BACK = 200
-_MOST_TRIES = 400
+# Steering hides bugs too, so a night hardly steers at first. It puts a price on each failure,
+# counted in bursts. The price is one burst after this many failures, and rises with the square of
+# their number, so that a large farm stores fewer traces of known bugs.
+_FAILURES_AT_UNIT_PRICE = 500
+# A recipe's first few bursts say little, so each starts with this many that did not fail.
+_ASSUMED_CLEAN_BURSTS = 50
 
 
-class TriggerInput(Struct, frozen=True, omit_defaults=True):
-    """One input of a trigger. Positions count the inputs that follow it, from 0."""
+def learn_from_failure(knowledge: Knowledge, diagnosis: Diagnosis | None) -> Knowledge:
+    """Counts a failure against the combination of faults that led to it, such as a link that goes
+    down during a takeover. Returns the counts, by which the fuzzer later avoids that combination.
 
-    kind: str  # as `exact_kind_of` gives it
-    same_thing_as: tuple[int, ...] = ()
-    near: tuple[int, ...] = ()  # those that have a switch in common with it
-    ends_burst: bool = False
+    A long run has more going on than its bug needs. So the failure also counts for each known
+    combination that is a part of its own, and the true one soon has the most failures.
+    """
+    own: frozenset[str] = frozenset()
+    if diagnosis is not None:
+        own = frozenset((*_change(diagnosis.news, diagnosis.repeats), *diagnosis.circumstances))
+    recipes = [own, *(each for each in knowledge.failures_with if each < own)]
+    return Knowledge(failures=1, failures_with=dict.fromkeys(filter(None, recipes), 1))
 
 
-class Trigger(Struct, frozen=True):
-    inputs: tuple[TriggerInput, ...]
-    share_let_through: float  # of the runs
+def _change(kind: str, times: int) -> list[str]:
+    """Returns labels for an input that has changed one link, switch or host so many `times`, such
+    as "host-move" and "host-move, 4 changes". Known bugs are avoided by such labels.
 
-
-@dataclass(slots=True)
-class _Done:
-    order: int
-    burst: int
-    kind: str
-    touched: set[str]
-    switches: set[int]
-    is_in_force: bool
+    With the count, a bug in the tenth move of a host is avoided without giving up all moves.
+    """
+    counts = [f"{kind}, {least} changes" for least in (2, 4, 8) if times >= least]
+    return [kind, *counts] if kind else []
 
 
 class Steering:
-    def __init__(self, chance: random.Random, triggers: Sequence[Trigger]) -> None:
-        avoided = (each.inputs for each in triggers if chance.random() >= each.share_let_through)
-        self._completed_by: dict[str, list[tuple[TriggerInput, ...]]] = defaultdict(list)
-        for pattern in filter(None, map(_up_to_last_fault, avoided)):
-            # A trap that is laid after the last fault of its burst may still catch its message.
-            for kind in {pattern[-1].kind, *(each.kind for each in pattern if _is_trap(each.kind))}:
-                self._completed_by[kind].append(pattern)
-        self._done: dict[str, list[_Done]] = defaultdict(list)  # by kind
-        self._in_force: dict[Hashable, _Done] = {}  # by the subject of its recovery
-        self._count = self._burst = self._tries_left = 0
+    """Watches the fuzzer's inputs as they are chosen, and refuses some of those that would complete
+    a combination of faults which is known to fail.
+    """
+
+    def __init__(self, chance: random.Random, knowledge: Knowledge) -> None:
         self.master: int | None = None
-        self.left_out = 0
+        self.left_out = 0  # inputs
+        self._chance = chance
+        self._knowledge = knowledge
+        self._changes: Counter[str] = Counter()  # in the whole run, by link, switch or host
+        self.begin_burst()
+
+    def begin_burst(self) -> None:
+        self._ingredients: set[str] = set()
+        self._changed: set[str] = set()  # the links, switches and hosts of this burst
+        draw = self._chance.random()
+        self._avoided = [each for each in self._knowledge.failures_with if draw > self._share(each)]
 
     def admit(self, lines: Sequence[Line]) -> bool:
-        """Whether an input and its traps may go in. If so, they count as done."""
-        added: list[_Done] = []
-        for line in lines:
-            added.append(self._add(line))
-            if any(self._matches(each, added[-1]) for each in self._completed_by[added[-1].kind]):
-                for done in added:
-                    self._done[done.kind].pop()
-                self.left_out += 1
-                return False
-        for line, done in zip(lines, added, strict=True):
-            if done.is_in_force:
-                self._in_force[subject_of(undo_of(line) or line)] = done
-            elif line.do in FAILURE_OF and subject_of(line) in self._in_force:
-                self._in_force.pop(subject_of(line)).is_in_force = False
+        """Whether an input, with the holds and drops before it, may go in. If so, they are noted.
+        They may be refused if they would complete a combination of faults that is known to fail.
+
+        A recovery always may, since what is broken has to be mended some time.
+        """
+        *_, last = lines
+        ingredients = self._ingredients.union(*map(self._ingredients_of, lines))
+        completed = (each for each in self._avoided if each <= ingredients)
+        if last.do not in FAILURE_OF and any(not each <= self._ingredients for each in completed):
+            self.left_out += 1
+            return False
+        self._ingredients = ingredients
+        self._changed.update(_changed_by(last))
+        self._changes.update(_changed_by(last))
         return True
 
-    def end_burst(self) -> None:
-        self._burst += 1
+    def recipes_met(self) -> list[frozenset[str]]:
+        """Lists the combinations of faults that have failed before, and that the current group of
+        inputs contains in full.
+        """
+        return [each for each in self._knowledge.failures_with if each <= self._ingredients]
 
-    def _add(self, line: Line) -> _Done:
-        self._count += 1
-        kind = exact_kind_of(line, line.replica in ("master", self.master))
-        is_outage = line.do in RECOVERY_OF and line.selector is None
-        touched = set(touched_by(line))
-        done = _Done(self._count, self._burst, kind, touched, switches_of(line), is_outage)
-        self._done[kind].append(done)
-        return done
+    def _share(self, recipe: frozenset[str]) -> float:
+        """In what share of its groups of inputs the fuzzer still allows this combination of faults,
+        which has failed before.
 
-    def _matches(self, pattern: tuple[TriggerInput, ...], newest: _Done) -> bool:
-        self._tries_left = _MOST_TRIES
-        lasts = [newest]
-        if newest.kind != pattern[-1].kind:
-            lasts = [
-                each
-                for each in self._done[pattern[-1].kind][-_LOOK_BACK:]
-                if each.burst == newest.burst
-            ]
-        return any(self._matches_back(pattern[:-1], (last,)) for last in lasts)
+        At that share, those groups and their failures together take as much time as they would
+        alone if they never failed.
+        """
+        knowledge = self._knowledge
+        price = (knowledge.failures / _FAILURES_AT_UNIT_PRICE) ** 2
+        bursts = knowledge.bursts_with.get(recipe, 0) + _ASSUMED_CLEAN_BURSTS
+        return 1 / (1 + price * knowledge.failures_with[recipe] / bursts)
 
-    def _matches_back(self, pattern: tuple[TriggerInput, ...], later: tuple[_Done, ...]) -> bool:
-        if not pattern:
-            return True
-        for done in reversed(self._done[pattern[-1].kind][-_LOOK_BACK:]):
-            if self._tries_left > 0 and _fits(pattern[-1], done, later):
-                self._tries_left -= 1
-                if self._matches_back(pattern[:-1], (done, *later)):
-                    return True
-        return False
+    def _ingredients_of(self, line: Line) -> Iterator[str]:
+        """Yields labels for what this input and its recovery will do, such as "link-down" or
+        "takeover".
 
-
-def _fits(wanted: TriggerInput, done: _Done, later: tuple[_Done, ...]) -> bool:
-    is_trap_in_time = _is_trap(done.kind) and done.burst == later[0].burst and done not in later
-    if done.order >= later[0].order and not is_trap_in_time:
-        return False
-    if not wanted.ends_burst and done.burst != later[0].burst:
-        return False
-    same = [later[at] for at in wanted.same_thing_as if at < len(later)]
-    near = [later[at] for at in wanted.near if at < len(later) and at not in wanted.same_thing_as]
-    if not all(done.touched & each.touched for each in same):
-        return False
-    if not all(done.switches & each.switches for each in near if done.switches and each.switches):
-        return False
-    # A count of flaps or moves may build up over a whole run. Loose inputs are soon forgotten.
-    is_tied = bool(same) and REPLICAS not in done.touched
-    return is_tied or done.is_in_force or later[0].burst - done.burst <= _RECENT_BURSTS
+        They are the words that a diagnosis uses, so they can be compared with those of known
+        failures.
+        """
+        kind = KINDS[line.do]
+        times = 1 + sum(self._changes[thing] for thing in _changed_by(line))
+        for each in filter(None, (line, undo_of(line))):
+            yield from _change(exact_kind_of(each, False), times)
+        if line.do == "drop" and line.selector and line.selector.type:
+            yield LOSSES.get(line.selector.type, "message-lost")
+        elif line.do == "drop" or kind.cuts_off:
+            yield "replicas-apart"
+        elif line.do.startswith(("switch", "channel")):
+            yield "reconnection"
+        if line.do in ("controller-crash", "controller-start", "controller-wipe"):
+            yield "replica-restart"
+        if kind.cuts_off and line.replica in ("master", self.master):
+            yield "takeover"
+        for thing in _changed_by(line):
+            for earlier in self._changed:
+                yield "same-thing-changing" if thing == earlier else "other-thing-changing"
 
 
-def _is_trap(kind: str) -> bool:
-    return kind.split()[0] in TRAP_KINDS
-
-
-def _up_to_last_fault(pattern: tuple[TriggerInput, ...]) -> tuple[TriggerInput, ...]:
-    """What is broken must be mended some time, so the last chance to steer is at a fault."""
-    ends = [at + 1 for at, each in enumerate(pattern) if each.kind.split()[0] not in FAILURE_OF]
-    return pattern[: max(ends, default=0)]
+def _changed_by(line: Line) -> tuple[str, ...]:
+    """The link, switch, port or host that this input changes, if it changes one."""
+    return touched_by(line)[:1] if line.replica is None and line.selector is None else ()

@@ -1,8 +1,8 @@
-"""Where faults fall.
+"""Chooses the links, switches and hosts on which faults fall.
 
 On a large network, a link that is picked blindly seldom carries traffic, and two such picks are
-never related. So the faults of one sketch fall in one *scene*: a few spots along the route that the
-switches' tables give between two hosts just now.
+never related. So faults that are planned together fall in one *scene*: a few spots along the route
+that the switches' tables give between two hosts just now.
 
     h1 - 9 - 5 - 1 - 7 - 12 - h3       spot 0: switch 5, link 5-1, host h3
              |                         spot 1: switch 1, link 1-7, host h1    one hop further
@@ -25,9 +25,9 @@ SPOTS = 6
 # The switches that a frame from one host to another enters, in order.
 RouteFinder = Callable[[str, str], Sequence[int]]
 
-_BUSY_HOSTS = 3  # they stay for the whole run, so that their history grows long
+_BUSY_HOSTS = 3  # these few get half of all moves in a run, so that their history grows long
 _BUSY_SHARE = 0.5
-_BLIND_SHARE = 0.1  # what carries no traffic today is tomorrow's detour
+_BLIND_SHARE = 0.1  # so many faults fall anywhere, since an unused link may become a detour
 
 
 class Spot(NamedTuple):
@@ -37,6 +37,8 @@ class Spot(NamedTuple):
 
 
 class Terrain:
+    """The network as the fuzzer sees it: its links, and where each host is plugged in just now."""
+
     def __init__(self, chance: random.Random, topology: Topology, find_route: RouteFinder) -> None:
         self.chance = chance
         self.places = {host.name: EdgePort(host.switch, host.port) for host in topology.hosts}
@@ -60,7 +62,7 @@ class Terrain:
         return self.chance.choice(hosts) if hosts else None
 
     def pick_fellow(self, host: str | None) -> str | None:
-        """Another host, mostly of the same tenant."""
+        """Draws another host for this one to talk to, mostly of the same tenant."""
         others = [name for name in self.places if name != host]
         fellows = [name for name in others if self._tenants[name] == self._tenants.get(host or "")]
         hosts = fellows if fellows and self.chance.random() < 0.9 else others
@@ -72,7 +74,10 @@ class Terrain:
         return self.chance.choice(others) if others else None
 
     def route(self, sender: str | None, addressee: str | None) -> list[int]:
-        """Never empty. Each switch in it is linked to the next."""
+        """The switches that a frame between these hosts passes, for faults to be aimed at.
+
+        Now and then it returns any one switch instead, so that unused links get faults too.
+        """
         if sender is None or addressee is None or self.chance.random() < _BLIND_SHARE:
             return [self.chance.choice(self.switches)]
         route, end = list(self._find_route(sender, addressee)), self.places[addressee].switch
@@ -96,6 +101,8 @@ class Terrain:
 
 
 class Scene:
+    """A few places on and beside the route between two hosts, for faults that should interact."""
+
     def __init__(self, terrain: Terrain) -> None:
         self._terrain = terrain
         self._host = terrain.pick_host()
@@ -133,7 +140,9 @@ class Scene:
         return self._spots[number]
 
     def follow_move(self, number: int, host: str, switch: int) -> None:
-        """The spot goes with its host, so that the next fault there meets the new route."""
+        """Moves one of the places at which faults are aimed along with its host, so that the next
+        fault there meets the host's new route.
+        """
         self._spots[number % SPOTS] = self._spot_on([switch], 0, host)
 
     def _spot_on(self, route: list[int], hop: int, host: str | None) -> Spot:

@@ -1,4 +1,7 @@
-"""Makes candidates out of one another, so that each has just one spelling."""
+"""Builds the shortened versions of a trace that the search tries, all in one standard form.
+
+Two versions that would run alike then compare equal, and their replays are counted together.
+"""
 
 from collections.abc import Callable, Sequence
 from functools import lru_cache
@@ -33,7 +36,11 @@ Faults = tuple[tuple[int, ...], tuple[tuple[int, Line], ...]]
 
 
 class Size(NamedTuple):
-    """The one definition of "simpler": the first field that differs decides."""
+    """How large a shortened trace is.
+
+    This is the search's one definition of "simpler": two sizes are compared field by field, and the
+    first field that differs decides.
+    """
 
     inputs: int
     complexity: int  # of its faults, against that of the recorded ones
@@ -44,7 +51,11 @@ class Size(NamedTuple):
     seeds: int  # the values that it names
 
     def leaves_more_to_chance(self, other: "Size") -> bool:
-        """Whether it has fewer orderings or fewer seeds."""
+        """Whether a trace of this size controls less of a replay than one of the other size.
+
+        It does if it has fewer rules on the order of events, or fixes fewer of the controller's
+        random seeds.
+        """
         is_listed = not self.has_recorded_orderings
         has_fewer = other.has_recorded_orderings or self.listed_orderings < other.listed_orderings
         return (is_listed and has_fewer) or self.seeds < other.seeds
@@ -65,7 +76,7 @@ class Candidates:
         self._origins = origins_of(self._moves.items(), outline.topology)
         self._last_ports = last_ports(self._moves.values(), outline.topology)
         self._witness_hosts = outline.original.violation.witnesses[0].hosts
-        # A lead lasts for many plans, and each asks for the same few candidates.
+        # The search asks for the same few candidates after every replay, so they are remembered.
         self.on_switches = lru_cache(maxsize=128)(self._on_switches)
         self.tidied = lru_cache(maxsize=128)(self._tidied)
 
@@ -90,12 +101,20 @@ class Candidates:
         return candidate.inputs, tuple(rewrites)
 
     def lines_of(self, candidate: Subsequence) -> dict[int, Line]:
-        """Its inputs by number, with every move still aimed where it was recorded."""
+        """Returns the inputs that a shortened trace keeps, by their numbers in the recording.
+
+        A fault that was rewritten to a simpler one is given as rewritten. A host's move is given as
+        recorded, even if a replay has to send that host to another port.
+        """
         rewritten = {n: line for n, line in candidate.rewrites if n not in self._moves}
         return {n: rewritten.get(n) or self.inputs[n].line for n in candidate.inputs}
 
     def _tidied(self, candidate: Subsequence) -> Subsequence:
-        """Without what bore on inputs that are gone, and with each move sent to a free port."""
+        """Makes a shortened trace consistent again after inputs or switches were left out of it.
+
+        The waits and rewrites that belonged to the missing inputs are removed, and each host that
+        moves is sent to a port which is free.
+        """
         kept = set(candidate.inputs)
         has_switch = set(candidate.switches or self._topology.switches).__contains__
         moves = [(number, line) for number, line in self._moves.items() if number in kept]
@@ -117,8 +136,12 @@ class Candidates:
     def _starts_for(
         self, inputs: tuple[int, ...], switches: tuple[int, ...] | None = None
     ) -> tuple[HostStart, ...]:
-        """A host that moves starts where its first kept move found it. Any other that the witness
-        or an input names, or that ended on a switch that an input names, starts where it ended."""
+        """Chooses the port at which each host starts, to make up for recorded moves that are left
+        out.
+
+        A host that still moves starts where its first kept move found it. Any other that matters to
+        the violation or to an input starts where the recording left it.
+        """
         if not self._moves:
             return ()
         wanted: dict[str, Port] = {}
@@ -141,6 +164,8 @@ class Candidates:
         return starts_of(wanted, self._last_ports, self._topology)
 
     def _on_switches(self, candidate: Subsequence, choose: SwitchChoice) -> Subsequence:
+        if not self._topology.switches:
+            return candidate  # the target brings its own, so there are none to leave out
         network = self.network.with_hosts_at(self._starts_for(candidate.inputs))
         switches = choose(network, list(self.lines_of(candidate).values()))
         is_all = len(switches) == len(self._topology.switches)
@@ -148,7 +173,12 @@ class Candidates:
 
 
 def complexity_of(line: Line) -> int:
-    """A recovery counts as its failure does. A field that narrows a fault makes it less plain."""
+    """Scores a fault by how hard it is for a reader to picture, so that the minimizer can prefer
+    simpler ones.
+
+    A recovery scores as its failure does. Each optional field, such as one that names a process,
+    adds to the score.
+    """
     fault = FAILURE_OF.get(line.do, line.do)
     is_ranked = fault in _FAULTS_BY_SIMPLICITY
     rank = _FAULTS_BY_SIMPLICITY.index(fault) if is_ranked else len(_FAULTS_BY_SIMPLICITY)

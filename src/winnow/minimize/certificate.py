@@ -1,12 +1,16 @@
-"""A result file, and the check of its certificate against its logs.
+"""Builds the file that holds a minimized trace, and checks the proof in it (its certificate).
 
-A result is the log of one replay that reproduced. Its attachments add the certificate, and the log
-of every attempt in the batch, misses included.
+A result is the log of one replay that reproduced the bug. Its attachments add the certificate, and
+the logs of all the five replays that it rests on, misses included.
+
+Teams keep results for years, as regression tests. So the check rests on nothing that a later
+version of Winnow may lay out differently, such as the search's own notes on each attempt.
 """
 
 from collections.abc import Mapping
+from typing import Any, TypeVar
 
-from msgspec import DecodeError, Struct, msgpack
+from msgspec import DecodeError, Raw, Struct, ValidationError, msgpack
 from msgspec.structs import replace
 
 from winnow.diagnosis.diagnose import diagnose
@@ -17,6 +21,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
 from winnow.trace.sameness import same_violation
+from winnow.trace.scenarios.lines import SETTLE
 from winnow.trace.targets.target import Target
 from winnow.trace.violation import Violation
 
@@ -29,12 +34,19 @@ OLD_RESULT = (
 )
 
 
+Decoded = TypeVar("Decoded")
+
+
 class CertificateError(BadInputError):
-    """The file has no certificate, or its logs do not bear it out."""
+    """A file has no certificate (the proof that a minimized trace reproduces its bug), or the
+    replay logs in the file contradict that certificate.
+    """
 
 
 class Verified(Struct, frozen=True):
-    """A result whose logs bear its certificate out."""
+    """A minimized trace, with the replay logs that were checked and found to back up its claim to
+    reproduce the bug.
+    """
 
     result: Trace
     certificate: Certificate
@@ -42,12 +54,15 @@ class Verified(Struct, frozen=True):
 
 
 def log_name(number: int) -> str:
-    """The attachment that holds this attempt's log."""
+    """Returns the name under which a result file stores the log of the replay with this number."""
     return f"log/{number}"
 
 
 def build_result(certificate: Certificate, logs: Mapping[int, bytes]) -> bytes:
-    """`logs` has the batch's logs by number, and any others of `certificate.logged`."""
+    """Returns the bytes of a result file: a minimized trace, with the proof that it reproduces.
+
+    `logs` has the logs of the replays that `certificate.logged` lists, by their numbers.
+    """
     return encode_trace(assemble(certificate, logs).result)
 
 
@@ -75,13 +90,35 @@ def is_old_result(attachments: Mapping[str, bytes]) -> bool:
 
 
 def read_certificate(attachments: Mapping[str, bytes]) -> Certificate | None:
-    """What a trace claims, unchecked. None if it is not a result, or is an old one."""
+    """Reads the proof that is attached to a minimized trace, without checking it.
+
+    Returns None if there is none, or if Winnow 0.1 wrote it.
+    """
     if CERTIFICATE not in attachments or is_old_result(attachments):
         return None
     try:
-        return msgpack.decode(attachments[CERTIFICATE], type=Certificate)
-    except DecodeError as error:
+        return decode_any_version(attachments[CERTIFICATE], Certificate)
+    except (DecodeError, RecursionError) as error:
         raise CertificateError(f"its certificate cannot be read: {error}") from error
+
+
+def decode_any_version(data: bytes, kind: type[Decoded]) -> Decoded:
+    """Decodes a record that any version of Winnow may have written.
+
+    If the record does not fit today's types, it is decoded again without the optional notes on each
+    replay (`history` and `diagnosis`), whose layout may differ between versions.
+    """
+
+    def without_notes(value: Any) -> Any:
+        if isinstance(value, dict):
+            kept = value.keys() - {"history", "diagnosis"}
+            return {key: without_notes(value[key]) for key in kept}
+        return [*map(without_notes, value)] if isinstance(value, list) else value
+
+    try:
+        return msgpack.decode(data, type=kind)
+    except ValidationError:
+        return msgpack.decode(msgpack.encode(without_notes(msgpack.decode(data))), type=kind)
 
 
 def verify(data: bytes) -> Certificate:
@@ -130,7 +167,11 @@ def audit_log(
     data: bytes,
     build: Target | None = None,
 ) -> None:
-    """For one who did not make the log, and has the original trace to hold it against."""
+    """Checks the log that a worker sent against what that worker claims about its replay.
+
+    The log must show a fresh run of the right controller, with the inputs that were asked for and
+    the claimed outcome. Raises CertificateError otherwise.
+    """
     violation = original.summary.violation
     assert violation is not None
     log = _log_of(data, "its log", subsequence, attempt, violation)
@@ -141,13 +182,17 @@ def audit_log(
 
 
 def audit_whole_log(original: bytes, build: Target | None, attempt: Attempt, data: bytes) -> None:
-    """The same for a replay of all of a trace, on its own build or another."""
+    """Checks another worker's log of a replay of a whole trace, on its own build or another."""
     whole = Subsequence(whole_inputs(parse_trace(original)))
     audit_log(parse_cover(original), whole, attempt, data, build)
 
 
 def audit_result(original: Cover, certificate: Certificate | None, data: bytes) -> None:
-    """`winnow verify` shows that a result agrees with itself. This also ties it to its job."""
+    """Checks that a result file is sound, and that it answers the job that asked for it.
+
+    `winnow verify` only shows that the file agrees with itself. This also requires that it holds
+    the expected certificate, and was minimized from the `original` trace.
+    """
     checked = verified(parse_trace(data))
     _require(checked.certificate == certificate, "it holds another certificate")
     claimed, header = checked.certificate.original, original.header
@@ -161,8 +206,9 @@ def audit_result(original: Cover, certificate: Certificate | None, data: bytes) 
 
 
 def _audit_diagnosis(attempt: Attempt, log: Trace) -> None:
-    """By it a result joins a bug, and a failure becomes a duplicate. `winnow verify` leaves it
-    alone, since a later version of Winnow may diagnose better."""
+    """Checks a worker's account of what the controller did wrong, by working it out again from the
+    replay's log. That diagnosis decides which bug a result is filed under.
+    """
     is_borne_out = attempt.diagnosis is None or attempt.diagnosis == diagnose(log)
     _require(is_borne_out, "its log has another diagnosis")
 
@@ -172,7 +218,9 @@ def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt
     data = result.attachments.get(log_name(claim.number))
     if data is None:
         raise CertificateError(f"{name} is missing")
-    log = _log_of(data, name, certificate.subsequence, attempt, certificate.original.violation)
+    stored = _as_stored(certificate.subsequence, result.attachments[CERTIFICATE])
+    violation = certificate.original.violation
+    log = _log_of(data, name, certificate.subsequence, attempt, violation, stored)
     _require(
         (log.header.target, log.header.topology) == (result.header.target, result.header.topology),
         f"{name} is of another controller or topology",
@@ -184,17 +232,43 @@ def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt
     return log
 
 
+def _as_stored(subsequence: Subsequence, certificate: bytes) -> dict[str, object]:
+    """Returns the fields of a shortened trace, in the encoding that was hashed when it was
+    certified.
+
+    An older version of Winnow may have encoded them differently, so the bytes are taken from the
+    stored certificate. Only the waits of rewritten inputs are reset, since the hash ignores them.
+    """
+    encoded = msgpack.decode(certificate, type=dict[str, Raw])["subsequence"]
+    fields = msgpack.decode(encoded, type=dict[str, Raw])
+    encoded = fields.get("rewrites", Raw(msgpack.encode([])))
+    lines = msgpack.decode(encoded, type=list[tuple[int, dict[str, Raw]]])
+    rewrites = []
+    for (at, line), (_, stored) in zip(subsequence.rewrites, lines, strict=True):
+        selectors = {key: stored[key] for key in stored.keys() & {"selector", "after", "orderings"}}
+        rewrites.append((at, replace(line, wait_s=SETTLE.wait_s, **selectors)))
+    return {**fields, "rewrites": rewrites}
+
+
 def _log_of(
-    data: bytes, name: str, subsequence: Subsequence, attempt: Attempt, recorded: Violation
+    data: bytes,
+    name: str,
+    subsequence: Subsequence,
+    attempt: Attempt,
+    recorded: Violation,
+    stored: Mapping[str, object] | None = None,
 ) -> Trace:
-    """Parses it, and requires that it shows this attempt of this subsequence."""
+    """Parses a replay's log, and checks that it shows the claimed outcome for the claimed inputs.
+
+    Raises CertificateError if it does not.
+    """
     try:
         log = parse_trace(data)
-        logged = msgpack.decode(log.attachments[ATTEMPT], type=Attempt)
-    except (BadInputError, DecodeError, KeyError) as error:
+        logged = decode_any_version(log.attachments[ATTEMPT], Attempt)
+    except (BadInputError, DecodeError, KeyError, RecursionError) as error:
         raise CertificateError(f"{name} is not a replay's log: {error}") from error
     _require(
-        logged == attempt
+        attempt in (logged, replace(logged, history=None, diagnosis=None))
         and (log.header.run_id, log.summary.skipped_s) == (attempt.run_id, attempt.skipped_s),
         f"{name} tells of another run or outcome than the certificate does",
     )
@@ -202,7 +276,8 @@ def _log_of(
     _require(attempt.outcome != "inconclusive", f"{name} is inconclusive, and does not count")
     applied = {record.number for record in log.records if isinstance(record, Input)}
     _require(
-        attempt.subsequence == subsequence.identity() and applied <= set(subsequence.inputs),
+        attempt.subsequence in (subsequence.identity(), subsequence.identity(stored))
+        and applied <= set(subsequence.inputs),
         f"{name} is of another subsequence",
     )
     if attempt.outcome == "reproduced":

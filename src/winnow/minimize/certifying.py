@@ -1,36 +1,30 @@
-"""Gives a lead its one batch, and reports it if it passes.
+"""Proves that a shortened trace reproduces the bug, by five fresh replays, and reports it.
 
-A result never grows. So a candidate is reported only when it is dependable, when it is known that
-nothing would make it so, or when the search has no time left to find out.
+Those five replays are called its *batch*. A later result may never be larger than an earlier one,
+so nothing can be added back once a trace is reported. It is therefore reported only when it
+reproduces nearly every time, when it is known that nothing would make it do so, or when the search
+has no time left to find out.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from statistics import fmean
 
 from msgspec.structs import replace
 
-from winnow.minimize.entries import (
-    BATCH_SIZE,
-    Certificate,
-    Rate,
-    Reported,
-    Uncertified,
-    has_missed_by_chance,
-)
+from winnow.minimize.entries import BATCH_SIZE, Certificate, Rate, Reported, has_missed_by_chance
 from winnow.minimize.evidence.acceptance import LEAST_RATE, REPLAYS_TO_CERTIFY
 from winnow.minimize.evidence.rates import DEPENDABLE, counts_of, rate_of
-from winnow.minimize.evidence.trials import MOST_TRIES, Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, MOST_TRIES, Trial
 from winnow.minimize.ledger import SearchLedger
 from winnow.minimize.passes.orderings import keeping, orderings_of
 from winnow.minimize.scheduler import ReplayScheduler
-from winnow.minimize.workbench import FEW_INPUTS, Workbench
+from winnow.minimize.workbench import Workbench
 
-# Every batch is one more go at passing by luck. So it is given only while all replays with the
-# lead's faults, those of failed batches among them, show a rate that is worth certifying.
+# Every batch is one more chance to pass by luck, so a search may fail only so many.
 _MOST_FAILED_BATCHES = 6
+# A batch is given up once so many of its replays were inconclusive, with no lack of CPU to blame.
 _MOST_REPLACED = 15
-# Results along the way may take about one part in so many of the work.
-_WORK_FOR_EACH_INTERIM = 6
 
 
 class Certifying:
@@ -40,18 +34,26 @@ class Certifying:
         self._ledger = ledger
 
     def improves(self, trial: Trial) -> bool:
-        """Each report is simpler than the last, or two of one size would take turns for ever."""
+        """Whether this shortened trace may be reported in place of the last result.
+
+        It must be strictly simpler, or two of the same size would replace each other for ever.
+        """
         best = self._ledger.best
         is_simpler = best is None or trial.size < self._evidence.trial(best.subsequence).size
         return is_simpler and self._ledger.may_report(trial.size.inputs, trial.ordering_count)
 
     def may_have_batch(self, trial: Trial) -> bool:
-        standing = self._ledger.standings[trial.subsequence]
+        """Whether this shortened trace may be given the five fresh replays that would certify it.
+
+        One that fails only now and then gets them only while its faults reproduce the bug often
+        enough to be worth it. That rate is taken over all replays with those faults, including
+        earlier tries at a certificate that failed.
+        """
+        standing, acceptance = self._ledger.standings[trial.subsequence], self._bench.acceptance
         if sum(not each.attempt.was_starved for each in standing.replaced) >= _MOST_REPLACED:
             return False
         if trial.has_batch:
             return trial.verdict != "flaky"
-        acceptance = self._bench.acceptance
         is_worth_it = DEPENDABLE.trusts(trial) or (
             rate_of(self._evidence.kin(trial)) >= LEAST_RATE and not acceptance.is_hopeless
         )
@@ -60,12 +62,18 @@ class Certifying:
 
     def ask_for_batch(self, trial: Trial, scheduler: ReplayScheduler) -> None:
         # Whether it may have one depends on the verdict of a batch that is still running.
-        running = (each for each in self._evidence.running.values() if each.inputs == trial.inputs)
-        if trial.verdict is None and (trial.has_batch or not any(it.has_batch for it in running)):
-            scheduler.want_batch(trial, self._ledger.standings[trial.subsequence].batch_places)
+        others = (each for each in self._evidence.running.values() if each.has_batch)
+        must_wait = any(each.subsequence.inputs == trial.subsequence.inputs for each in others)
+        is_asked = any(ask.in_batch for ask in scheduler.asks)
+        if trial.verdict is None and not is_asked and (trial.has_batch or not must_wait):
+            places = self._ledger.standings[trial.subsequence].batch_places
+            scheduler.add(trial, places, in_batch=True, keep_log=True)
 
     def near_misses(self, trial: Trial) -> list[Trial]:
-        """It less one part. Their logs show a reader what should have happened."""
+        """Returns variants of a minimized trace that each lack one input or one timing constraint.
+
+        They are expected to pass, so their logs show a reader what the controller should have done.
+        """
         orderings, candidate = orderings_of(trial), trial.subsequence
         near = [keeping(trial, set(orderings) - {each}) for each in orderings[:2]]
         if candidate.inputs:
@@ -75,33 +83,41 @@ class Certifying:
         return [self._evidence.trial(each) for each in near]
 
     def report(self, trial: Trial, near: Sequence[Trial] = (), is_final: bool = False) -> Reported:
-        """Only if every remedy has been tried may a low rate be put down to the controller."""
-        standing = self._ledger.standings[trial.subsequence]
-        # What is certified is the luckiest of its kin, so its own rate may flatter it.
-        hits, tries = counts_of(self._near_kin(trial))
+        """Makes the log entry that reports a certified trace, with how often it reproduces the bug.
+
+        A low rate is put down to randomness in the controller only if `is_final`, which says that
+        the search has tried every way to raise it.
+        """
+        standing, kin = self._ledger.standings[trial.subsequence], self._near_kin(trial)
+        hits, tries = counts_of(kin)
         is_shaky = DEPENDABLE.blame(hits, tries - hits) > 0 or not DEPENDABLE.trusts(trial)
         is_random = is_shaky and has_missed_by_chance(trial.attempts)
-        passing = (
-            next((number for number, it in each.logged.items() if it.violation is None), None)
-            for each in near
-        )
+        # What is certified of a random bug is the luckiest of several, so its own rate flatters it.
+        measured = kin if is_random else [trial]
+        passing = ([at for at, it in each.logged.items() if not it.violation] for each in near)
         certificate = Certificate(
             subsequence=trial.subsequence,
             orderings=trial.ordering_count,
             attempts=tuple(standing.batch),
             replaced=tuple(standing.replaced),
             original=self._bench.outline.original,
-            rate=Rate(hits, tries) if is_random else _own_rate(trial),
+            rate=_rate_on_one_clock(measured, is_skipping=False),
+            skipping_rate=_rate_on_one_clock(measured, is_skipping=True),
             is_random=is_random and is_final,
-            passing=tuple(number for number in passing if number is not None),
+            kinds=tuple(self._bench.candidates.inputs[at].kind for at in trial.subsequence.inputs),
+            is_early=not is_final,
+            passing=tuple(numbers[0] for numbers in passing if numbers),
             doubt=self._evidence.guard.doubt(trial.subsequence),
         )
         return Reported(certificate)
 
     def _near_kin(self, trial: Trial) -> list[Trial]:
-        """It, and those with the same faults and switches that enforce all that it does.
+        """Returns this shortened trace and those so like it that their replays can be pooled with
+        its own.
 
-        Those that got as far as a batch count too: they were thought to be as good.
+        They have the same faults and as many switches, and enforce at least the same order of
+        events. Those that got as far as the five replays of a certificate count too, since they
+        were thought to be as good.
         """
         return [
             each
@@ -112,81 +128,86 @@ class Certifying:
         ]
 
     def interim(self, lead: Trial, spent_s: float) -> Trial | None:
-        """A lead to certify along the way, if the search has spent so long since its last batch.
+        """Picks a shortened trace to certify while a long search goes on, or None if none is due.
 
-        It has all its recorded orderings, and so leaves room for what a later lead may need.
+        Such early results may take a sixth of the search's work. The trace keeps all its recorded
+        constraints on the order of events, because a later result may never have more than it.
         """
         best = self._ledger.best
         most_inputs = best.inputs // 3 if best else math.inf
-        fit = [
-            each
-            for each in self._evidence.leads
-            if each.size.has_recorded_orderings and self.improves(each)
-            if each.has_batch or self._evidence.guard.experiment(each.subsequence) is None
-            if not each.misses or (each.has_batch and each.verdict is None)
-            if max(FEW_INPUTS, lead.size.inputs - 1) < each.size.inputs <= most_inputs
-        ]
-        for each in fit:
-            cost_s = REPLAYS_TO_CERTIFY * self._bench.cost_s(each, in_batch=True)
+        for each in self._evidence.leads:
+            is_of_a_size = max(FEW_INPUTS, lead.size.inputs - 1) < each.size.inputs <= most_inputs
+            if not (is_of_a_size and each.size.has_recorded_orderings and self.improves(each)):
+                continue
+            if each.has_batch and (each.verdict is None or not each.misses):
+                return each
             # Leads come fast, so it stays with one that it has started on.
             is_chosen = each is lead or each.tries + each.running > BATCH_SIZE
-            if each.has_batch or (is_chosen and spent_s >= _WORK_FOR_EACH_INTERIM * cost_s):
+            is_due = spent_s >= 6 * REPLAYS_TO_CERTIFY * _lengths_s(each)[1]
+            is_sure = not (each.misses or self._evidence.guard.experiment(each.subsequence))
+            if is_chosen and is_due and is_sure:
                 return each
         return None
 
     def in_a_hurry(self, slots: int, left_s: float = math.inf) -> Trial | None:
-        """The simplest lead that may be certified as it stands, in so long.
+        """Picks the shortened trace to certify when the search is running out of time.
 
-        One that is still to be measured must leave time for a batch of one that mostly hits.
+        That is the simplest one that mostly reproduces the bug and can be certified in `left_s`
+        seconds. If there is no time to measure any, it is the one that has reproduced most often.
         """
-        hopeful = [each for each in self._evidence.leads if self.improves(each)]
-        hopeful = [each for each in hopeful if self.may_have_batch(each)]
-        resort = self._last_resort(hopeful)
-        for trial in hopeful:
-            is_far_larger = resort and trial.size.inputs > 2 * resort.size.inputs
-            is_worth_it = trial.has_batch or not (DEPENDABLE.rules_out(trial) or is_far_larger)
-            if is_worth_it and self.has_time_for(trial, slots, left_s):
+        hopeful = [
+            it for it in self._evidence.leads if self.improves(it) and self.may_have_batch(it)
+        ]
+        sound = [each for each in hopeful if each.has_batch or rate_of([each]) >= DEPENDABLE.bad]
+        for trial in sound:
+            if trial.has_batch or self.time_to_certify_s(trial, slots) <= left_s:
                 return trial
-        return resort
-
-    def _last_resort(self, hopeful: list[Trial]) -> Trial | None:
-        mostly_hit = (
-            each
-            for each in hopeful
-            if each.has_batch or (each.tries > BATCH_SIZE and rate_of([each]) >= DEPENDABLE.bad)
-        )
-        return next(mostly_hit, None) if self._ledger.best is None else None
+        if self._ledger.best is not None:
+            return None
+        quick = (each for each in sound or hopeful if batch_time_s(each, slots) <= 1.5 * left_s)
+        return max(quick, key=lambda each: each.hits - each.misses, default=None)
 
     def time_to_certify_s(self, trial: Trial, slots: int) -> float:
-        """The batch cannot start before the rate is known."""
-        batch = self._ledger.standings[trial.subsequence].batch
-        rounds = math.ceil((BATCH_SIZE - len(batch)) / slots)
-        batch_s = rounds * self._bench.cost_s(trial, in_batch=True)
-        if measuring := tries_before_batch(trial):
-            # Another lead's batch is allowed for, since this one may prove shaky.
-            return math.ceil(measuring / slots) * self._bench.cost_s(trial) + 2 * batch_s
-        return batch_s
+        """Estimates the seconds needed to certify a shortened trace, with `slots` replays at a
+        time.
 
-    def has_time_for(self, trial: Trial, slots: int, left_s: float) -> bool:
-        """A replay that is running has been counted in full, so one is taken off."""
-        return self.time_to_certify_s(trial, slots) - self._bench.cost_s(trial, True) <= left_s
-
-    def uncertified(self, preferred: Trial) -> Uncertified | None:
-        """The log of a hit, to hand over in place of a result."""
-        for trial in (preferred, *self._evidence.flaky, *self._evidence.leads):
-            for number, attempt in trial.logged.items():
-                if attempt.outcome == "reproduced":
-                    size = trial.size.inputs, trial.ordering_count
-                    return Uncertified(number, *size, _own_rate(trial))
-        return None
+        Its rate of reproduction is measured first, and then it gets five fresh replays in real
+        time.
+        """
+        rounds = math.ceil(tries_before_batch(trial) / slots)
+        return rounds * _lengths_s(trial)[0] + batch_time_s(trial, slots)
 
 
-def _own_rate(trial: Trial) -> Rate:
-    return Rate(trial.hits - 1, len(trial.attempts) - 1)
+def batch_time_s(trial: Trial, slots: int) -> float:
+    """Estimates how many seconds the five replays that certify a shortened trace will take.
+
+    The replays that are already running must end first. The five then overlap even on one core,
+    since in real time they mostly sleep (`local/sleepers.py`).
+    """
+    cost_s, real_time_s = _lengths_s(trial)
+    return cost_s + real_time_s + (math.ceil(BATCH_SIZE / slots) - 1) * min(real_time_s, 3 * cost_s)
+
+
+def _lengths_s(trial: Trial) -> tuple[float, float]:
+    """Returns the mean length of this trace's replays that reproduced the bug, as two figures: as
+    the search ran them, and as they would take with no idle time skipped.
+    """
+    hits = [each for each in trial.attempts if each.outcome == "reproduced"]
+    return fmean(it.seconds for it in hits), fmean(it.seconds + it.skipped_s for it in hits)
+
+
+def _rate_on_one_clock(trials: Iterable[Trial], is_skipping: bool) -> Rate:
+    later = (it for each in trials if each.hits for it in each.attempts[each.tries_to_first_hit :])
+    outcomes = [each.outcome for each in later if bool(each.skipped_s) == is_skipping]
+    return Rate(outcomes.count("reproduced"), len(outcomes))
 
 
 def tries_before_batch(trial: Trial) -> int:
-    """How many more it takes to know whether it is dependable, if they all hit."""
+    """How many more replays this shortened trace needs before it may be certified.
+
+    They are to show that it reproduces the bug nearly every time, and the count assumes that they
+    all do.
+    """
     if trial.has_batch or DEPENDABLE.rules_out(trial):
         return 0
     return min(DEPENDABLE.tries_to_trust(trial), MOST_TRIES) - trial.tries

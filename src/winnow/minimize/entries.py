@@ -1,11 +1,15 @@
-"""The entries of a search's log. Its whole state is a function of these, in their order."""
+"""The entries of the log that the minimizer keeps of its search, and the records that they hold.
+
+A search keeps no other state. Whoever reads these entries in their order can carry the search on.
+"""
 
 from collections.abc import Sequence
 from typing import Literal
 
 from msgspec import Struct
 
-from winnow.diagnosis.record import Diagnosis, usual_diagnosis
+from winnow.diagnosis.pattern import pattern_of, usual_diagnosis
+from winnow.diagnosis.record import Diagnosis
 from winnow.diagnosis.wording import sentence_of
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.violation import Violation
@@ -22,7 +26,7 @@ class NumberedAttempt(Struct, frozen=True):
 
 
 class Original(Struct, frozen=True):
-    """The trace that is being minimized."""
+    """A summary of the trace that is being minimized: its size and its violation."""
 
     run_id: str
     inputs: int
@@ -33,17 +37,21 @@ class Original(Struct, frozen=True):
 
 
 class Rate(Struct, frozen=True):
-    """Of a subsequence's replays but its first hit. For a random bug, of its near kin's too."""
+    """In how many of its replays a shortened trace reproduced the bug.
+
+    The first replay that did is left out, since the trace was picked for it.
+    """
 
     hits: int = 0
     replays: int = 0
 
 
 def has_missed_by_chance(attempts: Sequence[Attempt]) -> bool:
-    """Whether a candidate's own replays missed, more than once, with nothing to explain it.
+    """Whether more than one of these replays failed to reproduce the bug with nothing to explain
+    it.
 
-    A miss says nothing of the controller's dice if it ended in another violation, or if it gave up
-    more of its orderings than any hit did.
+    Such a replay is no sign that the controller is random if it ended in another violation, or if
+    it gave up on more of its awaited events than any successful replay did.
     """
     given_up = [each.tally.given_up for each in attempts if each.outcome == "reproduced"]
     clean = [each for each in attempts if each.outcome == "missed" and each.violation is None]
@@ -51,16 +59,22 @@ def has_missed_by_chance(attempts: Sequence[Attempt]) -> bool:
 
 
 class Uncertified(Struct, frozen=True):
-    """The best that a search has to show when nothing passed. It is no result."""
+    """The smallest failing replay of a search in which no trace reproduced reliably enough to be
+    certified. It is handed over as a hint, and does not count as a result.
+    """
 
-    attempt_number: int  # of a hit whose log was kept
+    attempt_number: int  # of an attempt that reproduced, and whose log was kept
     inputs: int
     orderings: int
     rate: Rate
 
 
 class SearchProgress(Struct, frozen=True):
-    """For display. A lead is not a result, and may be given up."""
+    """What a search is doing, for display.
+
+    The `lead_` fields describe the smallest trace that has reproduced the bug so far, which is not
+    certified and may yet be given up.
+    """
 
     doing: str
     lead_inputs: int
@@ -69,19 +83,26 @@ class SearchProgress(Struct, frozen=True):
 
 
 class Certificate(Struct, frozen=True):
-    """The one batch of fresh attempts that a lead got, and passed."""
+    """The proof that a minimized trace reproduces its bug: five fresh replays, of which at least
+    three ended in the recorded violation. A trace gets only one such set of five.
+    """
 
     subsequence: Subsequence
     orderings: int
     attempts: tuple[NumberedAttempt, ...]  # the batch, misses included
     replaced: tuple[NumberedAttempt, ...]  # inconclusive, and so run again under a new number
     original: Original
+    # In real time, the batch included. For a random bug, candidates with the same inputs count too.
     rate: Rate = Rate()
     # No ordering and no larger lead made it dependable, so the controller decides by chance.
     is_random: bool = False
     # Attempts at it with one ordering or input less, in which nothing went wrong.
     passing: tuple[int, ...] = ()
     doubt: str = ""  # why it may show another bug than the recording did, if it may
+    # Of the replays that skipped idle time. An old certificate has None, and counts them in `rate`.
+    skipping_rate: Rate | None = None
+    is_early: bool = False  # the search had not tried all that it might have left out
+    kinds: tuple[str, ...] = ()  # of its inputs as they were recorded, for later searches to learn
 
     @property
     def inputs(self) -> int:
@@ -89,22 +110,28 @@ class Certificate(Struct, frozen=True):
 
     @property
     def diagnosis(self) -> Diagnosis | None:
-        """The commonest among its hits."""
+        """What the controller did wrong in most of the certifying replays that showed the bug."""
         return usual_diagnosis(each.attempt.diagnosis for each in self.attempts)
 
     @property
     def mistake(self) -> str:
-        """Its diagnosis as a sentence. Empty if it has too many inputs to have one."""
+        """What the controller did wrong, as a sentence.
+
+        Empty if an earlier version of Winnow made the certificate, and did not work that out.
+        """
         return sentence_of(self.diagnosis) if self.diagnosis else ""
 
     @property
     def pattern(self) -> str:
-        """What results are grouped by. Empty if it has no diagnosis."""
-        return self.diagnosis.pattern() if self.diagnosis else ""
+        """A hash of what went wrong and in which circumstance.
+
+        The farm lists results with the same hash as one bug. Empty if the result has no diagnosis.
+        """
+        return pattern_of(self.diagnosis) if self.diagnosis else ""
 
     @property
     def logged(self) -> list[int]:
-        """The attempts whose logs belong in its result, if they left one."""
+        """The numbers of the replays whose logs belong in the result's file, if they left one."""
         return [*(each.number for each in (*self.attempts, *self.replaced)), *self.passing]
 
     @property
@@ -117,10 +144,11 @@ class _Entry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
 
 
 class Started(_Entry, frozen=True):
-    number: int  # any that the job has never used
+    number: int  # of the attempt; any number that the job has never used
     subsequence: Subsequence
     in_batch: bool = False
     keep_log: bool = False  # if so, its log must be saved before it is recorded as ended
+    kind: str = ""  # the name of the pass that proposed it, for those who study a search's log
 
 
 class Ended(_Entry, frozen=True):
@@ -129,14 +157,17 @@ class Ended(_Entry, frozen=True):
 
 
 class Lost(_Entry, frozen=True):
-    """The attempt is written off. It says nothing of its subsequence, and a late answer is void."""
+    """A log entry which says that the search has given up waiting for a replay.
+
+    That replay counts neither for nor against the trace that it tried, and a late answer is void.
+    """
 
     number: int
     reason: str
 
 
 class Sealed(_Entry, frozen=True):
-    subsequence: str  # its identity
+    subsequence: str  # the identity of the subsequence that now has a verdict
     verdict: Verdict
     misses: int  # in the batch, if it had one
 
@@ -146,7 +177,10 @@ class Reported(_Entry, frozen=True):
 
 
 class Finished(_Entry, frozen=True):
-    """The last report, if there was one, is the result."""
+    """The log entry that ends a minimization.
+
+    The last Reported entry before it, if there is one, holds the result.
+    """
 
     certified: bool
     reason: str

@@ -1,8 +1,12 @@
-"""What a search has recorded, and the rules that no search may break.
+"""What the minimizer has recorded of its search, and the rules that no search may break.
+
+An *attempt* is one replay, and a *subsequence* is the shortened trace that it tries. That has *hit*
+if a replay reproduced the bug. Its *orderings* are its constraints on the order of events.
 
 - An attempt's number is used once, and it ends or is lost once.
 - A verdict is written once, when no attempt of its subsequence is running. None starts after it.
-- Only a lead gets a batch, and only one, of exactly five conclusive attempts.
+- Only a subsequence that has hit gets a *batch*, the five conclusive attempts of a certificate,
+  and it gets only one.
 - Only a certified subsequence is reported, and neither inputs nor orderings rise between reports.
 
 A batch runs in real time. The kind of clock is no part of a subsequence's identity.
@@ -29,12 +33,15 @@ from winnow.trace.violation import Violation
 
 
 class LedgerError(Exception):
-    """An entry breaks a rule. The ledger is as it was."""
+    """An entry for a search's log breaks one of the log's rules. The entry was not recorded."""
 
 
 @dataclass
 class Standing:
-    """All that is known of one subsequence. The counts include its batch."""
+    """What a search's log says of one shortened trace: how its replays ended, and its verdict.
+
+    The counts include the five replays that are to certify it.
+    """
 
     subsequence: Subsequence
     identity: str
@@ -52,12 +59,16 @@ class Standing:
 
     @property
     def batch_places(self) -> int:
-        """How many more attempts its batch can take."""
+        """How many of the five replays that are to certify this trace have yet to be started."""
         running = sum(started.in_batch for started in self.running.values())
         return BATCH_SIZE - len(self.batch) - running
 
     def seal(self) -> Sealed | None:
-        """The only verdict that its attempts allow just now, if they allow one."""
+        """Returns the log entry with this trace's final verdict: certified, flaky or does not
+        reproduce.
+
+        Returns None while its replays allow no verdict, or if it has one already.
+        """
         if self.running or self.verdict is not None:
             return None
         if len(self.batch) == BATCH_SIZE:
@@ -70,7 +81,7 @@ class Standing:
 
 @dataclass(frozen=True)
 class Finding:
-    """A violation other than the recorded one."""
+    """A violation that a replay ran into, other than the one that is being minimized."""
 
     attempt_number: int
     violation: Violation
@@ -85,7 +96,6 @@ class SearchLedger:
         self.finished: Finished | None = None
         self.replays = 0  # attempts that were started, whatever became of them
         self.next_number = 0
-        self.smallest_hit: Subsequence | None = None  # with the fewest inputs
         self._has_skipping_misled = False
         self._by_identity: dict[str, Standing] = {}
         self._used_numbers: set[int] = set()
@@ -101,7 +111,12 @@ class SearchLedger:
         return not in_batch or (standing.hits > 0 and standing.batch_places > 0)
 
     def needs_real_time(self, in_batch: bool) -> bool:
-        """Once a lead that hit while skipping has failed its batch, nothing is skipped any more."""
+        """Whether a replay must run in real time, and not skip the time in which the controller
+        idles.
+
+        The five replays of a certificate (`in_batch`) must. So must all others, once a trace that
+        reproduced the bug with time skipped has failed to be certified.
+        """
         return in_batch or self._has_skipping_misled
 
     def may_report(self, inputs: int, orderings: int) -> bool:
@@ -111,7 +126,9 @@ class SearchLedger:
     def is_new_finding(self, attempt: Attempt) -> bool:
         if attempt.outcome != "missed" or attempt.violation is None:
             return False
-        is_fair = not attempt.violation.witnesses[0].is_unheard  # or else the pruning made it
+        is_fair = not attempt.violation.witnesses[
+            0
+        ].is_unheard  # or else leaving inputs out caused it
         return is_fair and _kind_of(attempt.violation) not in self.findings
 
     def record(self, entry: Entry) -> None:
@@ -163,11 +180,6 @@ class SearchLedger:
         standing.hits += attempt.outcome == "reproduced"
         standing.has_skipping_hit |= attempt.outcome == "reproduced" and attempt.skipped_s > 0
         standing.misses += attempt.outcome == "missed"
-        smallest = self.smallest_hit
-        if standing.hits and (
-            not smallest or len(started.subsequence.inputs) < len(smallest.inputs)
-        ):
-            self.smallest_hit = started.subsequence
         if started.in_batch:
             place = standing.replaced if attempt.outcome == "inconclusive" else standing.batch
             place.append(NumberedAttempt(number, attempt))

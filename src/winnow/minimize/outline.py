@@ -1,32 +1,23 @@
-"""The little that a search needs to know of a trace."""
+"""Sums up what the minimizer needs to know of a trace, so that a farm's coordinator can run the
+search without reading the trace itself.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.record import Diagnosis
 from winnow.minimize.clues.guesses import guess_suspicion
-from winnow.minimize.clues.history import read_steps
+from winnow.minimize.clues.history import OutlinedInput, read_steps
 from winnow.minimize.entries import Original
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
-from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.seeds import Seed
 from winnow.trace.topologies.topology import Topology
-
-
-class OutlinedInput(Struct, frozen=True, array_like=True, gc=False):
-    number: int
-    burst: int  # how many settles came before it
-    at_s: float  # since the end of the start-up
-    suspicion: float  # a guess at the chance that the bug needs it
-    failure: int | None = None  # for a recovery, the number of the input that it undoes
-    switches: tuple[int, ...] = ()  # without which it could not be applied
-    had_effect: bool = True
-    wait_s: float = 0.0
-    kind: str = ""
-    touched: tuple[str, ...] = ()
-    line: Line = SETTLE
-    master: int | None = None  # just before it
 
 
 class Outline(Struct, frozen=True):
@@ -37,7 +28,6 @@ class Outline(Struct, frozen=True):
     grace_s: float  # that went by before then
     topology: Topology
     doubt: str = ""  # as in the trace's summary
-    processes: tuple[str, ...] = ()  # of a replica, if it has several
     seeds: tuple[Seed, ...] = ()  # as they were recorded
     diagnosis: Diagnosis | None = None
 
@@ -49,23 +39,7 @@ def outline_of(trace: Trace) -> Outline:
         raise BadInputError("the trace has no violation, so there is nothing to minimize")
     steps = read_steps(trace)
     suspicions = guess_suspicion(steps, violation, header.topology)
-    inputs = tuple(
-        OutlinedInput(
-            number=step.number,
-            burst=step.burst,
-            at_s=step.at_s,
-            suspicion=suspicion,
-            failure=step.failure,
-            switches=step.switches,
-            had_effect=step.had_effect,
-            wait_s=step.line.wait_s,
-            kind=step.kind,
-            touched=step.touched,
-            line=step.line,
-            master=step.master,
-        )
-        for step, suspicion in zip(steps, suspicions, strict=True)
-    )
+    inputs = tuple(replace(it, suspicion=each) for it, each in zip(steps, suspicions, strict=True))
     switches = len(header.topology.switches)
     return Outline(
         original=Original(header.run_id, len(inputs), summary.events, switches, violation),
@@ -75,7 +49,23 @@ def outline_of(trace: Trace) -> Outline:
         grace_s=0.0 if violation.invariant == "crash" else header.target.check.grace_s,
         topology=header.topology,
         doubt=summary.doubt,
-        processes=tuple(each.name for each in header.target.processes if not each.on),
         seeds=header.seeds,
         diagnosis=diagnose(trace),
     )
+
+
+def with_priors(outline: Outline, needed_kinds: Sequence[str]) -> Outline:
+    """Makes inputs more suspect if their kind was needed for the controller's earlier bugs.
+
+    `needed_kinds` has the kind of every input of those bugs' minimized traces. Each suspicion is
+    scaled by how much more often its kind was needed there than this trace's own guesses would have
+    expected.
+    """
+    needed, total = Counter(needed_kinds), sum(each.suspicion for each in outline.inputs) or 1.0
+    expected: dict[str, float] = defaultdict(float)
+    for each in outline.inputs:
+        expected[each.kind] += len(needed_kinds) * each.suspicion / total
+    # The root keeps a bug of a new kind within reach of the first guesses.
+    factors = {kind: math.sqrt((needed[kind] + 1) / (expected[kind] + 1)) for kind in expected}
+    scaled = (replace(it, suspicion=it.suspicion * factors[it.kind]) for it in outline.inputs)
+    return replace(outline, inputs=tuple(scaled))

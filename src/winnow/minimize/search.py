@@ -1,13 +1,14 @@
 """The search for a certified minimal trace. It decides, and an executor acts.
 
 An executor records every entry here, in the order of its log, and asks for a plan whenever it has
-recorded something. A plan depends on nothing but the outline and those entries, so whoever reads
-the log can carry on. Every plan goes once round the same loop:
+recorded something. A plan says which *candidates* (shortened traces) to replay next. It depends on
+nothing but a summary of the trace and those entries, so whoever reads the log can carry on. Every
+plan goes once round the same loop:
 
-    1. One rule picks the lead from all that has been replayed    evidence/acceptance.py
+    1. One rule picks the lead, the best candidate so far         evidence/acceptance.py
     2. The passes propose candidates that might replace it         passes/
     3. The scheduler spends the free slots on those                scheduler.py
-    4. If none is left, the lead gets its batch and is reported    certifying.py
+    4. If none is left, the lead is certified and reported        certifying.py
 
 A typical search goes like this:
 
@@ -17,32 +18,44 @@ A typical search goes like this:
        3      fewer switches                         3        6         9
        6      each input left out                    3        6         9
       12      orderings, built up from none          3        6         1
-      12      its rate, and then its batch           3        6         1
+      12      its rate, and then its certificate     3        6         1
 """
 
 import math
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from winnow.minimize.certifying import Certifying, tries_before_batch
-from winnow.minimize.entries import Entry, Finished, Rate, Sealed, SearchProgress, Started
+from winnow.minimize.certifying import Certifying, batch_time_s, tries_before_batch
+from winnow.minimize.entries import (
+    BATCH_SIZE,
+    Entry,
+    Finished,
+    Rate,
+    Sealed,
+    SearchProgress,
+    Started,
+    Uncertified,
+)
 from winnow.minimize.evidence.acceptance import REPLAYS_TO_CERTIFY
+from winnow.minimize.evidence.rates import counts_of
 from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.ledger import SearchLedger, Standing
-from winnow.minimize.outline import Outline
-from winnow.minimize.passes import BEFORE_ANY_HIT, MEASURING, ON_A_HOPELESS_LEAD, ON_A_LEAD
+from winnow.minimize.outline import Outline, with_priors
+from winnow.minimize.passes import LOOKING, MEASURING, passes_for
 from winnow.minimize.scheduler import Ask, ReplayScheduler
 from winnow.minimize.workbench import Workbench
 from winnow.trace.words import describe_doubt
 
 _CERTIFYING = "certifying"
+# If so many replays were inconclusive, and none was anything else, the controller cannot be run.
 _INCONCLUSIVE_TO_GIVE_UP = 40
-_MISSES_FOR_A_VERDICT = 2
 
 
 class Limits(Struct, frozen=True):
     replays: int = 5000
     topology: bool = True  # whether the result may be on fewer switches
+    needed_kinds: tuple[str, ...] = ()  # of the inputs of the controller's earlier results
 
 
 class SearchPlan(Struct, frozen=True):
@@ -58,14 +71,14 @@ class Search:
         self._limits = limits
         kept_back = min(REPLAYS_TO_CERTIFY + 2, limits.replays // 2)
         self._replays_to_explore = limits.replays - kept_back
-        self._bench = Workbench(outline, limits.topology)
+        self._bench = Workbench(with_priors(outline, limits.needed_kinds), limits.topology)
         self._evidence = self._bench.evidence
         self._certifying = Certifying(self._bench, self.ledger)
         self._unsealed: dict[str, Standing] = {}  # those whose batch has begun
         self._spent_at_last_batch_s = 0.0
         self._reason_to_wrap_up: str | None = None
         self._left_s, self._slots = math.inf, 1
-        self._progress = SearchProgress(BEFORE_ANY_HIT[0][0], len(outline.inputs), None)
+        self._progress = SearchProgress(LOOKING[0], len(outline.inputs), None)
 
     def record(self, entry: Entry) -> None:
         self.ledger.record(entry)
@@ -78,7 +91,11 @@ class Search:
             self._unsealed.pop(entry.subsequence, None)
 
     def plan(self, slots: int) -> SearchPlan:
-        """What to do now, if this search may have so many attempts running in all."""
+        """Says which entries to add to the search's log now, and which replays to start and to
+        stop.
+
+        `slots` is how many replays may be running in all.
+        """
         ledger, lead, reason = self.ledger, self._bench.lead, self._why_wrap_up()
         if ledger.finished is not None:
             return SearchPlan(stop=list(ledger.running))
@@ -88,7 +105,7 @@ class Search:
         free_slots = min(slots - len(ledger.running), most_replays - ledger.replays)
         scheduler = ReplayScheduler(self._bench, free_slots)
         if not lead.hits:
-            entries = self._look_for_first_hit(lead, scheduler, reason)
+            entries = self._look_for_first_hit(lead, scheduler)
         elif reason is not None:
             entries = self._make_do(lead, scheduler, reason)
         else:
@@ -101,35 +118,42 @@ class Search:
         return SearchPlan(start=scheduler.asks, stop=self._overtaken(lead))
 
     def progress(self) -> SearchProgress:
-        """As of the last plan."""
+        """What the search was doing when `plan` was last called, and the size of its best trace
+        then.
+        """
         return self._progress
 
     def wrap_up(self, reason: str, left_s: float = math.inf, slots: int = 1) -> None:
-        """From now on, plans certify the best lead that they can in so long, and finish.
+        """Tells the search to certify the best trace that it can in `left_s` seconds, and then to
+        finish.
 
-        If the time is too short for any, they go on shrinking, since a smaller lead is quicker.
+        If the time is too short for any, it goes on shrinking, since a smaller trace is quicker to
+        certify.
         """
         if self._left_s > 0:
             self._reason_to_wrap_up, self._left_s, self._slots = reason, left_s, slots
 
     def time_to_wrap_up_s(self, slots: int) -> float:
-        """About how long that would take. Some is spare, since the lead may miss once."""
+        """How many seconds to set aside for proving that the best trace so far reproduces the bug.
+
+        It allows for the five replays of a certificate to fail once.
+        """
         trial = self._certifying.in_a_hurry(slots) or self._bench.lead
-        return 1.3 * self._certifying.time_to_certify_s(trial, slots) if trial.hits else 0.0
+        if not trial.hits:
+            return 0.0
+        return 1.2 * self._certifying.time_to_certify_s(trial, slots) + batch_time_s(trial, slots)
 
     @property
     def is_wrapping_up(self) -> bool:
         return self._why_wrap_up() is not None
 
-    def _look_for_first_hit(
-        self, whole: Trial, scheduler: ReplayScheduler, reason: str | None
-    ) -> list[Entry]:
-        if reason is not None:
+    def _look_for_first_hit(self, whole: Trial, scheduler: ReplayScheduler) -> list[Entry]:
+        if reason := self._why_wrap_up():
             return [] if self.ledger.running else self._finish(reason, whole)
         trials = self._evidence.trials.values()
         inconclusive = sum(each.inconclusive for each in trials)
         can_replay = inconclusive < _INCONCLUSIVE_TO_GIVE_UP or any(it.attempts for it in trials)
-        if can_replay and scheduler.run(BEFORE_ANY_HIT, whole):
+        if can_replay and scheduler.run(passes_for(self._bench, whole), whole):
             return []
         if (last := self._evidence.last_inconclusive) and not whole.attempts:
             return self._finish(f"its replays are inconclusive: {last.reason}", whole)
@@ -140,29 +164,36 @@ class Search:
     def _improve(self, lead: Trial, scheduler: ReplayScheduler) -> list[Entry]:
         if lead.has_batch:
             self._certifying.ask_for_batch(lead, scheduler)
-        passes = ON_A_HOPELESS_LEAD if self._bench.acceptance.is_hopeless else ON_A_LEAD
-        if doing := scheduler.run(passes, lead):
+        if doing := scheduler.run(passes_for(self._bench, lead), lead):
             return self._busy(doing, lead)
         is_smallest = lead.size.inputs == self._evidence.leads[0].size.inputs
         why = "no input can go" if is_smallest else "with fewer inputs it comes back less often"
         return self._conclude(lead, scheduler, self._why_wrap_up() or why)
 
     def _make_do(self, lead: Trial, scheduler: ReplayScheduler, reason: str) -> list[Entry]:
+        """Certifies the best trace that it still can, once the search is running out of time or
+        replays.
+        """
         trial = self._certifying.in_a_hurry(self._slots, self._left_s)
-        if trial is None and self.ledger.best is None and self._left_s < math.inf:
-            self._ask_for_a_log(lead, scheduler)
-            return self._improve(lead, scheduler)
         if trial is None:
             is_open = self.ledger.best is None and self._ask_for_a_log(lead, scheduler)
+            if self.ledger.best is None and self._left_s < math.inf:
+                return self._improve(lead, scheduler)
             return [] if is_open else self._finish(reason, lead)
-        has_time = self._certifying.has_time_for(trial, self._slots, self._left_s)
-        if has_time and (count := tries_before_batch(trial)):
-            scheduler.want(trial, count)
-            return self._busy(MEASURING, trial)
-        return self._conclude(trial, scheduler, reason)
+        has_time = self._certifying.time_to_certify_s(trial, self._slots) <= self._left_s
+        if not (has_time and (count := tries_before_batch(trial))):
+            return self._conclude(trial, scheduler, reason)
+        # Most bugs need no seed, and one replay shows whether this one can be measured without.
+        unseeded = self._evidence.trial(replace(trial.subsequence, seeds=()))
+        if trial.size.seeds and not unseeded.tries:
+            trial, count = unseeded, 1
+        scheduler.want(trial, count)
+        return self._busy(MEASURING[0], lead)
 
     def _conclude(self, lead: Trial, scheduler: ReplayScheduler, why: str) -> list[Entry]:
-        """Its batch, its report, and the end."""
+        """Ends the search: asks for the five replays that certify the best trace, reports it if it
+        passes them, and then finishes. Returns the log entries that are due, if any.
+        """
         certifying, best = self._certifying, self.ledger.best
         if not certifying.may_have_batch(lead):
             # One may have passed its batch while this simpler one was still being replayed.
@@ -197,46 +228,58 @@ class Search:
         return []
 
     def _ask_for_a_log(self, lead: Trial, scheduler: ReplayScheduler) -> bool:
-        """Of a hit, to hand over in place of a result."""
+        """Asks for a logged replay of the best trace, to hand to the user if nothing can be
+        certified.
+
+        Returns False once a replay that reproduced the bug has left a log, or there is no use in
+        trying.
+        """
         may_try = lead.verdict is None and len(lead.logged) < REPLAYS_TO_CERTIFY
-        is_open = may_try and self._certifying.uncertified(lead) is None
+        is_open = may_try and self._uncertified(lead) is None
         if is_open:
             scheduler.want(lead, 1, keep_log=True)
         return is_open
 
+    def _uncertified(self, preferred: Trial) -> Uncertified | None:
+        for trial in (preferred, *self._evidence.flaky, *self._evidence.leads):
+            if trial.logged_hit is not None:
+                rate = Rate(trial.hits - 1, len(trial.attempts) - 1)
+                return Uncertified(trial.logged_hit, trial.size.inputs, trial.ordering_count, rate)
+        return None
+
     def _overtaken(self, lead: Trial) -> list[int]:
-        """Never by what a batch has shown so far, which would be a way to cheat it."""
-        is_ending = self.is_wrapping_up and self._progress.doing in (MEASURING, _CERTIFYING)
-        overtaken = []
-        for number, trial in self._evidence.running.items() if lead.hits else ():
-            # One that was stopped and then asked for again is wanted, whatever it costs.
-            if trial is lead or trial.lost:
-                continue
-            is_dear = self._bench.is_dear(trial, lead)
-            if trial.has_batch:
-                is_over = is_dear and not self._certifying.improves(trial)
-            else:
-                is_over = is_dear or (is_ending and not trial.hits)
-            if is_over:
-                overtaken.append(number)
-        return overtaken
+        """Returns the numbers of the running replays that are no longer worth their time.
+
+        The replays of a certificate are never stopped for what they have shown so far, which would
+        be a way to cheat it. And a replay that was stopped and then asked for again is wanted,
+        whatever it costs.
+        """
+        is_ending = self.is_wrapping_up and self._progress.doing in (MEASURING[0], _CERTIFYING)
+        return [
+            number
+            for number, trial in self._evidence.running.items()
+            if lead.hits and trial is not lead and not trial.lost
+            if self._bench.is_dear(trial, lead) or (is_ending and not trial.hits)
+            if not (trial.has_batch and self._certifying.improves(trial))
+        ]
 
     def _finish(self, reason: str, lead: Trial) -> list[Entry]:
-        standings = self.ledger.standings.values()
-        missed = (it for it in standings if it.misses >= _MISSES_FOR_A_VERDICT and not it.hits)
+        missed = (it for it in self.ledger.standings.values() if it.misses > 1 and not it.hits)
         verdicts = [sealed for standing in missed if (sealed := standing.seal())]
         if self.ledger.best is not None:
             return [*verdicts, Finished(True, reason)]
         attempts = (each for trial in self._evidence.leads for each in trial.attempts)
         real = [each.outcome for each in attempts if not each.skipped_s]
-        if len(real) >= _MISSES_FOR_A_VERDICT and "reproduced" not in real:
+        # One that seldom hit while skipping may just as well have missed by chance.
+        was_steady = any(each.hits > BATCH_SIZE for each in self._evidence.flaky)
+        if was_steady and "reproduced" not in real:
             reason = (
                 f"{reason}; it came back only while idle time was skipped, and in none of "
                 f"{len(real)} replays in real time, so the skipping may have caused it"
             )
         if self.outline.doubt:
             reason = f"{reason}; {describe_doubt(self.outline.doubt)}"
-        return [*verdicts, Finished(False, reason, self._certifying.uncertified(lead))]
+        return [*verdicts, Finished(False, reason, self._uncertified(lead))]
 
     def _why_wrap_up(self) -> str | None:
         if self.ledger.replays >= self._replays_to_explore:
@@ -247,10 +290,17 @@ class Search:
         inconclusive = self._evidence.last_inconclusive
         if inconclusive is not None and lead.inconclusive > len(lead.attempts) - lead.hits:
             return f"its replays are inconclusive: {inconclusive.reason}"
-        return "it comes back, but too seldom to pass 3 of 5 replays"
+        hits, tries = counts_of(self._evidence.kin(lead))
+        return (
+            f"it comes back, but too seldom to pass 3 of 5 replays ({hits} of {tries}), and "
+            "nothing that was tried made it dependable"
+        )
 
     def _busy(self, doing: str, lead: Trial) -> list[Entry]:
-        """There is nothing to record until a replay ends."""
+        """Notes what the search is doing, for display.
+
+        Returns no log entries, since there is nothing to record until a replay ends.
+        """
         rate = Rate(lead.hits, lead.tries)
         self._progress = SearchProgress(doing, lead.size.inputs, lead.ordering_count, rate)
         return []

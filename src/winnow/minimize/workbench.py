@@ -1,21 +1,16 @@
-"""What every pass works with: the trace's clues, and the evidence so far."""
-
-from statistics import fmean
+"""Holds what each step of the minimizer works with: the trace's hints and the replays so far."""
 
 from winnow.minimize.candidates import Candidates
 from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import Pacing
-from winnow.minimize.cutting.input_groups import InputFacts
+from winnow.minimize.cutting.input_groups import InputGroups
 from winnow.minimize.entries import Ended, Entry, Started
 from winnow.minimize.evidence.acceptance import Acceptance
+from winnow.minimize.evidence.rates import DEPENDABLE
 from winnow.minimize.evidence.trials import Evidence, Trial
 from winnow.minimize.outline import Outline
 from winnow.minimize.slipping import SlipGuard
 from winnow.replay.attempt import Subsequence
-from winnow.replay.graph import Edge
-
-# Up to this many inputs, a lead is near its end, and every way to improve it is worth trying.
-FEW_INPUTS = 12
 
 
 class Workbench:
@@ -25,16 +20,19 @@ class Workbench:
         has_network = len(outline.topology.switches) > 1
         self.shrinks_topology = shrinks_topology and has_network and not is_users_own
         self.outline = outline
-        self.facts = InputFacts(outline)
         self.pacing = Pacing(outline)
         self.candidates = Candidates(outline)
         self.evidence = Evidence(self.candidates, SlipGuard(outline, self._staged))
-        # Edges that were learned from replays, by what from. That takes as long as many plans.
-        self.learned: dict[object, list[Edge]] = {}
+        self.guesses: list[Subsequence] | None = None  # the first candidates, once they are made
         self._acceptance: Acceptance | None = None
+        self._groups: InputGroups | None = None
 
     def _staged(self, scene: Subsequence) -> Subsequence:
-        """On the witness's own path, where harm cannot lie hidden for want of a route."""
+        """Moves a short trace that is replayed as an experiment on to a small network.
+
+        That has the switches which the failing frame crossed, since the harm is known to show
+        there.
+        """
         if self.shrinks_topology:
             scene = self.candidates.on_switches(scene, SwitchPicker.as_recorded)
         return self.candidates.tidied(scene)
@@ -53,14 +51,20 @@ class Workbench:
 
     @property
     def lead(self) -> Trial:
-        """Until something has hit, it is the whole trace."""
+        """The shortened trace that the search builds on.
+
+        Until some replay has reproduced the bug, it is the whole trace.
+        """
         return self.acceptance.lead or self.evidence.trial(self.candidates.whole)
 
-    def cost_s(self, lead: Trial, in_batch: bool = False) -> float:
-        """Of one more replay of a candidate that has hit. A batch skips no idle time."""
-        return fmean(each.seconds + in_batch * each.skipped_s for each in lead.attempts)
+    def groups_of(self, lead: Trial) -> InputGroups:
+        is_noisy = self.acceptance.has_outdone_any or self.acceptance.rate < DEPENDABLE.bad
+        groups = self._groups
+        if groups is None or groups.lead is not lead or groups.is_noisy != is_noisy:
+            groups = self._groups = InputGroups(lead, self.pacing, is_noisy)
+        return groups
 
     def is_dear(self, trial: Trial, lead: Trial) -> bool:
-        """Whether the search would get further with the lead in the time of one replay of this."""
+        """Whether one replay of `trial` takes longer than several of the best trace so far."""
         cost_s = self.pacing.cost_s
-        return cost_s(trial.subsequence) > 2 * (cost_s(lead.subsequence) + cost_s(Subsequence(())))
+        return cost_s(trial.subsequence) > 2 * (cost_s(lead.subsequence) + self.pacing.empty_cost_s)

@@ -1,1 +1,1 @@
-"""Many runs that learn from each other, on a farm or on one machine. Start at book.py."""
+"""Fuzzing for hours on many workers, and the report of what it covered. Start at shift.py."""

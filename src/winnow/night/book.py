@@ -1,175 +1,102 @@
-"""A night's book: all that its shifts have learned and done, and what the next is told. No I/O.
+"""Adds up all that the workers have done and learned in one *night*: hours of fuzzing. No I/O.
 
-    book = Book.opened(["fat-tree:400", "fat-tree:20"], earlier=last_nights_book)
-    topology = book.pick_topology(chance)
-    lesson, failures = Shift(..., book.briefing(topology, seconds=60), book.knowledge).work(...)
-    book.take_lesson(topology, lesson)
-    ...  # the failures are probed, and minimized if they are new
-    book.take_failure("duplicate", cause, worker_s=9)
-    book.steer_round(known_causes)
+We call that sum the night's *book*, and one worker's stretch of fuzzing a *shift*.
 
-A farm keeps it in a blob, and `winnow fuzz --keep-going` in a file.
+    book = Book.opened(["fat-tree:400", "fat-tree:20"])
+    topology = book.pick_topology(shift_number)
+    shift = Shift(..., book.total.knowledge)
+    for trace in shift.work(seed, path):
+        ...  # each failure is handed in, and minimized if it is new
+    book.take_shift(topology, shift.counts)
+
+The coordinator saves the book as a blob, and each shift starts from the latest one.
 """
 
-import random
-from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Literal, TypeVar
 
 import msgspec
 import zstandard
 from msgspec import Struct, field
+from msgspec.structs import replace
 
-from winnow.fuzz.knowledge import ALL_INPUTS, MOST_KINDS, Knowledge, Pay
-from winnow.fuzz.steering import Trigger, TriggerInput
-from winnow.minimize.causes import Cause
-from winnow.night.shift import MOST_SIDE_BY_SIDE, Briefing, Lesson
+from winnow.fuzz.knowledge import Knowledge
+from winnow.night.shift import ShiftCounts
 from winnow.trace.errors import BadInputError
 
-# How a failure was settled. A "repeat" was searched in full, and proved to be a known bug.
+# How a failure's job ended. A "repeat" was minimized in full, and proved to be a known bug.
 Settlement = Literal["new", "duplicate", "repeat", "not-certified"]
 
-# The least part of the shifts for the topology that was asked for, and for each of the others.
-_LEAST_FOR_FIRST, _LEAST_FOR_OTHERS = 0.15, 0.05
-# Runs are put side by side until they would use this much of their core. The rest is headroom for
-# the moments when all are busy, since a starved controller calls elections of its own.
-_CORE_SHARE = 0.9
-# Known bugs may come back this often, all together, for each hour of fuzzing. At about 10 s for
-# each, that is 3% of the workers' time.
-_CHECKS_PER_HOUR = 10
-_LEAST_LET_THROUGH = 0.002
-_MANY = 5
-_POINTS_OF_CURVE = 100
+# Each point of the curve of situations is at least this many times as late as the one before.
+_CURVE_STEP = 1.04
+_SHIFTS_TO_GIVE_UP = 3  # for each topology
 _MOST_UNPACKED_BYTES = 64 * 2**20
 
-Packed = TypeVar("Packed", "Book", Lesson)
-
-
-class TopologyLog(Struct):
-    runs: int = 0
-    seconds: float = 0.0  # of workers
-    run_seconds: float = 0.0  # more than that, since runs go side by side
-    cpu_s: float = 0.0
-    pay: Pay = field(default_factory=Pay)
+Packed = TypeVar("Packed", "Book", ShiftCounts)
 
 
 class Book(Struct):
-    topologies: dict[str, TopologyLog]  # the one that was asked for comes first
-    knowledge: Knowledge = field(default_factory=Knowledge)  # of earlier nights too
-    triggers: tuple[Trigger, ...] = ()
-    most_side_by_side: int = MOST_SIDE_BY_SIDE
-    uses_feedback: bool = True
-    has_one_run_a_shift: bool = False
+    """The totals of one long fuzzing job (a night): its runs and faults, and what became of its
+    failures.
+    """
+
+    topologies: dict[str, ShiftCounts]  # the one that was asked for comes first
+    total: ShiftCounts = field(default_factory=ShiftCounts)
+    workers: int = 1
     # These two make each saved book a blob of its own, so that deleting an old one harms no other.
     name: str = ""
     edition: int = 0
-    # The rest is of tonight alone.
-    reached: dict[str, int] = {}  # times, by situation
-    faults: dict[str, int] = {}  # by kind
-    events: int = 0
-    steered_round: int = 0
-    unjudged: int = 0
-    why_unjudged: str = ""
+    futile: dict[str, int] = {}  # by topology: the shifts in which no input could be tried
+    why_failed: str = "no worker made one in time"  # or else why the latest campaign failed
     curve: list[tuple[float, int]] = []  # seconds of fuzzing, and the situations reached by then
     failures: dict[Settlement, int] = {}
     settling_s: dict[Settlement, float] = {}  # of workers
-    times_by_cause: dict[str, int] = {}
 
     @classmethod
-    def opened(cls, topologies: Sequence[str], earlier: "Book | None" = None) -> "Book":
-        knowledge = earlier.knowledge.faded() if earlier else Knowledge()
-        return cls({name: TopologyLog() for name in topologies}, knowledge)
+    def opened(cls, topologies: Sequence[str], name: str = "") -> "Book":
+        """Returns empty totals, for a night of fuzzing that has yet to begin."""
+        return cls({each: ShiftCounts() for each in topologies}, name=name)
 
     @property
-    def runs(self) -> int:
-        return sum(log.runs for log in self.topologies.values())
+    def is_futile(self) -> bool:
+        """Whether fuzzing should be given up: workers have tried many times, and no run has got as
+        far as its first input.
+        """
+        has_tried_enough = sum(self.futile.values()) >= _SHIFTS_TO_GIVE_UP * len(self.topologies)
+        return has_tried_enough and self.total.runs == self.total.failed_at_start
 
-    @property
-    def fuzzing_s(self) -> float:
-        return sum(log.seconds for log in self.topologies.values())
+    def pick_topology(self, shift_number: int) -> str:
+        """Chooses the topology for the next stretch of fuzzing that is handed to a worker. They
+        take turns, and one on which the controller mostly cannot start is skipped.
 
-    def pick_topology(self, chance: random.Random) -> str:
-        """Mostly where a second has lately brought the most, and now and then each of the rest."""
-        logs = list(self.topologies.values())
-        best_rate = max(log.pay.rate for log in logs) or 1.0
-        merits = [(log.pay.rate / best_rate) ** 2 if log.pay.seconds else 1.0 for log in logs]
-        least = [_LEAST_FOR_FIRST, *[_LEAST_FOR_OTHERS] * (len(logs) - 1)]
-        total = sum(merits) or 1.0
-        weights = [max(merit / total, floor) for merit, floor in zip(merits, least, strict=True)]
-        return chance.choices(list(self.topologies), weights)[0]
+        A large network makes a fifth as many failures in a second as a small one. So the one that
+        was asked for, which comes first, gets half as many turns if it has several smaller ones.
+        """
+        usable = [
+            name
+            for name, counts in self.topologies.items()
+            if self.futile.get(name, 0) <= 1 + counts.runs - counts.failed_at_start
+        ] or list(self.topologies)
+        turns = usable + usable[1:] if len(usable) > 2 else usable
+        return turns[shift_number % len(turns)]
 
-    def briefing(self, topology: str, seconds: float) -> Briefing:
-        if self.has_one_run_a_shift:
-            return Briefing(seconds, self.triggers, 1, self.uses_feedback, is_one_run=True)
-        return Briefing(seconds, self.triggers, self.side_by_side(topology), self.uses_feedback)
-
-    def side_by_side(self, topology: str) -> int:
-        """How many runs on it fit on one core, by the CPU time that they have taken so far."""
-        log = self.topologies.get(topology, TopologyLog())
-        count = int(_CORE_SHARE * log.run_seconds / log.cpu_s) if log.cpu_s else 1
-        return min(max(count, 1), self.most_side_by_side)
-
-    def take_lesson(self, topology: str, lesson: Lesson) -> None:
-        self.knowledge.absorb(lesson.knowledge)
-        log = self.topologies.setdefault(topology, TopologyLog())
-        log.runs += lesson.runs
-        log.seconds += lesson.seconds
-        log.run_seconds += lesson.seconds * lesson.side_by_side
-        log.cpu_s += lesson.cpu_s
-        log.pay.add(Pay(lesson.pay.gain, max(lesson.seconds, 1.0)))
-        for name, reached in lesson.knowledge.situations.items():
-            if reached.times and name in self.knowledge.situations:
-                self.reached[name] = self.reached.get(name, 0) + reached.times
-        for kind, times in lesson.knowledge.inputs.items():
-            if kind != ALL_INPUTS and (kind in self.faults or len(self.faults) < MOST_KINDS):
-                self.faults[kind] = self.faults.get(kind, 0) + times
-        self.events += lesson.events
-        self.steered_round += lesson.steered_round
-        self.unjudged += lesson.unjudged
-        self.why_unjudged = lesson.why_unjudged or self.why_unjudged
-        # The latest point moves on until it is far enough from the one before.
-        if len(self.curve) > 1 and self.curve[-1][0] < self.curve[-2][0] * (
-            1 + 4 / _POINTS_OF_CURVE
-        ):
+    def take_shift(self, topology: str, counts: ShiftCounts) -> None:
+        """Adds to the totals what one worker has reported of its fuzzing on this topology."""
+        self.total.add(counts)
+        without_knowledge = replace(counts, knowledge=Knowledge())
+        self.topologies.setdefault(topology, ShiftCounts()).add(without_knowledge)
+        if counts.runs == counts.failed_at_start:
+            self.futile[topology] = self.futile.get(topology, 0) + 1
+        if len(self.curve) > 1 and self.curve[-1][0] < _CURVE_STEP * self.curve[-2][0]:
             self.curve.pop()
-        self.curve.append((round(self.fuzzing_s, 1), len(self.reached)))
+        self.curve.append((round(self.total.seconds, 1), len(self.total.knowledge.situations)))
 
-    def take_failure(self, settlement: Settlement, cause: Cause | None, worker_s: float) -> None:
+    def take_failure(self, settlement: Settlement, worker_s: float) -> None:
         self.failures[settlement] = self.failures.get(settlement, 0) + 1
         self.settling_s[settlement] = self.settling_s.get(settlement, 0.0) + worker_s
-        if cause is not None:
-            identity = cause.identity()
-            self.times_by_cause[identity] = self.times_by_cause.get(identity, 0) + 1
-
-    def steer_round(self, causes: Iterable[tuple[Cause, int]]) -> None:
-        """Each time that a bug comes back too soon, half as many runs may meet its trigger.
-
-        So a trigger that nearly always fails is nearly always avoided. One that seldom fails
-        stays open to many runs, and so hides little else. With each cause comes the count of
-        failures that look like it and are not yet settled, which may be the same again.
-        """
-        by_identity = {cause.identity(): (cause, waiting) for cause, waiting in causes}
-        allowed = _CHECKS_PER_HOUR * self.fuzzing_s / 3600 / max(len(by_identity), 1)
-        triggers = []
-        for identity, (cause, waiting) in by_identity.items():
-            excess = max(self.times_by_cause.get(identity, 0) - allowed, 0) + waiting
-            share = max(0.5 ** (1 + excess), _LEAST_LET_THROUGH)
-            triggers.append(Trigger(_pattern_of(cause), round(share, 4)))
-        self.triggers = tuple(triggers)
 
 
-def _pattern_of(cause: Cause) -> tuple[TriggerInput, ...]:
-    """A bug that takes one kind of input many times is counting, and cares for no burst."""
-    times = Counter(step.kind for step in cause.inputs)
-    return tuple(
-        TriggerInput(
-            step.kind, step.same_thing_as, step.near, step.ends_burst or times[step.kind] >= _MANY
-        )
-        for step in cause.inputs
-    )
-
-
-def pack(record: Book | Lesson) -> bytes:
+def pack(record: Book | ShiftCounts) -> bytes:
     return zstandard.compress(msgspec.msgpack.encode(record))
 
 
@@ -178,4 +105,4 @@ def unpack(packed: bytes, kind: type[Packed]) -> Packed:
         with zstandard.ZstdDecompressor().stream_reader(packed) as reader:
             return msgspec.msgpack.decode(reader.read(_MOST_UNPACKED_BYTES), type=kind)
     except (zstandard.ZstdError, msgspec.DecodeError, UnicodeError) as error:
-        raise BadInputError(f"this is not a night's {kind.__name__.lower()}: {error}") from error
+        raise BadInputError(f"the counts of a night cannot be read: {error}") from error

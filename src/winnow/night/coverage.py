@@ -1,21 +1,25 @@
-"""What a night tried, and what it never did. "No bugs" means something only beside this."""
+"""Reports what a night of fuzzing tried and what it never did, so that a user can judge how much it
+means that no bug was found.
+"""
 
 from collections import Counter, defaultdict
 from collections.abc import Collection
 
 from msgspec import Struct
 
+from winnow.fuzz.knowledge import ALL_INPUTS
 from winnow.fuzz.signs import is_message
-from winnow.fuzz.situations import JOINT, LATE_REPAIR
+from winnow.fuzz.situations import JOINT
 from winnow.night.book import Book, Settlement
-from winnow.trace.scenarios.kinds import KINDS
 
 # New situations are "still coming" if the last quarter of the fuzzing brought this part of them.
 _STILL_COMING_SHARE = 0.02
 
 
 class Circumstance(Struct, frozen=True):
-    """One row of the grid of faults and the moments at which they went in."""
+    """One circumstance, such as "while a flow-mod is held", with the kinds of fault that the fuzzer
+    tried in it and those that it never did.
+    """
 
     circumstance: str  # "while to-switch FLOW_MOD is held"
     reached: dict[str, int]  # times, by kind of fault
@@ -29,6 +33,11 @@ class TopologyShare(Struct, frozen=True):
 
 
 class Coverage(Struct, frozen=True, kw_only=True):
+    """How much a night of fuzzing covered, as its web page and its JSON report it.
+
+    docs/nights.md explains each key.
+    """
+
     runs: int  # that came to a verdict
     unjudged: int
     why_unjudged: str
@@ -43,23 +52,26 @@ class Coverage(Struct, frozen=True, kw_only=True):
     curve: list[tuple[float, int]]  # seconds of fuzzing, and the situations reached by then
     behaviours: dict[str, int]  # what the controller did, and how often; the rarest first
     circumstances: list[Circumstance]
-    never: list[str]  # in words: what was possible, or was seen on an earlier night, and never came
-    fuzzing_s: float  # of workers, as are the next
-    settling_s: dict[Settlement, float]
+    never: list[str]  # in words: what was possible, and never happened
+    fuzzing_s: float  # the workers' time, summed
+    settling_s: dict[Settlement, float]  # their time on failures, by how each ended
     failures: dict[Settlement, int]
 
     @property
     def duplicates_share(self) -> float:
-        """Of the workers' time."""
+        """The share of the workers' time that went to failures of bugs that were known."""
         spent_s = self.settling_s.get("duplicate", 0) + self.settling_s.get("repeat", 0)
         return spent_s / max(self.fuzzing_s + sum(self.settling_s.values()), 1)
 
     @property
     def is_telling(self) -> bool:
-        """Whether most runs came to a verdict, so that a lack of bugs is good news."""
+        """Whether most fuzzing runs could be judged to pass or fail, so that a lack of bugs is good
+        news.
+        """
         return self.runs > self.unjudged
 
     def in_words(self) -> list[str]:
+        """Sums up what the fuzzing covered, in a few lines for the end of a command's output."""
         unjudged = f"{self.unjudged:,} had no verdict, such as this one: {self.why_unjudged}."
         doubts = [unjudged] if self.unjudged else []
         if not self.runs:
@@ -83,77 +95,61 @@ class Coverage(Struct, frozen=True, kw_only=True):
         return [*lines, f"Never: {'; '.join(self.never[:5])}{more}."] if self.never else lines
 
 
-def count_faults(book: Book) -> int:
-    """The one count that every page and command gives."""
-    return sum(coverage_of(book, (), ()).faults.values())
+def coverage_of(book: Book, kinds: Collection[str] = (), states: Collection[str] = ()) -> Coverage:
+    """Turns the totals of a night of fuzzing into the report of what it covered.
 
-
-def coverage_of(book: Book, kinds: Collection[str], states: Collection[str]) -> Coverage:
-    """`kinds` are the faults that the target allows, and `states` the changes that it declares."""
-    times: Counter[str] = Counter()
+    `kinds` are the faults that the target allows, and `states` the state changes that it declares.
+    The report lists those that never happened.
+    """
+    total, situations = book.total, book.total.knowledge.situations
+    inputs = {kind: times for kind, times in total.knowledge.inputs.items() if kind != ALL_INPUTS}
+    seen: Counter[str] = Counter()  # messages and state changes, and the holds and drops of them
     grid: dict[str, dict[str, int]] = defaultdict(dict)
-    for situation, count in book.reached.items():
+    for situation, times in situations.items():
         what, _, circumstance = situation.partition(JOINT)
-        if what in book.faults:
-            grid[circumstance][what] = count
+        if what in inputs:
+            grid[circumstance][what] = times
         elif circumstance.startswith("after ") and not circumstance.endswith(" was dropped"):
-            times[what] += count  # everything else has just one such circumstance each time
-    traps = {what: count for what, count in times.items() if what.split()[0] in ("hold", "drop")}
-    faults = Counter(book.faults)
-    for what, count in traps.items():
-        faults[what.split()[0]] += count
-    behaviours = {what: count for what, count in reversed(times.most_common()) if what not in traps}
-    reached_early = max((n for at_s, n in book.curve if at_s <= 0.75 * book.fuzzing_s), default=0)
-    late = len(book.reached) - reached_early
+            seen[what] += times  # everything else has just one such circumstance each time
+    traps = {what: times for what, times in seen.items() if what.split()[0] in ("hold", "drop")}
+    faults = Counter(inputs)
+    for what, times in traps.items():
+        faults[what.split()[0]] += times
+    reached_early = max((n for at_s, n in book.curve if at_s <= 0.75 * total.seconds), default=0)
+    late = len(situations) - reached_early
     return Coverage(
-        runs=book.runs,
-        unjudged=book.unjudged,
-        why_unjudged=book.why_unjudged,
-        events=book.events,
+        runs=total.runs,
+        unjudged=total.unjudged,
+        why_unjudged=total.why_unjudged,
+        events=total.events,
         faults=dict(faults.most_common()),
-        steered_round=book.steered_round,
+        steered_round=total.steered_round,
         topologies=[
-            TopologyShare(name, log.runs, round(log.seconds, 1))
-            for name, log in book.topologies.items()
+            TopologyShare(name, counts.runs, round(counts.seconds, 1))
+            for name, counts in book.topologies.items()
         ],
-        situations=len(book.reached),
+        situations=len(situations),
         new_in_last_quarter=late,
-        is_still_finding=late > _STILL_COMING_SHARE * len(book.reached),
+        is_still_finding=late > _STILL_COMING_SHARE * len(situations),
         curve=book.curve,
-        behaviours=behaviours,
+        behaviours={what: n for what, n in reversed(seen.most_common()) if what not in traps},
         circumstances=[
-            Circumstance(name, row, _never_among(name, book.faults.keys() - row.keys()))
+            Circumstance(name, row, sorted(inputs.keys() - row.keys()))
             for name, row in sorted(grid.items())
         ],
-        never=_never(book, kinds, states, faults, times),
-        fuzzing_s=round(book.fuzzing_s, 1),
+        never=_never(kinds, states, faults | seen),
+        fuzzing_s=round(total.seconds, 1),
         settling_s={name: round(seconds, 1) for name, seconds in book.settling_s.items()},
         failures=book.failures,
     )
 
 
-def _never_among(circumstance: str, kinds: Collection[str]) -> list[str]:
-    """An input that names no switch is never near anything."""
-    has_place = {name for name, kind in KINDS.items() if {"a", "switch"} & set(kind.required)}
-    is_local = circumstance.endswith(" nearby")
-    return sorted(kind for kind in kinds if not is_local or kind.split()[0] in has_place)
-
-
-def _never(
-    book: Book,
-    kinds: Collection[str],
-    states: Collection[str],
-    faults: Collection[str],
-    seen: Collection[str],
-) -> list[str]:
-    tried = {kind.split()[0] for kind in faults}
+def _never(kinds: Collection[str], states: Collection[str], seen: Collection[str]) -> list[str]:
+    """Lists in words what the fuzzing never did or saw: kinds of fault, changes of the controller's
+    state, and kinds of message that were never held back.
+    """
+    tried = {kind.split()[0] for kind in seen}
     never = [f"a {kind}" for kind in kinds if kind not in tried]
     never += [f"the state {name}" for name in states if f"state {name}" not in seen]
-    earlier = {situation.partition(JOINT)[0] for situation in book.knowledge.situations}
-    never += [
-        f"{what}, which an earlier night saw"
-        for what in sorted(earlier - {*seen, *faults, LATE_REPAIR})
-        if what.split()[0] not in KINDS
-    ]
     messages = (what for what in sorted(seen) if is_message(what) and "hold" in kinds)
     return never + [f"a hold of {sign}" for sign in messages if f"hold {sign}" not in seen]

@@ -1,28 +1,44 @@
-"""How a night divides its time, on a farm or on one machine."""
+"""How a long fuzzing job (a night) divides its time between fuzzing and minimizing."""
 
 # The end of a night is kept free of fuzzing, so that what it found last can still be certified.
 _RESERVE_SHARE, _LONGEST_RESERVE_S = 0.1, 900.0
-# Early on, every lesson is news and should be shared soon. Later, long shifts keep the jobs few:
-# 600 workers make about 30,000 in eight hours.
-_SHIFT_SHARE, _SHORTEST_SHIFT_S, _LONGEST_SHIFT_S = 0.1, 20.0, 900.0
-# One coordinator books them all, and a large one takes it some tens of milliseconds.
-_LESSONS_A_SECOND = 5
-_LEAST_FUZZING_SHARE = 0.1
+# A shift is one worker's stretch of fuzzing. It hands in failures as it goes, but shares what it
+# has learned only at its end. So the first shifts are short, and later ones keep the jobs few.
+_SHIFT_SHARE, _SHORTEST_SHIFT_S, _LONGEST_SHIFT_S = 0.25, 20.0, 300.0
+# One coordinator adds up the counts of all shifts, and should not get more than this many a second.
+_SHIFTS_A_SECOND = 5
+_USUAL_FUZZING_SHARE, _LEAST_FUZZING_SHARE = 0.9, 0.5
+# The part of all the night's worker time that searches may have used, at its start and at its end.
+_FIRST_ALLOWANCE, _LAST_ALLOWANCE = 0.1, 0.18
+# Most bugs turn up in this much of the workers' time, so searches do not yet cut into it. On 25
+# workers that is the first 24 s.
+_OPENING_WORKER_S = 600.0
 
 
 def fuzzing_seconds(night_s: float) -> float:
+    """For how many of its `night_s` seconds a night of fuzzing looks for new failures.
+
+    The rest is kept for minimizing those that it found last.
+    """
     return night_s - min(_RESERVE_SHARE * night_s, _LONGEST_RESERVE_S)
 
 
 def shift_length_s(elapsed_s: float, workers: int) -> float:
-    shortest_s = max(_SHORTEST_SHIFT_S, workers / _LESSONS_A_SECOND)
+    """How long a worker should fuzz before it reports what it has learned, if it starts `elapsed_s`
+    seconds into a night of fuzzing.
+    """
+    shortest_s = max(_SHORTEST_SHIFT_S, workers / _SHIFTS_A_SECOND)
     return min(max(_SHIFT_SHARE * elapsed_s, shortest_s), _LONGEST_SHIFT_S)
 
 
-def fuzzers_allowed(workers: int, unsettled: int) -> int:
-    """While failures pile up, more fuzzing would mostly find them again.
+def fuzzing_share(has_new_failures: bool, searched: float, elapsed: float, spent_s: float) -> float:
+    """The share of the workers that goes on fuzzing, however many failures wait to be minimized.
 
-    It is cut back from two unsettled failures for each worker, down to a tenth at six.
+    A failure that may be a new bug should not wait, so minimizing may then take half of the
+    workers, until it has used up its allowance. `searched` is the part of the whole night's worker
+    time that minimizing has had, `elapsed` is the part of the night that is over, and `spent_s` is
+    all workers' time so far.
     """
-    share = 1 - (unsettled / max(workers, 1) - 2) / 4
-    return max(round(workers * min(max(share, _LEAST_FUZZING_SHARE), 1)), 1)
+    allowance = _FIRST_ALLOWANCE + (_LAST_ALLOWANCE - _FIRST_ALLOWANCE) * elapsed
+    is_urgent = has_new_failures and searched < allowance and spent_s > _OPENING_WORKER_S
+    return _LEAST_FUZZING_SHARE if is_urgent else _USUAL_FUZZING_SHARE

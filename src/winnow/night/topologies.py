@@ -1,4 +1,4 @@
-"""The smaller networks on which a night fuzzes besides the one that was asked for.
+"""The smaller networks that a night of fuzzing uses, besides the one that the user asked for.
 
 Most bugs need only a few switches, and there a second holds more faults and a failure is quicker to
 minimize. They are of the same family, since a controller may be made for that family alone.
@@ -14,7 +14,10 @@ _SMALL_SIZES = (6, 12, 20)
 
 
 def with_smaller(specs: Sequence[str]) -> list[str]:
-    """A topology that comes from a file has no smaller relatives."""
+    """Returns these topologies (such as "fat-tree:400"), and smaller ones of the same families.
+
+    A topology that is given as a file has no smaller ones.
+    """
     smaller = []
     for spec in specs:
         parsed = re.match(r"([a-z-]+):([0-9]{1,9})(,|$)", spec)

@@ -1,1 +1,3 @@
-"""Helps a controller's author to a target file that works."""
+"""The code behind `winnow init` and `winnow check`, which help a user write a target file that
+works.
+"""

@@ -1,4 +1,6 @@
-"""A checkup in words: what works, what is missing, and what to do about it."""
+"""Turns the findings of `winnow check` into remarks for the user: what works, what is missing, and
+what to do about it.
+"""
 
 import textwrap
 from collections import Counter
@@ -9,12 +11,13 @@ from msgspec import Struct
 
 from winnow.onboarding.channels import ChannelReport
 from winnow.onboarding.checkup import Checkup
+from winnow.trace.flaws import listing
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
-from winnow.trace.violation import Violation
 from winnow.trace.words import describe_evidence, describe_violation
 
 _WARMUP_MARGIN = 1.5
+_MARGIN, _WIDTH = 19, 100
 _NAMES_SHOWN = 12
 _WARNINGS_SHOWN = 10
 
@@ -31,23 +34,29 @@ class Remark(Struct, frozen=True):
     topic: str
     text: str  # may have several lines
 
+    def __str__(self) -> str:
+        label = f"{self.level:<5} {self.topic}".ljust(_MARGIN)
+        wrapper = textwrap.TextWrapper(_WIDTH - _MARGIN, break_on_hyphens=False)
+        lines = [line for paragraph in self.text.splitlines() for line in wrapper.wrap(paragraph)]
+        return label + f"\n{'':{_MARGIN}}".join(lines)
+
 
 def remarks_on(checkup: Checkup, target: Target, topology: Topology) -> list[Remark]:
-    return [
-        *_start_up(checkup, target),
-        *_warm_up(checkup, target),
-        *(_connections(checkup, target, len(topology.switches)) if topology.switches else ()),
-        *(_messages(checkup) if topology.switches else ()),
-        *_warnings(checkup),
-        *_channels(checkup, target),
-        *_states(checkup),
-        *_invariants(checkup, target),
-        Remark("ok", "periodic", _listing(_periodic_names(checkup.periodic))),
-    ]
+    remarks = list(_start_up(checkup, target))
+    if topology.switches:
+        remarks += _connections(checkup, target, len(topology.switches))
+        counts = Counter(checkup.messages).most_common()
+        sent = _listing([f"{count:,} {name}" for name, count in counts])
+        praise = "" if checkup.warnings or not counts else "\nThe switches supported all of them."
+        remarks.append(Remark("ok", "messages", sent + praise))
+    if checkup.warnings:
+        remarks.append(Remark("note", "warnings", "\n".join(checkup.warnings[:_WARNINGS_SHOWN])))
+    remarks += (*_channels(checkup, target), *_states(checkup), *_invariants(checkup, target))
+    return [*remarks, Remark("ok", "periodic", _listing(_periodic_names(checkup.periodic)))]
 
 
 def logs_in_words(checkup: Checkup) -> list[str]:
-    """To be shown as they are, whenever something is wrong."""
+    """The end of each replica's log if `winnow check` failed, and nothing if it passed."""
     if checkup.is_ok:
         return []
     return [
@@ -63,9 +72,6 @@ def _start_up(checkup: Checkup, target: Target) -> Iterator[Remark]:
     if checkup.startup_seconds and not (is_broken or checkup.unjudged):
         text += f", settled after {checkup.startup_seconds:.2f} s"
     yield Remark("ok", "start-up", text)
-
-
-def _warm_up(checkup: Checkup, target: Target) -> Iterator[Remark]:
     if checkup.late_seconds:
         warmup_s = target.check.warmup_s + _WARMUP_MARGIN * checkup.late_seconds
         text = (
@@ -87,18 +93,6 @@ def _connections(checkup: Checkup, target: Target, switches: int) -> Iterator[Re
             yield Remark("FAIL", "connections", f"{text}\n{advice}")
         else:
             yield Remark("ok" if replica.switches == switches else "note", "connections", text)
-
-
-def _messages(checkup: Checkup) -> Iterator[Remark]:
-    counts = Counter(checkup.messages).most_common()
-    sent = _listing([f"{count:,} {name}" for name, count in counts])
-    praise = "" if checkup.warnings or not counts else "\nThe switches supported all of them."
-    yield Remark("ok", "messages", sent + praise)
-
-
-def _warnings(checkup: Checkup) -> Iterator[Remark]:
-    if checkup.warnings:
-        yield Remark("note", "warnings", "\n".join(checkup.warnings[:_WARNINGS_SHOWN]))
 
 
 def _channels(checkup: Checkup, target: Target) -> Iterator[Remark]:
@@ -153,7 +147,8 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
         remedy = _REMEDIES.get(checkup.violation.invariant, "")
         if checkup.violation.invariant == "one-master" and "ROLE_REQUEST" in checkup.messages:
             remedy = "It does ask for roles, so look in the logs above for why it stopped short."
-        text = f"with no faults, {_described(checkup.violation)}\n{remedy}"
+        first = f"with no faults, {describe_violation(checkup.violation)}"
+        text = "\n".join([first, *describe_evidence(checkup.violation.witnesses[0]), remedy])
         yield Remark("FAIL", "invariants", text.strip())
         return
     is_unheard = checkup.expects_switches and not any(each.switches for each in checkup.replicas)
@@ -171,17 +166,13 @@ def _invariants(checkup: Checkup, target: Target) -> Iterator[Remark]:
     elif checkup.expects_switches:
         faults = ["a link failure", "a reboot"]
         faults += [] if target.fuzz_weights.get("host-move") == 0 else ["a host's move"]
-        yield Remark(
-            "ok", "faults", f"they also hold after {', '.join(faults[:-1])} and {faults[-1]}"
-        )
-
-
-def _described(violation: Violation) -> str:
-    return "\n".join([describe_violation(violation), *describe_evidence(violation.witnesses[0])])
+        yield Remark("ok", "faults", f"they also hold after {listing(faults)}")
 
 
 def _periodic_names(labels: list[str]) -> list[str]:
-    """The forms of one kind of message between replicas are shown as that kind."""
+    """Shortens the labels of periodic messages for display. All variants of one message between
+    replicas, such as "heartbeat/a" and "heartbeat/b", become "peer heartbeat".
+    """
     names = (f"peer {label.partition('/')[0]}" if "/" in label else label for label in labels)
     return list(dict.fromkeys(names))
 

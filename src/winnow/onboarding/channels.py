@@ -1,6 +1,5 @@
-"""What a checkup finds out about the connections between a target's processes."""
+"""Finds out, for `winnow check`, what passes over the connections between a target's processes."""
 
-import os
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -8,6 +7,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from winnow.onboarding.sniffing import as_toml, fits, is_tls, suggest_framing
+from winnow.testbed.channels.owners import sockets_of
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Message, Trace
 from winnow.trace.targets.layout import Layout
@@ -19,33 +19,31 @@ class ChannelReport(Struct, frozen=True):
     port: str
     framing: str
     messages: int
-    is_encrypted: bool  # to Winnow, which was given no keys
+    is_encrypted: bool  # it carries TLS, and Winnow was given no keys for it
     is_framed: bool  # it has a framing, and its traffic fits that
-    suggestion: str  # keys of the target file, if it is not framed and could be
+    suggestion: str  # the settings of a framing that would fit, if it has none that does
 
 
-def channel_reports(trace: Trace) -> list[ChannelReport]:
+def channel_reports(trace: Trace) -> Iterator[ChannelReport]:
     messages = [each for each in trace.records if isinstance(each, Message)]
-    reports = []
     for port, spec in Layout(trace.header.target).channels.items():
         reads = [each for each in messages if each.route and each.route.channel == port]
         is_encrypted = not spec.tls and is_tls(reads)
         is_framed = spec.framing != "opaque" and fits(spec, reads)
         fitting = None if is_framed or is_encrypted else suggest_framing(reads)
         suggestion = as_toml(fitting) if fitting else ""
-        reports.append(
-            ChannelReport(port, spec.framing, len(reads), is_encrypted, is_framed, suggestion)
-        )
-    return reports
+        yield ChannelReport(port, spec.framing, len(reads), is_encrypted, is_framed, suggestion)
 
 
 def unseen_connections(testbed: Testbed) -> list[str]:
-    """Pairs of processes that have a TCP connection just now, with no Winnow in between."""
+    """Names the pairs of processes that have a direct TCP connection at this moment. Winnow is not
+    in between, so it can neither record nor partition their traffic.
+    """
     owners = {
         inode: member.id
         for member in testbed.supervisor.members
         for pid in member.pids()
-        for inode in _sockets_of(pid)
+        for inode in sockets_of(pid)
     }
     ends = {ports: owners[inode] for ports, inode in _tcp_connections() if inode in owners}
     pairs = {
@@ -56,15 +54,10 @@ def unseen_connections(testbed: Testbed) -> list[str]:
     return sorted(f"{one} and {other}" for one, other in pairs)
 
 
-def _sockets_of(pid: int) -> Iterator[str]:
-    with suppress(OSError):
-        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
-            with suppress(OSError):
-                yield os.fspath(descriptor.readlink()).removeprefix("socket:[").rstrip("]")
-
-
 def _tcp_connections() -> Iterator[tuple[tuple[str, str], str]]:
-    """The near and the far port of each, and its inode. See proc_net(5)."""
+    """Yields the local and remote port, and the inode, of each established TCP connection on this
+    machine. See proc_net(5).
+    """
     for table in ("/proc/net/tcp", "/proc/net/tcp6"):
         with suppress(OSError):
             for row in map(str.split, Path(table).read_text().splitlines()[1:]):

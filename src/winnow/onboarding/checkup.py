@@ -1,7 +1,7 @@
-"""Tries a target out, and notes what works.
+"""Runs a new target once, for `winnow check`, and notes what works.
 
-The run has two parts. The first has no faults, and only that one decides whether the target is
-fit to be fuzzed. The second has a few mild ones, to see how the controller takes them.
+The run has two parts. The first has no faults, and it alone decides whether the target is fit to be
+fuzzed. The second has a few mild faults, to see how the controller copes with them.
 """
 
 import tempfile
@@ -12,7 +12,9 @@ from pathlib import Path
 from msgspec import Struct
 
 from winnow.onboarding.channels import ChannelReport, channel_reports, unseen_connections
+from winnow.onboarding.omissions import omissions
 from winnow.replay.learn.profile import learn_profile
+from winnow.testbed.errors import StartError
 from winnow.testbed.recorder import record
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Connection, Message, Settle, StateChange, Trace
@@ -30,27 +32,27 @@ _MOST_WATCH_S = 10.0
 
 class ReplicaReport(Struct, frozen=True):
     listening_seconds: float | None  # from the start of the run to its first connection
-    switches: int  # that it asked for their features
+    switches: int  # how many switches it sent a FEATURES_REQUEST to
     hang_ups: int  # connections that it closed while nothing was wrong
 
 
 class Checkup(Struct, frozen=True):
     startup_seconds: float
-    late_seconds: float  # for how long after that it went on changing flows, with no input
+    late_seconds: float  # for how long after start-up it went on changing flows, with no input
     replicas: list[ReplicaReport]
     has_master: bool
-    messages: dict[str, int]  # that the controller sent to switches, by type
+    messages: dict[str, int]  # how many of each type the controller sent to the switches
     peer_messages: int
     channels: list[ChannelReport]
     unseen_connections: list[str]
     states: dict[str, int]  # how often each pattern was found
-    warnings: tuple[str, ...]  # unsupported messages, above all
+    warnings: tuple[str, ...]  # mostly about messages that the switches refused
     violation: Violation | None  # with no faults
     violation_after_faults: Violation | None
     unjudged: str  # why a settle came to no verdict, if one did
     periodic: list[str]
-    logs: tuple[str, ...]  # the end of each replica's
-    expects_switches: bool  # False if it brings its own
+    logs: tuple[str, ...]  # the end of each replica's log
+    expects_switches: bool  # False if the target brings its own switches
 
     @property
     def has_spoken(self) -> bool:
@@ -61,12 +63,16 @@ class Checkup(Struct, frozen=True):
         return self.has_spoken and not (self.violation or self.unjudged)
 
 
-def check_up(target: Target, topology: Topology) -> Checkup:
-    """Raises StartError if the controller does not start."""
+def check_up(target: Target, topology: Topology, target_path: Path) -> Checkup:
+    """Runs the target and reports on it. Raises StartError, with hints, if it does not start."""
     scenario = _Scenario(target, topology)
     with tempfile.TemporaryDirectory(prefix="winnow-check-") as folder:
         path = Path(folder) / "check.trace"
-        summary = record(target, topology, scenario.lines, path)
+        try:
+            summary = record(target, topology, scenario.lines, path)
+        except StartError as error:
+            hints = [f"Hint: {each}" for each in omissions(target, target_path, str(error))]
+            raise StartError("\n".join([str(error), *hints])) from error
         trace = read_trace(path)
     had_faults = scenario.faults_began_at is not None
     profile = learn_profile(trace, target.fingerprints)
@@ -79,12 +85,10 @@ def check_up(target: Target, topology: Topology) -> Checkup:
             _replica_report(trace, replica, scenario.faults_began_at)
             for replica in range(target.replicas)
         ],
-        has_master=any(
-            isinstance(each, Settle) and each.master is not None for each in trace.records
-        ),
+        has_master=any(type(each) is Settle and each.master is not None for each in trace.records),
         messages=dict(Counter(type_of(each.data) for each in messages if each.dest >= 0)),
         peer_messages=sum(each.dest < 0 for each in messages),
-        channels=channel_reports(trace),
+        channels=list(channel_reports(trace)),
         unseen_connections=scenario.unseen_connections,
         states={state.name: states[state.name] for state in target.states},
         warnings=summary.warnings,
@@ -100,7 +104,8 @@ def check_up(target: Target, topology: Topology) -> Checkup:
 class _Scenario:
     def __init__(self, target: Target, topology: Topology) -> None:
         self._topology = topology
-        # Where a port decides the VLAN, a host that moves is rightly cut off.
+        # A target switches moves off if its ports decide the VLAN, since a moved host is then cut
+        # off.
         self._may_move = target.fuzz_weights.get("host-move") != 0
         self._watch_s = min(max(target.check.grace_s, _LEAST_WATCH_S), _MOST_WATCH_S)
         self.faults_began_at: int | None = None  # a position in the trace
@@ -115,23 +120,15 @@ class _Scenario:
             yield from (Line("link-down", a=link.a, b=link.b), SETTLE)
             yield from (Line("link-up", a=link.a, b=link.b), SETTLE)
         for switch in self._topology.switches[-1:]:
-            yield from (
-                Line("switch-down", switch=switch),
-                Line("switch-up", switch=switch),
-                SETTLE,
-            )
+            yield Line("switch-down", switch=switch)
+            yield from (Line("switch-up", switch=switch), SETTLE)
         yield from self._traffic()
-        if self._may_move:
-            yield from self._broadcast()
-
-    def _broadcast(self) -> Iterator[Line]:
-        """A host that moves is the only one to broadcast. Next door is the mildest of moves."""
-        for host in self._topology.hosts[:1]:
-            spare_ports = sorted(
-                self._topology.spare_ports, key=lambda at: at.switch != host.switch
-            )
-            for spare in spare_ports[:1]:
-                yield Line("host-move", host=host.name, switch=spare.switch, port=spare.port)
+        # Only a host that moves sends a broadcast. The mildest move is to a port of the same
+        # switch.
+        if self._may_move and self._topology.hosts and self._topology.spare_ports:
+            host = self._topology.hosts[0]
+            spare = min(self._topology.spare_ports, key=lambda port: port.switch != host.switch)
+            yield Line("host-move", host=host.name, switch=spare.switch, port=spare.port)
 
     def _traffic(self) -> Iterator[Line]:
         hosts = self._topology.hosts
@@ -143,7 +140,10 @@ class _Scenario:
 
 
 def _late_s(trace: Trace) -> float:
-    """Between the first two settles, nothing was asked of the controller."""
+    """For how long the controller went on sending FLOW_MODs after it had seemed to finish starting.
+    The check gives no input for a while after start-up, so the controller's own timers caused any
+    FLOW_MOD that came then.
+    """
     settles = [at for at, each in enumerate(trace.records) if isinstance(each, Settle)]
     watch = trace.records[settles[0] : settles[1]] if len(settles) > 1 else []
     messages = (each for each in watch if isinstance(each, Message) and each.dest >= 0)

@@ -1,4 +1,4 @@
-"""What a target file may have left out, to be said when its controller does not start."""
+"""Guesses what a target file has left out, as hints for when its controller does not start."""
 
 import re
 from collections.abc import Iterator
@@ -8,11 +8,11 @@ from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import texts_with_placeholders
 
 
-def omissions(target: Target, folder: Path, complaint: str) -> Iterator[str]:
-    """`folder` holds the target file, and `complaint` ends with the log of the failed start."""
-    texts = "\n".join(
-        text for keys, text in texts_with_placeholders(target) if keys[0] != "install"
-    )
+def omissions(target: Target, path: Path, complaint: str) -> Iterator[str]:
+    """Yields hints for a target that failed to start. `path` is its file or its folder, and
+    `complaint` is the error, which ends with the controller's log.
+    """
+    texts = "\n".join(text for at, text in texts_with_placeholders(target) if at[0] != "install")
     if not target.openflow.own_switches and "{openflow_port}" not in texts:
         yield "No command is given {openflow_port}, so the controller cannot know where to listen."
     if target.install and "{installed}" not in texts:
@@ -20,8 +20,8 @@ def omissions(target: Target, folder: Path, complaint: str) -> Iterator[str]:
             "Nothing uses what `install` has put in {installed}. "
             'For Python, set PYTHONPATH = "{installed}" under [env].'
         )
-    packed = {Path(file.path).parts[0] for file in target.files}
+    packed = {Path(each.path).parts[0] for each in target.files}
     words = set(re.findall(r"[\w-]+(?:\.\w+)*", complaint.strip().rpartition("\n")[2]))
-    for path in sorted(folder.iterdir()):
-        if path.name not in packed and words & {path.name, path.stem}:
-            yield f"{path} is not among `files`, so the controller's copy of the folder lacks it."
+    for file in sorted((path if path.is_dir() else path.parent).iterdir()):
+        if file.name not in packed and words & {file.name, file.stem}:
+            yield f"{file} is not among `files`, so the controller's copy of the folder lacks it."

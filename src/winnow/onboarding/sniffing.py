@@ -1,4 +1,5 @@
-"""Suggests a framing for a port, from what was recorded on it without one. No I/O.
+"""Guesses a port's *framing*, which is the rule for where each message ends in its stream of bytes,
+from the traffic that was recorded on it without one.
 
 Without a framing, each recorded message is what one read returned. Programs mostly write whole
 messages, so the right framing is one that parses every connection, and whose messages end where the
@@ -21,7 +22,7 @@ from winnow.trace.scenarios.shapes import is_text
 from winnow.trace.targets.processes import ChannelSpec
 
 _READS_SAMPLED = 400
-_LEAST_READS = 4  # to believe in a length field, which random bytes can pass for once or twice
+_LEAST_READS = 4  # with fewer reads, random bytes could pass for a length field
 _ALIGNED_SHARE = 0.8
 _WIDTHS = (8, 4, 3, 2, 1)
 _OFFSETS = range(13)
@@ -30,23 +31,31 @@ _TLS_HANDSHAKE = b"\x16\x03"
 
 
 def is_tls(reads: Sequence[Message]) -> bool:
+    """Whether the traffic on a port begins with a TLS handshake."""
     return bool(reads) and reads[0].data.startswith(_TLS_HANDSHAKE)
 
 
 def suggest_framing(reads: Sequence[Message]) -> ChannelSpec | None:
-    """`reads` are all that went to and from one port, from the start of the run."""
+    """Finds a rule for where messages end, such as "one on each line", that fits the traffic
+    recorded on one port. Returns None if no rule that Winnow knows fits.
+    """
     sample = reads[:_READS_SAMPLED]
     return next((spec for spec in _candidates(sample) if fits(spec, sample)), None)
 
 
 def as_toml(spec: ChannelSpec) -> str:
-    """The keys that differ from their defaults, as in 'framing = "length", width = 2'."""
+    """Writes a rule for where messages end as keys of a target file, as in 'framing = "length",
+    width = 2'.
+    """
     fields = msgspec.to_builtins(spec).items()
     return ", ".join(f"{key} = {msgspec.json.encode(value).decode()}" for key, value in fields)
 
 
 def _candidates(reads: Sequence[Message]) -> Iterator[ChannelSpec]:
-    """Those that are hardest to fit by chance come first."""
+    """Yields the message formats to try on a port's recorded traffic.
+
+    Those that are least likely to fit by chance come first.
+    """
     if not reads:
         return
     yield from (ChannelSpec("http2"), ChannelSpec("http1"))
@@ -58,7 +67,8 @@ def _candidates(reads: Sequence[Message]) -> Iterator[ChannelSpec]:
     if len(reads) < _LEAST_READS:
         return
     yield ChannelSpec("u32")
-    # If all messages are as long, any constant byte plus the right number would pass for a length.
+    # If all messages had the same length, any constant byte would pass for a length field, given
+    # the right `uncounted`. So that is tried only if the lengths vary.
     others = range(1, _MOST_UNCOUNTED) if len({len(each.data) for each in reads}) > 2 else ()
     for uncounted in (None, 0, *others):
         for width, offset, is_big in product(_WIDTHS, _OFFSETS, (True, False)):
@@ -70,9 +80,12 @@ def fits(spec: ChannelSpec, reads: Sequence[Message]) -> bool:
 
 
 def _count(spec: ChannelSpec, reads: Sequence[Message]) -> int:
-    """How many messages the framing finds. 0 if it does not fit."""
+    """How many messages the recorded traffic holds if it is cut by this format, or 0 if the format
+    does not fit.
+    """
     messages, ragged = 0, 0
-    # Nothing parses as HTTP by chance, and many a server writes a head and its body apart.
+    # HTTP is allowed reads that end within a message, because servers often write the head and the
+    # body separately, and nothing parses as HTTP by chance.
     most_ragged = len(reads) if spec.framing == "http1" else (1 - _ALIGNED_SHARE) * len(reads)
     try:
         for found, is_aligned in _split(spec, reads):
@@ -86,7 +99,11 @@ def _count(spec: ChannelSpec, reads: Sequence[Message]) -> int:
 
 
 def _split(spec: ChannelSpec, reads: Iterable[Message]) -> Iterator[tuple[int, bool]]:
-    """For each read, how many messages it completes, and whether it ends with one."""
+    """Cuts recorded traffic into messages by this format.
+
+    For each read from a socket, it yields how many messages that read completed, and whether it
+    ended exactly at the end of one.
+    """
     splitters = {}
     rests: dict[tuple[int, bool], bytes] = {}
     for read in reads:

@@ -1,4 +1,4 @@
-"""The commented target file that `winnow init` writes."""
+"""The text of the target file that `winnow init` writes, with a comment on each setting."""
 
 import json
 from collections.abc import Sequence

@@ -1,1 +1,4 @@
-"""Brings a recorded failure back. Start at derive/planner.py, and docs/replay.md."""
+"""Replays a recorded failure on a fresh controller.
+
+Start at derive/planner.py and docs/replay.md.
+"""

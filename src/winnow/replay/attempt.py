@@ -1,6 +1,7 @@
-"""What one replay is asked to do, and what it answers."""
+"""The request for one replay, which says what to keep of a trace, and that replay's outcome."""
 
 import hashlib
+from collections.abc import Mapping
 from typing import Literal
 
 import msgspec
@@ -25,7 +26,9 @@ MAX_WAVES_IN_HISTORY = 400
 
 
 class Gap(Struct, frozen=True, array_like=True, gc=False):
-    """Time for the controller's timers, in place of the time that pruned inputs took."""
+    """A wait before an input, which gives the controller's timers the time that was taken by inputs
+    that have been left out.
+    """
 
     before: int  # the number of a kept input, or END
     seconds: float  # at least this long after the kept input before it
@@ -36,9 +39,10 @@ class Gap(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Subsequence(Struct, frozen=True, cache_hash=True):
-    """A candidate: all that a replay depends on, given its trace and the controller's build.
+    """A shortened trace: the inputs, switches and timing constraints that one replay keeps.
 
-    Numbers are those of the original trace. Every tuple is sorted; for edges, see `sorted_edges`.
+    With the trace and the controller's build, it determines the replay. Inputs have their numbers
+    in the original trace, and every tuple is sorted, so that equal selections have equal hashes.
     """
 
     inputs: tuple[int, ...]
@@ -47,7 +51,6 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
     switches: tuple[int, ...] | None = None  # None keeps the whole topology
     rewrites: tuple[tuple[int, Line], ...] = ()  # lines that go in instead of the recorded ones
     added: tuple[Edge, ...] = ()  # on top of the orderings
-    longest_ending_s: float | None = None  # cuts the wait for timers after the last input short
     starts: tuple[HostStart, ...] = ()  # hosts that begin where pruned moves had put them
     # The controller's seeds that it names. Each replay draws the others afresh. None names all,
     # as they were recorded.
@@ -55,27 +58,48 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
 
     @property
     def opening(self) -> Line:
-        """The first line of a scenario that runs on its network."""
+        """The first step of the scenario for this replay.
+
+        It names the switches that are kept, and the ports at which hosts start.
+        """
         return Line("settle", only=self.switches or (), starts=self.starts)
 
-    def identity(self) -> str:
+    def identity(self, stored: Mapping[str, object] | None = None) -> str:
+        """A hash of this shortened trace, under which the search records its replays and its
+        verdict.
+
+        Another version of Winnow may have encoded a field otherwise. To get the hash that it got,
+        give that field in `stored`, with the bytes that it wrote (`msgspec.Raw`).
+        """
         rewrites = tuple((at, _with_default_waits(line)) for at, line in self.rewrites)
         fields = msgspec.structs.asdict(replace(self, rewrites=rewrites))
+        # A field that is gone keeps its place, so that the identities in stored logs still hold.
+        fields |= {
+            "longest_ending_s": None,
+            **{key: fields.pop(key) for key in ("starts", "seeds")},
+            **(stored or {}),
+        }
         if self.seeds is None:  # so that a result from before there were seeds keeps its identity
             del fields["seeds"]
         return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:32]
 
 
 def _with_default_waits(line: Line) -> Line:
-    """A default is left out of an encoding only if it is that very object, which a copied 0.0 is
-    not. A rewritten line's own wait has no effect anyway."""
+    """Returns a rewritten input in a form that always encodes to the same bytes, for hashing.
+
+    Each wait of zero is replaced by the very object that is the field's default. The encoder leaves
+    a field out only if it is that object, so a copied 0.0 would give another hash. The input's own
+    wait has no effect on a replay, and is dropped.
+    """
     no_wait_s = Ordering().wait_s
     orderings = tuple(replace(each, wait_s=each.wait_s or no_wait_s) for each in line.orderings)
     return replace(line, wait_s=SETTLE.wait_s, orderings=orderings)
 
 
 class Tally(Struct, frozen=True):
-    """What became of the edges that wait for an event."""
+    """Counts how closely a replay followed its recording: the awaited events that came, those that
+    did not, and the `drop` and `hold` inputs that caught a message.
+    """
 
     matched: int = 0  # a line waited for it, and it came
     given_up: int = 0
@@ -83,7 +107,7 @@ class Tally(Struct, frozen=True):
 
 
 class Phases(Struct, frozen=True):
-    """Where an attempt's seconds went."""
+    """How the real seconds of one replay divide among its phases."""
 
     plan_s: float
     startup_s: float  # until the network had first settled
@@ -93,7 +117,7 @@ class Phases(Struct, frozen=True):
 
 
 class Attempt(Struct, frozen=True):
-    """One replay of a subsequence, from a cold start."""
+    """The outcome of one replay of a whole or shortened trace, on a freshly started controller."""
 
     outcome: Literal["reproduced", "missed", "inconclusive"]
     subsequence: str  # its identity
@@ -112,13 +136,18 @@ class Attempt(Struct, frozen=True):
     tally: Tally = msgspec.field(default_factory=Tally)
     phases: Phases | None = None
     late_s: float | None = None  # of a hit: from the last input until the violation first showed
-    history: History | None = None  # of a small candidate; proposals.py learns from it
-    diagnosis: Diagnosis | None = None  # of a small candidate that hit
+    history: History | None = None  # of a small candidate: which messages its inputs caused
+    diagnosis: Diagnosis | None = None  # of a hit
     skipped_s: float = 0.0  # the idle time that was skipped, on top of `seconds`; 0 in real time
 
 
 def for_a_batch(attempt: Attempt) -> Attempt:
-    """Discards a hit that was short of CPU, as a miss is. Keeping it would inflate the rate."""
+    """Returns a replay's outcome as it counts towards the five replays that certify a result.
+
+    It is made inconclusive if the replay skipped idle time, or was short of CPU. A replay that does
+    not reproduce the bug on an overloaded machine is always discarded. So one that does must be
+    too, or the stated rate would be too high.
+    """
     if attempt.skipped_s:
         return replace(attempt, outcome="inconclusive", reason="it did not run in real time")
     if attempt.was_starved and attempt.outcome == "reproduced":

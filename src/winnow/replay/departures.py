@@ -1,5 +1,8 @@
-"""Says where a replay left its recording."""
+"""Explains why a replay did not reproduce the bug, by naming the first and the last input at which
+it went differently from its recording.
+"""
 
+from winnow.replay.graph import START
 from winnow.replay.plan import ReplayPlan
 from winnow.replay.words import describe_cue, describe_event
 from winnow.testbed.gate.gate import Gate
@@ -15,6 +18,9 @@ def explain_miss(plan: ReplayPlan, gate: Gate, other: Violation | None) -> str:
         if (placed.cue, placed.place) in lapsed and edge.first and not edge.then:
             missing = describe_event(edge.first, cue.master, plan.habits)
             departures.append((placed.cue, f"went in without {missing}, which came before it"))
+        elif (placed.cue, placed.place) in lapsed and edge.rule == "election":
+            side = "came after" if edge.line == START else "was followed by"
+            departures.append((placed.cue, f"{side} an election or a restart that went otherwise"))
     departures += [
         (index, "did not meet the message that it caught")
         for index, cue in enumerate(plan.cues)

@@ -1,6 +1,7 @@
-"""Replays a trace, or a subsequence of it, on a fresh controller."""
+"""Replays a trace, or some of its inputs, on a freshly started controller."""
 
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import msgspec
@@ -12,6 +13,7 @@ from winnow.replay.derive.planner import Planner
 from winnow.replay.plan import PLAN, ReplayPlan, stored_plan, whole_inputs
 from winnow.replay.playing import ReplayPlayer
 from winnow.replay.proposals import history_of
+from winnow.replay.rival import beside_a_busy_loop, on_one_core
 from winnow.replay.roles import Roles
 from winnow.replay.study import Study, study_of
 from winnow.testbed.errors import ControllerError
@@ -21,11 +23,18 @@ from winnow.testbed.run import Run, new_header, open_run
 from winnow.testbed.settling.strain import Usage
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
+from winnow.trace.scenarios.lines import orders_timers
 from winnow.trace.targets.target import Target
 
 
 class Replayer:
-    """Keep one for as long as the same trace is replayed: it remembers what it has learned."""
+    """Replays one trace, as often as is wanted.
+
+    It analyses the recording once and keeps the result, so use the same replayer for every replay
+    of a trace.
+    """
+
+    _may_trace = True  # to order its timers, the controller must be traced even in real time
 
     def __init__(
         self,
@@ -34,7 +43,11 @@ class Replayer:
         options: Options = Options(),  # noqa: B008 (frozen)
         study: Study | None = None,
     ) -> None:
-        """`study` is that of an earlier replayer of the same trace and target."""
+        """`target` is another build to replay on, in place of the one that the trace carries.
+
+        `study` is the analysis that an earlier replayer made of the same trace and target, if there
+        is one to reuse.
+        """
         recorded = trace.header.target
         if target and target.replicas != recorded.replicas:
             raise BadInputError(
@@ -42,7 +55,7 @@ class Replayer:
                 f"{target.replicas}; give a target with as many"
             )
         if target and target != recorded:
-            # A build that has lost the script which an input runs would miss every time.
+            # If an input's command fails only on this build, that must not pass for a fix.
             options = replace(options, may_fail=frozenset(trace.summary.failed_inputs))
         self._trace = trace
         self._target = target or recorded
@@ -55,13 +68,25 @@ class Replayer:
         subsequence: Subsequence | None = None,
         log: Path | None = None,
         real_time: bool = False,
+        has_rival: bool = False,
     ) -> Attempt:
-        """With no subsequence, replays all of the trace; a result, just as it was certified."""
+        """Runs one replay, writes its trace to `log`, and says whether the violation came back.
+
+        `subsequence` says which parts of the trace to keep. With none, it replays the whole trace.
+        If the trace is a minimized result, that is the very plan with which it was certified.
+
+        With `has_rival`, the replay runs on one core, and shares that with a busy loop once the
+        controller has started. That shows whether the bug also comes back on a loaded machine.
+        """
         began_s, usage_before = time.monotonic(), Usage.so_far()
         plan = self._plan_for(subsequence)
-        # A build that only puts the violation off for a moment has not fixed it.
-        options = replace(self._options, watches_out_grace=subsequence is None)
-        # A result's neighbours wait for minutes, and only widen the check of a fix.
+        # A whole replay watches for all of `grace`, in case a build only delays the violation.
+        options = replace(
+            self._options,
+            watches_out_grace=subsequence is None,
+            orders_timers=self._may_trace and orders_timers(cue.line for cue in plan.cues),
+        )
+        # The variations of a result that test a fix can wait for minutes, so they always skip.
         if real_time and not plan.is_neighbour:
             options = replace(options, real_time=True)
         subsequence = subsequence or Subsequence(whole_inputs(self._trace))
@@ -78,23 +103,25 @@ class Replayer:
         gate = Gate(roles.number_of, self._target.check.grace_s)
         planned_s = time.monotonic()
         try:
-            with open_run(header, gate, log, options, plan.habits.quiet_s) as run:
+            with (
+                on_one_core() if has_rival else nullcontext(),
+                open_run(header, gate, log, options, plan.habits.quiet_s) as run,
+            ):
                 player = self._player_for(run, gate, roles, plan)
-                player.keeps_records = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
-                player.play_plan()
+                player.keeps_records = True
+                player.play_plan(beside_a_busy_loop() if has_rival else nullcontext())
                 stopped_s, played_s = time.monotonic(), run.testbed.poller.real_s
                 strain = run.stop()
                 attempt = replace(player.judge(attempt, strain), was_starved=strain.is_by_others)
-                if player.keeps_records and attempt.outcome != "inconclusive":
-                    records, fingerprinter = (
-                        run.testbed.recording.since(0),
-                        self.planner.fingerprinter,
-                    )
+                records = run.testbed.recording.since(0)
+                is_short = len(subsequence.inputs) <= MAX_INPUTS_WITH_HISTORY
+                if is_short and attempt.outcome != "inconclusive":
+                    fingerprinter = self.planner.fingerprinter
                     history = history_of(records, player.casts, fingerprinter, plan.habits)
                     attempt = replace(attempt, history=history)
-                    if attempt.outcome == "reproduced":
-                        diagnosis = diagnose(Trace(header, records, run.summary()))
-                        attempt = replace(attempt, diagnosis=diagnosis)
+                if attempt.outcome == "reproduced":
+                    diagnosis = diagnose(Trace(header, records, run.summary()))
+                    attempt = replace(attempt, diagnosis=diagnosis)
                 ended_s = time.monotonic()
                 inputs_s = player.last_input_real_s - player.started_real_s
                 ending_s = played_s - player.last_input_real_s
@@ -118,14 +145,16 @@ class Replayer:
         return attempt
 
     def whole_plan(self) -> ReplayPlan:
-        """What `attempt` plays when it is given no subsequence."""
+        """The plan for a replay of the whole trace: all its inputs, each with all that it waits
+        for.
+        """
         return self._plan_for(None)
 
     def _plan_for(self, subsequence: Subsequence | None) -> ReplayPlan:
         trace = self._trace
         plan = stored_plan(trace) if subsequence is None else None
         if plan:
-            # A log that ended in another violation than was sought is a finding, and that is next.
+            # A replay's log may have ended in another violation. To replay the log is to seek that.
             plan = replace(plan, violation=trace.summary.violation or plan.violation)
         return plan or self.planner.plan(subsequence or Subsequence(self.planner.numbers))
 

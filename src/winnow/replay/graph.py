@@ -1,6 +1,6 @@
 """The causal graph of a replay. Its nodes are the kept inputs, and classes of events.
 
-A class of events is named by its *fingerprint*: a selector that gives its sender, receiver and
+A class of events is named by its *fingerprint*: a description that gives its sender, receiver and
 kind, and leaves out all that differs from run to run, such as xids, terms and cookies.
 
 An edge says that one node goes before another. It says all of that itself, so it can be kept,
@@ -14,6 +14,8 @@ dropped or added whatever else a candidate keeps, and be written in a scenario a
         from input 7 on, acks are held until a vote has been delivered
     Edge("late", line=7, since=5, then=ACK, seconds=0.3, is_at_settle=True)
         from input 5 on, acks are held until 0.3 s after the last input of that burst
+    Edge("election", line=7, first=WON_BY_1, then=TIMERS, seconds=0.4)
+        0.4 s after input 7, replica 1's timer fires, and before that nobody's does
     Edge("ending", line=END, since=7, seconds=2.4)
         the run ends no sooner than 2.4 s after input 7
 
@@ -30,10 +32,13 @@ from winnow.trace.scenarios.lines import Selector
 
 # In place of an input's number: the end of the run.
 END = -1
+START = -2  # and this is the start of the controller, before any input
 
 # The rule that made an edge. Each is a function of that name in derive/, but for "gap", which is
 # time that the search has asked for.
-Rule = Literal["aim", "after", "before", "race", "late", "wait", "pace", "ending", "gap"]
+Rule = Literal[
+    "aim", "after", "before", "race", "late", "wait", "pace", "ending", "gap", "election"
+]
 
 
 class Edge(Struct, frozen=True, array_like=True, cache_hash=True):
@@ -51,5 +56,5 @@ class Edge(Struct, frozen=True, array_like=True, cache_hash=True):
 
 
 def sorted_edges(edges: Iterable[Edge]) -> tuple[Edge, ...]:
-    """In one order and with no repeats, so that the same edges give the same identity."""
+    """Sorts timing constraints and removes repeats, so that equal sets give equal hashes."""
     return tuple(sorted(set(edges), key=lambda each: (each.line, msgpack.encode(each))))

@@ -1,11 +1,11 @@
-"""A run, boiled down to what its order is made of: its lines, and the waves of events among them.
+"""A summary of a run: its inputs, and the messages and state changes that came between them.
 
-Edges are derived from this, and never from the records. So a replay's own history, which is small
-enough to travel with its answer, can stand in for the recording.
+What each input of a replay must wait for is derived from this summary, and not from the trace's
+records. It is small enough to be sent back with a replay's outcome, so the search can derive such
+constraints from a replay too.
 
-Left out is all that no replay could get wrong, or need get right: heartbeats and polls, a switch's
-report of an input, and its answer to a request, which all come at once. Holding the request holds
-the answer.
+It leaves out the events whose order a replay cannot get wrong, or need not get right. Those are
+heartbeats and polls, a switch's report of an input, and a switch's answer to a request.
 """
 
 from msgspec import Struct
@@ -15,7 +15,9 @@ from winnow.trace.scenarios.lines import Line, Ordering, Selector
 
 
 class Wave(Struct, frozen=True, array_like=True, gc=False):
-    """Events with one fingerprint that came without a break."""
+    """Events of one kind between the same nodes that came without a pause, such as a batch of
+    flow-mods.
+    """
 
     # Only a switch that a line of the burst names has its number here. Which of the others are
     # written to depends on the paths that the controller chose.
@@ -26,19 +28,19 @@ class Wave(Struct, frozen=True, array_like=True, gc=False):
     # Heartbeats or polls have this fingerprint too, so counting them would go wrong.
     is_like_chatter: bool = False
     held_by: int | None = None  # the number of the hold that it waited for
-    # It was never sent, but was due: the usual sequel in a conversation that was cut short.
-    is_due_only: bool = False
     route: MessageRoute | None = None  # of a client's call, or of a server's answer
 
     @property
     def is_anonymous(self) -> bool:
-        """It is among the members of a store, say, so its fingerprint names no replica."""
+        """Whether these events are described without naming any replica, as messages between the
+        members of a store are.
+        """
         fingerprint = self.fingerprint
         return (fingerprint.replica, fingerprint.sender, fingerprint.receiver) == (None,) * 3
 
 
 class Aim(Struct, frozen=True, array_like=True):
-    """The event that a line's `after` met."""
+    """The recorded event that an input was timed to follow, by the `after` of its scenario line."""
 
     fingerprint: Selector
     sent_us: int
@@ -46,7 +48,9 @@ class Aim(Struct, frozen=True, array_like=True):
 
 
 class PlayedLine(Struct, frozen=True, omit_defaults=True):
-    """A line as it went in."""
+    """One step of a run (an input, or a wait for the network to go quiet), with the time at which
+    it began and the events that followed it.
+    """
 
     line: Line
     number: int | None  # None for a settle
@@ -65,16 +69,18 @@ class PlayedLine(Struct, frozen=True, omit_defaults=True):
 
     @property
     def done_us(self) -> int:
-        """When the next line began to wait."""
+        """The time at which this input had taken effect, and the next one began to wait."""
         return self.time_us + self.took_us
 
 
-# The steps up to and including a settle.
+# A burst is the lines after one settle, up to and including the next.
 Burst = tuple[PlayedLine, ...]
 
 
 class Habits(Struct, frozen=True, array_like=True):
-    """The little that the rules need to know of the controller and the run."""
+    """The few facts about a controller and its recording that decide what a replay waits for, and
+    for how long.
+    """
 
     quiet_s: float  # its batching delay: how long it may sleep in the middle of some work
     grace_s: float

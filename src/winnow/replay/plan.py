@@ -1,6 +1,6 @@
-"""All that a replay enforces: a scenario, and the edges that it was made from.
+"""The plan of a replay: the scenario that it plays, and the timing constraints written into that.
 
-Replicas have their recorded numbers here, and roles.py says which live one each stands for.
+Replicas have their recorded numbers here. roles.py says which live replica each stands for.
 """
 
 from functools import partial
@@ -26,7 +26,7 @@ PLAN = "replay-plan"
 
 
 class PlacedEdge(Struct, frozen=True, array_like=True):
-    """An edge, and where it stands in the scenario."""
+    """A rule that one event waits for another, with the line of the scenario that enforces it."""
 
     edge: Edge
     cue: int  # an index into the cues
@@ -50,7 +50,9 @@ class ReplayPlan(Struct, frozen=True):
 
 
 def stored_plan(trace: Trace) -> ReplayPlan | None:
-    """The plan that a replay's log, or a result, was played from."""
+    """Returns the replay plan (the inputs, and what each waits for) that is stored in a replay's
+    log or in a minimized trace. Returns None for other traces.
+    """
     if PLAN not in trace.attachments:
         return None
     try:
@@ -63,14 +65,19 @@ def stored_plan(trace: Trace) -> ReplayPlan | None:
 
 
 def whole_inputs(trace: Trace) -> tuple[int, ...]:
-    """Those that a replay of all of it puts in. A log may have ended before the last of them."""
+    """The numbers of the inputs that a replay of the whole trace puts in.
+
+    For a replay's log they are taken from its plan, since the run may have ended before the last.
+    """
     plan = stored_plan(trace)
     steps = plan.cues if plan else (each for each in trace.records if isinstance(each, Input))
     return tuple(each.number for each in steps if each.number is not None)
 
 
 def as_played(plan: ReplayPlan) -> ReplayPlan:
-    """With the numbers that the replicas have in the log that it was stored with."""
+    """Returns the plan from a replay's log, with each recorded replica number replaced by that of
+    the replica which really took its role in that replay.
+    """
     renamings: list[Renaming] = []
     cast = next(iter(plan.casts.values()), ())
     for cue in plan.cues:

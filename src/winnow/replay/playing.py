@@ -1,4 +1,6 @@
-"""One replay in progress: plays its plan, and judges the outcome."""
+"""Plays the plan of one replay on a running controller, and judges whether the bug came back."""
+
+from contextlib import AbstractContextManager
 
 from msgspec.structs import replace
 
@@ -28,23 +30,27 @@ class ReplayPlayer(Player):
         self._plan = plan
         self.keeps_records = False  # in memory, for a history
         self.casts: dict[int, tuple[int, ...]] = {}  # as each input went in
-        self.last_input_s = 0.0
         self.started_real_s = self.last_input_real_s = 0.0
-        self._began_to_wait_s = 0.0
+        self._began_to_wait_s = self._last_input_s = 0.0
         self._disturbed_s: float | None = None
         self._last_master: int | None = None
         self._drift = ""
         self._passed: list[Violation] = []  # other violations, past which the run carried on
 
-    def play_plan(self) -> None:
+    def play_plan(self, meanwhile: AbstractContextManager[None]) -> None:
+        """Starts the controller, and then plays the plan's inputs.
+
+        The context manager `meanwhile` is entered only once the controller has started.
+        """
         run = self._run
         run.sought = self._plan.violation
+        self._gate.start(self._plan.cues[0].line)
         run.start()
-        self.last_input_s = run.startup_s
         self.started_real_s = self.last_input_real_s = self._testbed.poller.real_s
         self._last_master = self._testbed.network.leading_replica()
         if not run.is_over:
-            self.play(self._plan.cues)
+            with meanwhile:
+                self.play(self._plan.cues)
         if self._passed and not run.is_over:
             run.end_with(self._passed[0])  # it was no clean run
 
@@ -55,7 +61,11 @@ class ReplayPlayer(Player):
             super()._wait_for(cue)
 
     def _pass_time(self, cue: Cue, longest_s: float) -> None:
-        """The last wait is for a timer to bring the violation, so it ends when that has come."""
+        """Lets the run go on for a moment, while the next input waits for its turn.
+
+        The wait at the very end of a plan is there for a timer to bring the violation. So it is cut
+        short as soon as an invariant is violated.
+        """
         super()._pass_time(cue, longest_s)
         if cue.is_last and not self._run.is_over and is_violated(self._testbed):
             self._run.settle(self._with_its_wait(SETTLE))
@@ -68,7 +78,7 @@ class ReplayPlayer(Player):
         self._watch_master(cue.line)
         super()._put_in(cue)
         if cue.number is not None:
-            self.last_input_s = self._testbed.now_s
+            self._last_input_s = self._testbed.now_s
             self.last_input_real_s = self._testbed.poller.real_s
             self.casts[cue.number] = self._roles.cast
         self._carries_on()
@@ -77,10 +87,12 @@ class ReplayPlayer(Player):
         super()._settle(cue, self._with_its_wait(line) if cue.is_last else line)
 
     def _carries_on(self) -> bool:
-        """A long trace has near misses, which a timer's jitter can turn into other violations.
+        """Lets the run continue past a violation that is not the recorded one. True if it does.
 
-        The recorded one may still come after those. A short trace may become a result, and must
-        then fail just as its export does, which stops at the first violation.
+        A long trace passes close to other bugs, which a change of timing can set off, and the
+        recorded violation may still come after them. A short trace is not continued: it may become
+        a result, and must then fail just as its exported scenario does, which stops at the first
+        violation.
         """
         seen, sought = self._run.violation if self._run.is_over else None, self._plan.violation
         if not (seen and sought) or same_violation(sought, seen):
@@ -101,7 +113,11 @@ class ReplayPlayer(Player):
             super()._write_out()
 
     def _watch_master(self, line: Line) -> None:
-        """An election that no input provoked makes a miss prove nothing."""
+        """Notes if the master has changed although no input gave it a reason to.
+
+        That is usually the work of an overloaded machine, so if the bug then does not come back,
+        the replay counts as inconclusive.
+        """
         testbed = self._testbed
         master, is_calm = testbed.network.leading_replica(), self._disturbed_s is None
         # On a network of one switch, a reboot leaves no master for a while, with no election.
@@ -115,6 +131,9 @@ class ReplayPlayer(Player):
             self._disturbed_s = None if testbed.is_whole() else self._disturbed_s
 
     def judge(self, attempt: Attempt, strain: Strain) -> Attempt:
+        """Fills in the outcome of the replay, with the reason: the recorded violation came back
+        ("reproduced"), it did not ("missed"), or the run cannot be trusted ("inconclusive").
+        """
         recorded, seen, gate = self._plan.violation, self._run.violation, self._gate
         tally = Tally(gate.matched, len(gate.lapsed), gate.catches)
         attempt = replace(attempt, violation=seen, tally=tally)
@@ -135,9 +154,9 @@ class ReplayPlayer(Player):
     def _as_a_hit(self, attempt: Attempt) -> Attempt:
         seen_s = self._run.violation_seen_s or self._testbed.now_s
         if attempt.violation and attempt.violation.witnesses[0].made_by is not None:
-            # Nobody looks during a wait, but such harm comes only with a change to the network.
+            # Invariants are not checked during a wait, but this harm came with the last change.
             seen_s = min(seen_s, self._testbed.changed_s)
-        late_s = round(max(seen_s - self.last_input_s, 0.0), 3)
+        late_s = round(max(seen_s - self._last_input_s, 0.0), 3)
         attempt = replace(attempt, outcome="reproduced", late_s=late_s)
         if self._passed:
             reason = f"on the way, another violation came: {describe_violation(self._passed[0])}"

@@ -1,12 +1,12 @@
-"""Which live replica stands for which recorded one. No I/O.
+"""Says which replica of a replay stands for which replica of the recording. No I/O.
 
-Elections are random. If replica 0 was master in the recording and replica 2 is now, a fault that
-was aimed at 0 hits 2. A replica that an input has touched keeps its role if it can, so a recovery
-reaches the replica that failed. The others take theirs in the order of their numbers. Where
-there is no leader, `live_master` gives None, and each replica stands for itself.
+The first election is left to chance. If replica 0 was master in the recording and replica 2 is now,
+a fault that was aimed at 0 hits 2. A replica that an input has touched keeps its part if it can, so
+that a recovery reaches the replica that failed. The others take theirs in the order of their
+numbers. If the controller has no single master, each replica stands for itself.
 
-A store beside the controllers holds elections of its own. If a state pattern says who has won,
-the faults of that store follow its leader in the same way, whoever is master of the switches.
+A store beside the controllers holds elections of its own. If a state pattern says who has won, the
+faults of that store follow its leader in the same way, whoever is master of the switches.
 """
 
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
@@ -16,12 +16,14 @@ from msgspec.structs import replace
 from winnow.testbed.gate.player import Cue
 from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS, RECOVERY_OF, subject_of
 from winnow.trace.scenarios.lines import Line, ReplicaName
-from winnow.trace.scenarios.selecting import renamed_line
+from winnow.trace.scenarios.selecting import Renaming, renamed_line
 from winnow.trace.targets.target import Target
 
 
 def with_roles(cues: Iterable[Cue], target: Target) -> Iterator[Cue]:
-    """Says for each input which of the target's own roles it follows, if any."""
+    """Marks each input that is aimed at a data store's leader or followers, so that a replay picks
+    its replica by who leads that store, and not by who is master of the switches.
+    """
     role_of = {state.process: state.name for state in target.states if state.is_role}
     failures: dict[Hashable, Cue] = {}  # in force
     for cue in cues:
@@ -46,12 +48,17 @@ def with_roles(cues: Iterable[Cue], target: Target) -> Iterator[Cue]:
 
 
 class _Cast:
+    """One mapping from the replicas of the recording to those of the replay."""
+
     def __init__(self, replicas: int) -> None:
         self.live = list(range(replicas))  # by recorded number
         self._touched: list[int] = []  # recorded numbers, the latest last
 
     def number_of(self, name: ReplicaName) -> int:
-        """A machine that is no replica, and so has a higher number, is always itself."""
+        """The live replica that stands for a recorded one.
+
+        A machine that is no replica, such as a hypervisor, always stands for itself.
+        """
         assert isinstance(name, int)
         return self.live[name] if name < len(self.live) else name
 
@@ -59,7 +66,10 @@ class _Cast:
         self._touched = [*(each for each in self._touched if each != recorded), recorded]
 
     def follow(self, recorded: int | None, live: int | None, out: set[ReplicaName | None]) -> None:
-        """Lets the live leader stand for the recorded one. `out` has those that are cut off."""
+        """Changes the mapping so that the live leader stands for the recorded leader.
+
+        `out` has the live replicas that a fault has cut off just now.
+        """
         if recorded is None or live is None or self.live[recorded] == live:
             return
         # A leader that is cut off is about to be replaced, in one run or the other.
@@ -90,8 +100,11 @@ class Roles:
 
     @property
     def cast(self) -> tuple[int, ...]:
-        """The live number of each recorded replica's controller."""
+        """For each replica of the recording, the number of the live replica that stands for it."""
         return tuple(self._controllers.live)
+
+    def naming_for(self, cue: Cue) -> Renaming:
+        return (self._stores if cue.role else self._controllers).number_of
 
     def look_around(self, cue: Cue) -> None:
         out = {each.replica for each in self._failures.values() if KINDS[each.do].cuts_off}

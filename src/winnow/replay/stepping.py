@@ -2,11 +2,13 @@
 
 The controller is never frozen. While the replay is stopped its messages go on flowing, heartbeats
 among them, so a stop causes no election. Its timers run on too, and so a bug that needs two inputs
-close together may not come: a replay that has stopped is never a miss. An input that races with the
-one before it goes in with that one, since a stop between them would be sure to lose the race.
+close together may not come: if it does not, the replay is only inconclusive. An input that races
+with the one before it goes in with that one, since a stop between them would be sure to lose the
+race.
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import Literal
 
@@ -40,6 +42,8 @@ Guide = Callable[[Stop], Stride | None]
 
 
 class SteppingReplayer(Replayer):
+    _may_trace = False  # a debugger could not attach, so elections are left to chance
+
     def __init__(self, trace: Trace, target: Target | None, guide: Guide) -> None:
         super().__init__(trace, target, Options(real_time=True))
         self._guide = guide
@@ -49,7 +53,11 @@ class SteppingReplayer(Replayer):
 
 
 def stops_of(cues: Sequence[Cue]) -> dict[int, list[Cue]]:
-    """By the index of the cue before which each stop comes: none lies inside an ordering."""
+    """Finds the places where a step-by-step replay may stop for the developer.
+
+    Returns, for the index of each such line of the scenario, the inputs that go in from there.
+    Inputs whose timing depends on each other go in as one group, with no stop between them.
+    """
     spanned: set[int] = set()
     for index, cue in enumerate(cues):
         counts = [each.since for each in cue.line.orderings if each.first or each.then]
@@ -73,8 +81,8 @@ class _SteppingPlayer(ReplayPlayer):
         self._stops = stops_of(plan.cues)
         self._stride: Stride = "input"
 
-    def play_plan(self) -> None:
-        super().play_plan()
+    def play_plan(self, meanwhile: AbstractContextManager[None]) -> None:
+        super().play_plan(meanwhile)
         self._stop(Stop(self._run, []))
 
     def judge(self, attempt: Attempt, strain: Strain) -> Attempt:

@@ -1,12 +1,14 @@
-"""All that replays need to know of a recording as a whole. No I/O.
+"""What a replay needs to know of its recording as a whole, such as which messages are heartbeats.
 
-It takes a pass over every record, and is the same for every replay. With it in hand, a replay reads
-only the bursts that it keeps, so on a farm one worker makes it and the others are sent it.
+Finding that out takes a pass over every record, and the result is the same for every replay. So on
+a farm one worker makes it and sends it to the others, and each replay then reads only the records
+around the inputs that it keeps.
 """
 
 import zstandard
 from msgspec import DecodeError, Struct, msgpack
 
+from winnow.replay.derive.elections import elections
 from winnow.replay.derive.late import last_writers, unanswered
 from winnow.replay.derive.reading import Mark, find_bursts
 from winnow.replay.derive.timers import Onset, find_onset
@@ -15,7 +17,7 @@ from winnow.replay.history import Habits
 from winnow.replay.learn.fingerprints import ControllerProfile
 from winnow.replay.learn.leadership import has_steady_master, is_shared
 from winnow.replay.learn.profile import learn_profile
-from winnow.trace.events import Trace
+from winnow.trace.events import Message, Trace
 from winnow.trace.targets.target import Fingerprints
 
 
@@ -26,6 +28,10 @@ class Study(Struct, frozen=True):
     onset: Onset
     has_steady_master: bool
     late: tuple[Edge, ...] = ()
+    elections: tuple[Edge, ...] = ()
+    # Each controller calls only the store on its own machine. A fault of that store then matters
+    # because of its controller, so it stays with that controller and does not follow the leader.
+    has_local_stores: bool = False
 
 
 def study_of(trace: Trace, overrides: Fingerprints) -> Study:
@@ -39,6 +45,8 @@ def study_of(trace: Trace, overrides: Fingerprints) -> Study:
         has_leader=not has_shares and any(each.master is not None for each in lines),
         is_scripted=trace.header.made_by != "fuzz",
     )
+    routed = (each for each in trace.records if type(each) is Message and each.route)
+    calls = [each for each in routed if each.route and each.route.sender != each.route.receiver]
     return Study(
         learn_profile(trace, overrides),
         habits,
@@ -46,6 +54,8 @@ def study_of(trace: Trace, overrides: Fingerprints) -> Study:
         find_onset(trace, marks),
         has_steady_master=not has_shares and has_steady_master(lines, grace_s),
         late=unanswered(trace, bursts[-1], habits) + last_writers(trace, bursts, habits),
+        elections=tuple(elections(trace, habits)),
+        has_local_stores=bool(calls) and all(each.source == each.dest for each in calls),
     )
 
 
@@ -54,7 +64,10 @@ def pack_study(study: Study) -> bytes:
 
 
 def unpack_study(packed: bytes) -> Study | None:
-    """None if another version of Winnow made it."""
+    """Decodes the analysis of a recording that `pack_study` encoded, for another worker to reuse.
+
+    Returns None if another version of Winnow wrote it in a form that this one cannot read.
+    """
     try:
         return msgpack.decode(zstandard.decompress(packed), type=Study)
     except (DecodeError, zstandard.ZstdError):

@@ -1,4 +1,4 @@
-"""Edges, in words for a person. Replicas go by their roles.
+"""Describes a replay's timing constraints in words for a person. Replicas go by their roles.
 
 For the race of a link's failure with a switch's handshake:
 
@@ -9,11 +9,11 @@ For the race of a link's failure with a switch's handshake:
 
 from msgspec.structs import replace
 
-from winnow.replay.graph import END
+from winnow.replay.graph import END, START, Edge
 from winnow.replay.history import Habits
 from winnow.replay.plan import PlacedEdge, ReplayPlan
 from winnow.testbed.gate.player import Cue
-from winnow.trace.scenarios.lines import ReplicaName, Selector, role_names
+from winnow.trace.scenarios.lines import ALL_PROCESSES, ReplicaName, Selector, role_names
 from winnow.trace.scenarios.selecting import renamed_line, renamed_selector
 from winnow.trace.targets.processes import PEER_PORT
 from winnow.trace.words import describe_ends, describe_line, describe_replica, describe_tag
@@ -31,6 +31,8 @@ _FAMILIAR_NAMES = {
 def describe_edge(plan: ReplayPlan, placed: PlacedEdge) -> str:
     edge, cue, habits = placed.edge, plan.cues[placed.cue], plan.habits
     line = "the run ends" if edge.line == END else describe_cue(cue, habits)
+    if edge.then and edge.then.timers:
+        return _describe_election(edge, cue, habits)
     first, then = (
         each and describe_event(each, cue.master, habits) for each in (edge.first, edge.then)
     )
@@ -52,16 +54,37 @@ def describe_edge(plan: ReplayPlan, placed: PlacedEdge) -> str:
     return f"{line} no sooner than {duration} after {describe_cue(since, habits)}"
 
 
+def _describe_election(edge: Edge, cue: Cue, habits: Habits) -> str:
+    assert edge.then
+    since = "at the start" if edge.line == START else f"after {describe_cue(cue, habits)}"
+    duration = describe_duration(edge.seconds)
+    if edge.first is None or edge.first.replica is None:
+        return f"for {duration} {since}, no {edge.then.timers} begins an election"
+    if edge.then.timers == ALL_PROCESSES:
+        return f"{since}, it reaches a switch within {duration} by the controller's clocks"
+    winner = edge.first.replica if edge.line == START else _named(edge.first.replica, cue, habits)
+    elected = f"{describe_replica(winner)}'s {edge.then.timers}"
+    return f"{since}, {elected} is elected: its timer fires first"
+
+
 def describe_cue(cue: Cue, habits: Habits) -> str:
     line = replace(cue.line, wait_s=0.0, after=None, orderings=())
-    if cue.role:
-        holder, (role, backup, _) = cue.leaders[cue.role], role_names(cue.role)
-        return describe_line(renamed_line(line, lambda each: role if each == holder else backup))
-    return describe_line(renamed_line(line, lambda each: _role(each, cue.master, habits)))
+    return describe_line(renamed_line(line, lambda each: _named(each, cue, habits)))
+
+
+def _named(replica: ReplicaName, cue: Cue, habits: Habits) -> ReplicaName:
+    """Returns the name by which a report calls a replica: its role, such as "master" or "backup".
+
+    If the input is aimed at a data store, that is its role in the store.
+    """
+    if cue.role is None:
+        return _role(replica, cue.master, habits)
+    holder, backup, _ = role_names(cue.role)
+    return holder if replica == cue.leaders[cue.role] else backup
 
 
 def describe_event(fingerprint: Selector, master: int | None, habits: Habits) -> str:
-    """As in "the master's second "update" message", or "switch 7's port description"."""
+    """Describes a kind of event in words, such as: the master's second "update" message."""
     named = renamed_selector(fingerprint, lambda each: _role(each, master, habits))
     nth = f"{_ORDINALS.get(named.nth, f'{named.nth}th')} " if named.nth else ""
     replica = None if named.replica is None else describe_replica(named.replica)

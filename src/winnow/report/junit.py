@@ -28,15 +28,11 @@ def junit_of(suite_name: str, cases: Sequence[Case], seconds: float) -> bytes:
     suites = Element("testsuites", totals)
     suite = SubElement(suites, "testsuite", totals, name=_clean(suite_name))
     for case in cases:
-        element = SubElement(
-            suite, "testcase", classname=_clean(suite_name), name=_clean(case.name)
-        )
+        test = SubElement(suite, "testcase", classname=_clean(suite_name), name=_clean(case.name))
         if case.outcome == "passed":
-            SubElement(element, "system-out").text = _clean(f"{case.message}\n{case.details}")
+            SubElement(test, "system-out").text = _clean(f"{case.message}\n{case.details}")
         else:
-            SubElement(element, case.outcome, message=_clean(case.message)).text = _clean(
-                case.details
-            )
+            SubElement(test, case.outcome, message=_clean(case.message)).text = _clean(case.details)
     indent(suites)
     content: bytes = tostring(suites, encoding="utf-8", xml_declaration=True)
     return content + b"\n"

@@ -40,7 +40,10 @@ class ListedRecord(Struct, frozen=True):
 
 
 class Filter(Struct, frozen=True):
-    """A record must pass every field. An empty set passes all."""
+    """Chooses which records `winnow show` lists.
+
+    A record must pass every field, and an empty set passes all records.
+    """
 
     switches: frozenset[int] = frozenset()
     replicas: frozenset[int] = frozenset()
@@ -76,7 +79,10 @@ def rows_of(trace: Trace, wanted: Filter) -> Iterator[ListedRecord]:
 
 
 def classify(record: Record) -> tuple[Kind, str]:
-    """A record's kind and type. What befalls a message counts as that message, so pass that."""
+    """Gives a record's kind and type, as in ("openflow", "FLOW_MOD").
+
+    For a record that only tells what became of a message, pass the message itself.
+    """
     match record:
         case Message() if record.source < 0 and record.dest < 0:
             return "peer", ""
@@ -106,17 +112,9 @@ def nodes_of(record: Record) -> list[Node]:
         case Input(line=line):
             selector = line.selector or Selector()
             switches = (line.a, line.b, line.switch, selector.switch)
-            replicas = (
-                line.replica,
-                line.peer,
-                selector.replica,
-                selector.sender,
-                selector.receiver,
-            )
-            return [
-                *(switch for switch in switches if switch is not None),
-                *(~replica for replica in replicas if isinstance(replica, int)),
-            ]
+            named = (line.replica, line.peer, selector.replica, selector.sender, selector.receiver)
+            replicas = [~replica for replica in named if isinstance(replica, int)]
+            return [switch for switch in switches if switch is not None] + replicas
     return []
 
 
@@ -149,7 +147,7 @@ def _ends_of(message: Message) -> str:
 
 
 def _process_at(node: Node, process: str) -> str:
-    """The controller goes without saying."""
+    """Names a switch or a replica, and also the process if that is not the controller itself."""
     return describe_node(node) + ("" if process in ("", CONTROLLER) else f" ({process})")
 
 

@@ -1,4 +1,6 @@
-"""The orderings of a result: in words, and among the records of its run."""
+"""Describes in words each rule on the order of events that a minimized trace needs, and finds the
+two records of its run that the rule is about.
+"""
 
 from collections.abc import Iterator, Sequence
 
@@ -18,7 +20,11 @@ _NOT_KEPT = " (not so in the run that is shown, which fails all the same)"
 
 
 class OrderingMark(Struct, frozen=True):
-    """An ordering, with the positions of its two records. None for one that is not in the run."""
+    """A rule that one event comes before another, in words, with the indices of those two events
+    among the trace's records.
+
+    An index is None if that event did not occur in this run.
+    """
 
     words: str
     first: int | None
@@ -27,15 +33,20 @@ class OrderingMark(Struct, frozen=True):
 
 
 def orderings_in_words(trace: Trace) -> list[str]:
-    """One sentence for each, those that the run kept first."""
+    """Returns a sentence for each constraint on order or timing that was placed on this run.
+
+    Those that the run really obeyed come first.
+    """
     marks = sorted((*_planned(trace), *_in_flight(trace)), key=lambda each: not each.is_kept)
     return [*(each.words for each in marks), *_last_timer(trace)]
 
 
 def has_a_burst(trace: Trace) -> bool:
-    """Whether an input follows another with no settle between. That alone may be the race.
+    """Says whether some input follows another without a wait for the network to go quiet in
+    between.
 
-    A drop or a hold does nothing by itself, so what follows one does not count.
+    That alone may be the race. An input that sets up a drop or a hold does nothing by itself, so
+    the input after it does not count.
     """
     is_busy = False
     for record in trace.records:
@@ -49,12 +60,17 @@ def has_a_burst(trace: Trace) -> bool:
 
 
 def marks_of(trace: Trace) -> list[OrderingMark]:
-    """The edges of a replay, and what the holds of any run did."""
+    """Lists the pairs of events whose order was forced in this run: by the plan of a replay, by a
+    message that was held back, or by an input that waited for a message.
+    """
     return [*_planned(trace), *_in_flight(trace), *_aimed(trace)]
 
 
 def _aimed(trace: Trace) -> Iterator[OrderingMark]:
-    """In a run that is no replay, the lines that had an `after`."""
+    """For each input that waited for a message (by `after`), yields that message and that input.
+
+    It yields nothing for the log of a replay, whose plan already lists such pairs.
+    """
     start = 0
     for position, record in enumerate(() if stored_plan(trace) else trace.records):
         if isinstance(record, Input):
@@ -81,6 +97,8 @@ def _mark(
     since = placed.cue - (orderings[placed.place].since if isinstance(placed.place, int) else 1)
     start = next((at for at in reversed(positions[: since + 1]) if at is not None), None)
     line, words = positions[placed.cue], describe_edge(plan, placed)
+    if edge.rule == "election":
+        return OrderingMark(words, None, None)
     if not (edge.first or edge.then):
         return OrderingMark(words, start, line)
     first = _find(edge.first, records, start or 0) if edge.first else line
@@ -121,7 +139,9 @@ def _plainly(line: Line) -> str:
 
 
 def _in_flight(trace: Trace) -> Iterator[OrderingMark]:
-    """The inputs that went in while a hold was keeping a message back."""
+    """For each input that went in while a message was being held back, yields that pair, with a
+    sentence that says so.
+    """
     records = trace.records
     held: dict[int, Message] = {}
     ended = set()

@@ -4,7 +4,7 @@ Winnow records messages, not packets, so the TCP around them is made up:
 
     switch      10.0.0.1 and up, in the topology's order; it dials port 6653
     replica N   172.16.0.(N+1); its peers dial port 47000, and the target's other ports follow
-    Winnow      172.31.0.1. Each input, state change and settle is a syslog packet with a comment
+    Winnow      172.31.0.1. Each input, state change and wait for quiet is a commented syslog packet
 
 A message stands where it was sent. One that was held or lost says so in a comment.
 """
@@ -45,7 +45,7 @@ _END_OF_OPTIONS = bytes(4)
 
 
 def pcapng_of(trace: Trace) -> Iterator[bytes]:
-    """The file, block by block."""
+    """Yields the bytes of the capture file, one pcapng block at a time."""
     header, summary = trace.header, trace.summary
     wire = _Wire(trace)
     verdict = "no verdict" if summary.unjudged else "no violation"
@@ -73,15 +73,14 @@ class _End:
 
 
 class _Wire:
-    """Keeps each connection's sequence numbers."""
+    """Makes up the Ethernet frames for a trace's records, and keeps each TCP connection's sequence
+    numbers.
+    """
 
     def __init__(self, trace: Trace) -> None:
-        switches, replicas = (
-            trace.header.topology.switches,
-            range(machine_count(trace.header.target)),
-        )
+        switches, machines = trace.header.topology.switches, machine_count(trace.header.target)
         self._addresses = {switch: _FIRST_SWITCH + at for at, switch in enumerate(switches)}
-        self._addresses |= {~replica: _FIRST_REPLICA + replica for replica in replicas}
+        self._addresses |= {~replica: _FIRST_REPLICA + replica for replica in range(machines)}
         others = [name for name in Layout(trace.header.target).channels if name != PEER_CHANNEL]
         self._ports = {name: PEER_PORT + at for at, name in enumerate(others, start=1)}
         # By client, server, and the number of a connection between processes.
@@ -96,11 +95,12 @@ class _Wire:
             yield _option(_IPV4_NAME, address.to_bytes(4) + name.encode() + b"\0")
 
     def frames_of(self, record: Record, outcome: Outcome | None) -> Iterator[tuple[bytes, str]]:
-        """Each with its comment."""
+        """Yields the frames that stand for one record, each with the comment that Wireshark shows
+        on it.
+        """
         match record:
             case Message():
-                comment = _fate_of(record, outcome)
-                yield from self._message(record, comment)
+                yield from self._message(record, _fate_of(record, outcome))
             case Connection(switch=switch, replica=replica):
                 yield from ((frame, "") for frame in self._close(switch, ~replica))
                 if record.is_open:
@@ -115,9 +115,8 @@ class _Wire:
     def _message(self, message: Message, comment: str) -> Iterator[tuple[bytes, str]]:
         route = message.route
         is_reply = route.is_reply if route else message.source < message.dest
-        client, server = (
-            (message.dest, message.source) if is_reply else (message.source, message.dest)
-        )
+        ends = (message.source, message.dest)
+        client, server = reversed(ends) if is_reply else ends
         key = (client, server, route.connection if route else 0)
         if key not in self._open:
             port = self._ports.get(route.channel, PEER_PORT) if route else PEER_PORT

@@ -1,10 +1,12 @@
 """A trace in the JSON trace-event format, which Perfetto opens.
 
 Each replica and each switch has a track. A message is a slice at its sender and another at its
-receiver, joined by a flow. A track above them has the inputs, the settles and the violation.
+receiver, joined by a flow. A track above them has the inputs, the waits for the network to go
+quiet, and the violation.
 """
 
 from collections.abc import Iterator
+from functools import partial
 from typing import Literal
 
 import msgspec
@@ -26,11 +28,12 @@ from winnow.trace.targets.layout import machine_count
 from winnow.trace.words import describe_line, describe_node, describe_violation
 
 _WINNOW, _REPLICAS, _SWITCHES = 1, 2, 3
+_TOP_TRACK = (_WINNOW, _WINNOW)  # the process and the thread of the inputs
 _PROCESS_NAMES = {_WINNOW: "Winnow", _REPLICAS: "Controller", _SWITCHES: "Switches"}
 
 
 class _Event(Struct, omit_defaults=True):
-    """The names of the fields are the format's."""
+    """One event of the JSON trace-event format, with that format's own field names."""
 
     ph: Literal["M", "X", "i", "s", "f"]  # metadata, slice, instant, start and end of a flow
     name: str
@@ -53,11 +56,8 @@ def perfetto_of(trace: Trace) -> bytes:
 class _Tracks:
     def __init__(self, trace: Trace) -> None:
         self._trace = trace
-        header = trace.header
-        nodes = [
-            *(~number for number in range(machine_count(header.target))),
-            *header.topology.switches,
-        ]
+        machines = [~number for number in range(machine_count(trace.header.target))]
+        nodes = [*machines, *trace.header.topology.switches]
         self._places = {
             node: (_REPLICAS if node < 0 else _SWITCHES, thread)
             for thread, node in enumerate(nodes, start=len(_PROCESS_NAMES) + 1)
@@ -68,7 +68,7 @@ class _Tracks:
     def events(self) -> Iterator[_Event]:
         for process, name in _PROCESS_NAMES.items():
             yield _Event("M", "process_name", process, process, args={"name": name})
-        yield _Event("M", "thread_name", _WINNOW, _WINNOW, args={"name": "inputs"})
+        yield _Event("M", "thread_name", *_TOP_TRACK, args={"name": "inputs"})
         for node, place in self._places.items():
             yield _Event("M", "thread_name", *place, args={"name": describe_node(node)})
         for position in range(len(self._trace.records)):
@@ -76,7 +76,7 @@ class _Tracks:
         summary = self._trace.summary
         if summary.violation:
             name = f"violation: {describe_violation(summary.violation)}"
-            yield _Event("i", name, _WINNOW, _WINNOW, int(summary.seconds * 1e6), s="g")
+            yield _Event("i", name, *_TOP_TRACK, int(summary.seconds * 1e6), s="g")
 
     def _events_of(self, position: int) -> Iterator[_Event]:
         record = self._trace.records[position]
@@ -84,11 +84,9 @@ class _Tracks:
         match record:
             case Input():
                 name = f"input {record.number}: {describe_line(record.line)}"
-                yield _Event("i", name, _WINNOW, _WINNOW, time_us, cat="input", s="g")
+                yield _Event("i", name, *_TOP_TRACK, time_us, cat="input", s="g")
             case Settle(began_us=began_us):
-                yield _Event(
-                    "X", "settle", _WINNOW, _WINNOW, began_us, time_us - began_us, "settle"
-                )
+                yield _Event("X", "settle", *_TOP_TRACK, began_us, time_us - began_us, "settle")
             case StateChange():
                 yield self._slice(~record.replica, f"state {record.name}", time_us, position)
             case Connection():
@@ -110,14 +108,17 @@ class _Tracks:
         sent_us = self._sent_at_us.pop(position, message.time_us)
         name = _name(message)
         getting = self._slice(message.dest, f"get {name}", max(time_us, sent_us + 1), position)
-        yield _Event("s", name, *self._places[message.source], sent_us, cat="flow", id=position)
+        flow = partial(_Event, cat="flow", id=position)
+        yield flow("s", name, *self._places[message.source], sent_us)
         yield getting
-        yield _Event(
-            "f", name, getting.pid, getting.tid, getting.ts, cat="flow", id=position, bp="e"
-        )
+        yield flow("f", name, *self._places[message.dest], getting.ts, bp="e")
 
     def _slice(self, node: Node, name: str, time_us: int, position: int) -> _Event:
-        """Many records share one reading of the clock, so each gets the next free microseconds."""
+        """Draws one record on a node's track.
+
+        Many records have the same time, so each is moved to the next free microseconds of its
+        track.
+        """
         start_us = max(time_us, self._free_at_us[node])
         self._free_at_us[node] = start_us + 2
         record = self._trace.records[position]

@@ -1,7 +1,7 @@
 """A trace's inputs as a scenario, which `winnow record` can run with no trace at hand.
 
-A replay plays a scenario too, so the export of a result is the plan that it was certified with.
-All that changes is how replicas are named.
+A replay plays a scenario too, so a minimized trace is exported as the very plan with which it was
+shown to reproduce. All that changes is how replicas are named.
 """
 
 from collections.abc import Hashable, Sequence
@@ -58,7 +58,9 @@ def scenario_of(trace: Trace, numbered: bool = False) -> list[Line]:
 
 
 def _as_they_went_in(cues: Sequence[Cue], log: Trace) -> tuple[Cue, ...]:
-    """Only the log says who was master in this run, and whom a recovery reached."""
+    """Corrects a replay's planned inputs by its log: which replica was really master at each input,
+    and which one the input hit.
+    """
     went_in = {each.number: each for each in log.records if isinstance(each, Input)}
 
     def as_logged(cue: Cue, logged: Input) -> Cue:
@@ -71,7 +73,12 @@ def _as_they_went_in(cues: Sequence[Cue], log: Trace) -> tuple[Cue, ...]:
 
 
 def _as_brief_as_replayed(lines: list[Line], quiet_s: float) -> list[Line]:
-    """A run that is new to its controller settles patiently, and a timer may fire meanwhile."""
+    """Makes each of the scenario's waits for a quiet network end after as short a silence as it did
+    in the replay.
+
+    Otherwise `winnow record` would wait longer at each, and a timer of the controller could fire
+    meanwhile.
+    """
     last_input = max((at for at, line in enumerate(lines) if line.do != "settle"), default=0)
     return [
         replace(line, quiet_s=line.quiet_s or round(quiet_s, 4))
@@ -93,7 +100,9 @@ def _as_written(trace: Trace) -> tuple[Cue, ...]:
 
 
 class _RoleNamer:
-    """Names each replica by the role that it had, line by line."""
+    """Replaces replicas' numbers in a scenario by their roles, such as "master", since the next run
+    may elect another replica.
+    """
 
     def __init__(self, replicas: int, has_leader: bool) -> None:
         self._replicas = replicas
@@ -111,7 +120,8 @@ class _RoleNamer:
         named_after: list[list[tuple[int, int]]] = [[] for _ in range(len(cues) + 1)]
         for index, carried in enumerate(orderings):
             for place, each in enumerate(carried):
-                named_after[index + 1 - (each.since if each.then else 1)].append((index, place))
+                if not each.is_of_timers:
+                    named_after[index + 1 - (each.since if each.then else 1)].append((index, place))
         lines, master = [], None
         of_stores = _RoleNamer(self._replicas, has_leader=True)  # whose elections are their own
         for index, cue in enumerate(cues):
@@ -120,7 +130,13 @@ class _RoleNamer:
             for carrier, place in named_after[index]:
                 orderings[carrier][place] = renamed_ordering(orderings[carrier][place], rename)
             after = cue.line.after and renamed_selector(cue.line.after, rename)
-            lines.append(replace((of_stores if cue.role else self)._name(cue), after=after))
+            namer = of_stores if cue.role else self
+            lines.append(replace(namer._name(cue), after=after))
+            # Nobody has a role before the first election, so its winner keeps its number.
+            for place, each in enumerate(orderings[index]):
+                if each.is_of_timers and not each.since:
+                    rename = partial(namer._role, cue.role, cue.leader, False)
+                    orderings[index][place] = renamed_ordering(each, rename)
             master = cue.master
         return [
             replace(
@@ -134,8 +150,7 @@ class _RoleNamer:
     def _name(self, cue: Cue) -> Line:
         line = replace(cue.line, after=None, orderings=())
         subject, is_recovery = replica_of(line), line.do in FAILURE_OF
-        leader = cue.leaders.get(cue.role) if cue.role else cue.master
-        named = renamed_line(line, partial(self._role, cue.role, leader, is_recovery))
+        named = renamed_line(line, partial(self._role, cue.role, cue.leader, is_recovery))
         if isinstance(subject, int) and replica_of(named) in role_names(cue.role):
             self._given += 1
             self._aliases[subject] = f"{replica_of(named)}-{self._given}"
@@ -149,7 +164,10 @@ class _RoleNamer:
     def _role(
         self, role: str | None, master: int | None, is_recovery: bool, replica: ReplicaName
     ) -> ReplicaName:
-        """`master` is the holder of the role, and with no role the master of the switches."""
+        """Gives the name that a scenario should use for this replica.
+
+        `master` is the replica that holds `role`, or the master of the switches if `role` is None.
+        """
         assert isinstance(replica, int)
         if not self._has_leader:
             return replica

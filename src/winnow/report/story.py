@@ -20,7 +20,10 @@ from winnow.trace.words import (
 
 
 def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[str]:
-    """The lines of the story. Inputs keep the numbers that they have in the original trace."""
+    """Gives the lines that `winnow minimize` and `winnow show` print about a minimized trace.
+
+    Inputs keep the numbers that they have in the original trace.
+    """
     original = certificate.original
     switches = len(result.header.topology.switches)  # none, if the controller brings its own
     where = f", on {counted(switches, 'switch', 'switches')}" if switches else ""
@@ -53,7 +56,11 @@ def story_of(result: Trace, certificate: Certificate, file_name: str) -> list[st
 
 
 def steps_of(trace: Trace) -> list[Input | Settle]:
-    """The inputs and settles of its run, and then those of its plan that the run never reached."""
+    """Lists the trace's inputs, and its waits for the network to go quiet.
+
+    If the run of a minimized trace failed early, the planned steps that it never reached are added
+    at the end.
+    """
     steps = [each for each in trace.records if isinstance(each, Input | Settle)]
     plan, reached = stored_plan(trace), {each.number for each in steps if isinstance(each, Input)}
     cues = as_played(plan).cues if plan and CERTIFICATE in trace.attachments else ()
@@ -76,7 +83,9 @@ def early_hits_in_words(certificate: Certificate) -> list[str]:
 
 
 def starts_in_words(certificate: Certificate, result: Trace) -> list[str]:
-    """Moves that were pruned may still decide where a host is, so the reader must be told."""
+    """Says which hosts start at another port than in the original trace, and which random seeds the
+    minimized trace needs. No input shows these, and yet the failure may depend on them.
+    """
     hosts = {host.name for host in result.header.topology.hosts}  # others went with their switch
     starts = [each for each in certificate.subsequence.starts if each.host in hosts]
     places = ", ".join(f"{each.host} at port {each.switch}:{each.port}" for each in starts)
@@ -86,20 +95,32 @@ def starts_in_words(certificate: Certificate, result: Trace) -> list[str]:
 
 
 def rate_in_words(certificate: Certificate) -> list[str]:
-    rate = certificate.rate
+    """Returns sentences on how often a minimized trace reproduced its bug, beyond the five replays
+    that certify it. Replays in real time and those that skipped idle time are counted apart.
+
+    If the bug comes back only by chance, a second paragraph says so.
+    """
+    rate, skipping, told = certificate.rate, certificate.skipping_rate, []
     misses = len(certificate.attempts) - certificate.reproduced
     # The search leaves a candidate's first hit out of its rate, and that may have been one of five.
     has_the_five = rate.hits >= certificate.reproduced and rate.replays - rate.hits >= misses
-    if not (has_the_five and rate.replays > len(certificate.attempts)):
-        return []
-    measured = f"Its measured rate is {rate.hits} of {rate.replays} replays, those five among them."
-    if not certificate.is_random:
-        return [measured]
-    return [
-        measured,
+    if has_the_five and rate.replays > len(certificate.attempts):
+        clock = " in real time" if skipping else ""  # an old certificate counted both together
+        told.append(
+            f"It came back in {rate.hits} of {rate.replays} replays{clock}, those five among them."
+        )
+    if skipping and skipping.replays:
+        told.append(
+            f"With idle time skipped, it came back in {skipping.hits} of {skipping.replays} "
+            "replays. About one in three of those shared its core with a busy loop."
+        )
+    if certificate.is_early:
+        told.append("The search had not ended, so an input, ordering or seed here may be needless.")
+    by_chance = (
         "It missed with its orderings kept, and no other order made it dependable. So it is random "
-        "inside the controller, or rests on a race that does not show from outside.",
-    ]
+        "inside the controller, or rests on a race that does not show from outside."
+    )
+    return [" ".join(told), *[by_chance] * certificate.is_random] if told else []
 
 
 def _without_orderings(result: Trace) -> str:

@@ -1,1 +1,3 @@
-"""Controller processes, sockets and idleness: runs a controller and records what happens."""
+"""Runs a real controller against the emulated network, and records what happens. Start at
+testbed.py.
+"""

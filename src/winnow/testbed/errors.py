@@ -1,15 +1,15 @@
-"""Ways in which a controller can keep a run from being made at all."""
+"""The errors for a controller that cannot be run or recorded at all."""
 
 from winnow.trace.errors import BadInputError
 
 
 class ControllerError(BadInputError):
-    """The run says nothing about the invariants."""
+    """The run could not be completed, so it says nothing about the invariants."""
 
 
 class StartError(ControllerError):
-    """The controller did not start. The text ends with the end of its log."""
+    """The controller did not start. The error's text includes the last lines of its log."""
 
 
 class FloodError(ControllerError):
-    """The controller sends more than can be recorded."""
+    """The controller sends more messages than a trace can hold."""

@@ -1,4 +1,8 @@
-"""Every message passes through here: it is recorded, and the policy says what becomes of it."""
+"""The one place that every message passes through. The exchange records each message, and asks the
+policy, which enforces the scenario's order of events, whether to deliver it, hold it or lose it.
+"""
+
+from dataclasses import dataclass
 
 from winnow.fabric.network import Network
 from winnow.testbed.channels.conditions import Conditions, InTransit
@@ -11,79 +15,70 @@ from winnow.trace.events import NO_CAUSE, Caught, Fate, Message, Node, Outcome, 
 _DELIVERED, _HELD, _LOST = Fate.DELIVERED, Fate.HELD, Fate.LOST
 
 
+@dataclass(eq=False)
 class Exchange:
-    def __init__(
-        self,
-        poller: Poller,
-        recording: Recording,
-        network: Network,
-        quiet: Quiet,
-        policy: Policy,
-        controller: str,
-    ) -> None:
-        """`controller` is the name of the process that speaks OpenFlow."""
-        self._poller = poller
-        self._recording = recording
-        self._network = network
-        self._quiet = quiet
-        self._policy = policy
+    poller: Poller
+    recording: Recording
+    network: Network
+    quiet: Quiet
+    policy: Policy
+    controller: str  # the name of the process that speaks OpenFlow
+
+    def __post_init__(self) -> None:
         self._held: dict[int, tuple[Channel, bytes]] = {}
-        self._doomed: set[int] = set()  # of those, the ones that were sent across a partition
-        # The latest message to reach each node, and each of the processes of a node.
-        self._latest_at: dict[Node, int] = {}
-        self._latest_at_process: dict[tuple[Node, str], int] = {}
-        self._controller = controller
+        self._doomed: set[int] = set()  # held messages that were sent across a partition
+        self._latest_at: dict[tuple[Node, str], int] = {}
         self.to_controller: dict[tuple[int, int], Channel] = {}  # by switch and replica
         self.conditions = Conditions()
 
     @property
     def now_us(self) -> int:
-        return int(self._poller.now_s * 1e6)
+        return int(self.poller.now_s * 1e6)
 
     @property
     def holds_any(self) -> bool:
         return bool(self._held)
 
-    def latest_at(self, replica: int) -> int:
-        """The position of the last message that reached it."""
-        return self._latest_at.get(~replica, NO_CAUSE)
-
-    def _cause_at(self, node: Node, process: str) -> int:
-        return self._latest_at_process.get((node, process), NO_CAUSE)
+    def latest_at(self, node: Node, process: str) -> int:
+        """The position in the trace of the last message that was delivered to this process of a
+        replica, or to this switch. It is recorded as the cause of what the process sends next.
+        """
+        return self._latest_at.get((node, process), NO_CAUSE)
 
     def send(
         self, channel: Channel, data: bytes, cause: int | None = None, label: str = ""
     ) -> None:
         if not channel.is_open:
-            return  # it was reset over an earlier message of the same read
+            return  # losing an earlier message of the same read has reset the connection
         if cause is None:
             route = channel.route
-            cause = self._cause_at(channel.source, route.sender if route else self._controller)
-        if self.conditions.are_any:
-            message = InTransit(self._poller.now_s, data, cause, label)
-            if self.conditions.detain(channel, message):
-                return
-        self._offer(channel, data, cause, label)
+            cause = self.latest_at(channel.source, route.sender if route else self.controller)
+        if self.conditions.are_any and self.conditions.delays(channel):
+            self.conditions.detain(channel, InTransit(self.poller.now_s, data, cause, label))
+        else:
+            self._offer(channel, data, cause, label)
 
     def take_arrivals(self) -> None:
-        """Takes in what a slow channel or a partition has kept until now."""
-        for channel, message in self.conditions.arrivals(self._poller.now_s):
+        """Sends on the messages that a slow channel or a partition has delayed until now."""
+        for channel, message in self.conditions.arrivals(self.poller.now_s):
             self._offer(channel, message.data, message.cause, message.label)
 
     def _offer(self, channel: Channel, data: bytes, cause: int, label: str) -> None:
-        """Records the message, and does with it as the policy says."""
-        recording = self._recording
+        """Records a message, and then delivers it, holds it back or loses it, as the scenario and
+        any partition require.
+        """
+        recording = self.recording
         source, dest, route = channel.source, channel.dest, channel.route
         position = recording.next_position
-        fate = self._policy.sent(position, channel, data, label, self._poller.now_s)
+        fate = self.policy.sent(position, channel, data, label, self.poller.now_s)
         if route:
-            self._quiet.heard_peer(source, dest, data, self._poller.now_s)
+            self.quiet.heard_peer(source, dest, data, self.poller.now_s)
             if self.conditions.loses(channel):
-                if fate is _HELD:  # the policy counts on its outcome, so it is lost only then
+                if fate is _HELD:  # the policy expects to release it, so it is lost only then
                     self._doomed.add(position)
                 else:
                     fate = _LOST
-        time_us = int(self._poller.now_s * 1e6)
+        time_us = int(self.poller.now_s * 1e6)
         recording.unwritten.append(Message(time_us, source, dest, data, cause, fate, route, label))
         recording.events += 1
         recording.step_bytes += len(data)
@@ -97,21 +92,22 @@ class Exchange:
 
     def _deliver(self, position: int, channel: Channel, data: bytes) -> None:
         route = channel.route
-        self._latest_at[channel.dest] = position
-        self._latest_at_process[channel.dest, route.receiver if route else self._controller] = (
-            position
-        )
+        self._latest_at[channel.dest, route.receiver if route else self.controller] = position
         channel.deliver(data)
-        if channel.dest >= 0 and self._network.outbox:
+        if channel.dest >= 0 and self.network.outbox:
             self.send_from_switches(position)
 
     def _lose(self, channel: Channel) -> None:
-        """TCP never leaves a hole in a stream: what follows a lost piece is lost with it."""
+        """Deals with a lost message.
+
+        If its protocol cannot survive a missing message, as HTTP cannot, the whole connection is
+        reset, since real TCP never leaves a gap in a stream.
+        """
         if channel.reset and channel.is_open:
             channel.reset()
 
     def send_from_switches(self, cause: int) -> None:
-        outbox = self._network.outbox
+        outbox = self.network.outbox
         for switch, replica, data in outbox:
             channel = self.to_controller.get((switch, replica))
             if channel:
@@ -121,11 +117,11 @@ class Exchange:
     def change_state(
         self, replica: int, name: str, groups: tuple[tuple[str, str], ...], process: str = ""
     ) -> None:
-        cause = self._cause_at(~replica, process or self._controller)
+        cause = self.latest_at(~replica, process or self.controller)
         change = StateChange(self.now_us, replica, name, groups, cause, process)
-        self._recording.events += 1
-        self._quiet.heard_state(replica, name, self._poller.now_s)
-        self._policy.state_changed(self._recording.add(change), change)
+        self.recording.events += 1
+        self.quiet.heard_state(replica, name, self.poller.now_s)
+        self.policy.state_changed(self.recording.add(change), change)
 
     def close(self, channel: Channel) -> None:
         channel.is_open = False
@@ -133,19 +129,22 @@ class Exchange:
         if channel.held:
             for position in [at for at, (on, _) in self._held.items() if on is channel]:
                 self._conclude(position, _LOST)
-        self._policy.closed(channel)
+        self.policy.closed(channel)
 
     def follow_orders(self) -> bool:
-        """Acts on what the policy has decided. False if there was nothing."""
-        orders = self._policy.orders
+        """Delivers or loses the held messages whose fate has been decided since the last call, and
+        records which messages the `drop` and `hold` inputs caught. Returns False if there was
+        nothing to do.
+        """
+        orders = self.policy.orders
         if not (orders.outcomes or orders.catches):
             return False
-        # A delivery can bring an answer, and that more orders, which join the end of the list.
+        # A delivered message can bring an answer, and that can make the policy add to this list.
         for position, fate in orders.outcomes:
             self._conclude(position, fate)
-            self._poller.keep_up()
+            self.poller.keep_up()
         for number, position in orders.catches:
-            self._recording.add(Caught(self.now_us, number, position))
+            self.recording.add(Caught(self.now_us, number, position))
         orders.outcomes.clear()
         orders.catches.clear()
         return True
@@ -158,9 +157,9 @@ class Exchange:
         if position in self._doomed or self.conditions.loses(channel):
             self._doomed.discard(position)
             fate = _LOST
-        self._recording.add(Outcome(self.now_us, position, fate))
+        self.recording.add(Outcome(self.now_us, position, fate))
         if fate is _DELIVERED:
-            self._quiet.released()
+            self.quiet.released()
             self._deliver(position, channel, data)
         else:
             self._lose(channel)

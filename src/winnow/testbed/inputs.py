@@ -1,18 +1,21 @@
-"""What each input does to the testbed. Drops and holds are the policy's business."""
+"""Carries out each kind of input, such as a link failure or a crash, on the running network and
+controller. `drop`, `hold` and `release` act on single messages, and are carried out in gate/.
+"""
 
 from pathlib import Path
-from typing import TypeVar
 
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.workspace import empty_folder
 from winnow.testbed.testbed import Testbed
 from winnow.trace.scenarios.lines import Line
 
-Member = TypeVar("Member")
-
 
 def act(testbed: Testbed, line: Line) -> bool:
-    """Applies a line whose replica is a number. False if it changed nothing."""
+    """Applies an input, such as a link failure.
+
+    Any replica in it must be given by number, and not by a name such as "master". Returns False if
+    it changed nothing.
+    """
     network, now_s = testbed.network, testbed.now_s
     match line:
         case Line(do="link-down" | "link-up", a=int(one_end), b=int(other_end)):
@@ -29,10 +32,10 @@ def act(testbed: Testbed, line: Line) -> bool:
             is_pause = line.do == "controller-pause"
             return testbed.supervisor.set_paused(replica, line.process, is_pause)
         case Line(do="partition" | "channel-slow", replica=int(replica)):
-            has_nothing_to_cut = (
-                line.peer == replica and len(testbed.machines[replica].members) == 1
+            is_alone = len(testbed.machines[replica].members) == 1  # so there is nothing within it
+            return not (is_alone and line.peer == replica) and testbed.exchange.conditions.impose(
+                line
             )
-            return not has_nothing_to_cut and testbed.exchange.conditions.impose(line)
         case Line(do="heal" | "channel-restore"):
             return testbed.exchange.conditions.lift(line)
         case Line(do="channel-down" | "channel-up", switch=int(switch), replica=int(replica)):
@@ -49,25 +52,28 @@ def act(testbed: Testbed, line: Line) -> bool:
 
 
 def finish(testbed: Testbed, line: Line) -> None:
-    """The part of an input that takes time, and so comes after its record."""
+    """Does the part of an input that takes time, such as running its command, after it is
+    recorded.
+    """
     if line.do == "controller-wipe" and isinstance(line.replica, int):
         _wipe(testbed, testbed.machines[line.replica], line.process)
     if line.do == "run" and isinstance(line.replica, int):
         process = testbed.run_command(line.replica, line.command)
         if process.exit_status != 0:
             testbed.failed_commands += 1
-            last_words = process.tail[-1] if process.tail else "no output"
-            testbed.recording.warn(f"`{' '.join(line.command)}` {process.ending}: {last_words}")
+            testbed.recording.warn(f"`{' '.join(line.command)}` {process.ending_and_last_line}")
 
 
 def _wipe(testbed: Testbed, machine: Machine, process: str | None) -> None:
-    """What was down stays down, so that its `controller-start` still has something to do."""
+    """Kills processes, empties their folders and starts them again. A process that was already down
+    stays down, so that a later `controller-start` still has something to start.
+    """
     killed = testbed.supervisor.crash(machine.number, process)
     members = machine.named(process)
     for member in members:
         member.await_end()
         empty_folder(Path(member.placeholders["data_dir"]))
-    # The shared folder goes only with all that share it.
+    # The machine's state folder is emptied only if all the processes that share it are wiped.
     is_whole = len(members) == len(machine.members)
     if is_whole:
         empty_folder(Path(machine.main.placeholders["state_dir"]))
@@ -96,18 +102,11 @@ def _set_switch(testbed: Testbed, switch: int, is_up: bool) -> bool:
 
 
 def _set_channel(testbed: Testbed, switch: int, replica: int, is_up: bool) -> bool:
-    changed = _set_member(testbed.cut_channels, (switch, replica), not is_up)
+    was_cut = (switch, replica) in testbed.cut_channels
     if is_up:
+        testbed.cut_channels.discard((switch, replica))
         testbed.connect(switch, replica)
     else:
+        testbed.cut_channels.add((switch, replica))
         testbed.control_ports[replica].cut(switch)
-    return changed
-
-
-def _set_member(members: set[Member], member: Member, is_in: bool) -> bool:
-    changed = (member in members) != is_in
-    if is_in:
-        members.add(member)
-    else:
-        members.discard(member)
-    return changed
+    return was_cut == is_up

@@ -1,4 +1,4 @@
-"""How to run a target on this machine. None of it is part of a trace."""
+"""Options for running a target on this machine. They are not stored in the trace."""
 
 from typing import Literal
 
@@ -14,11 +14,13 @@ class Options(Struct, frozen=True):
     wrapper: tuple[str, ...] = ()
     # Added to the controller's environment, over the target's own.
     env: dict[str, str] = {}
-    seeds: tuple[Seed, ...] = ()  # a run takes them from its header
+    seeds: tuple[Seed, ...] = ()  # the controller's seeds, which `open_run` copies from the header
     # The inputs, by number, whose commands may fail. If another does, the run gets no verdict.
     may_fail: frozenset[int] | None = None  # None for all
-    # Whether a run that looks sound is watched until `grace` after its last input, since a timer
-    # may yet break something. Whoever says "no violation" needs it. A search's misses do without.
+    # Whether to keep watching until `grace` after the last input even if all looks sound, since a
+    # timer may yet break something. A run that reports "no violation" needs it; a search does not.
     watches_out_grace: bool = False
     # Whether to wait idle time out, and not skip it.
     real_time: bool = False
+    # Whether some line orders the timers. The controller is then traced, even in real time.
+    orders_timers: bool = False

@@ -1,33 +1,62 @@
-"""What the testbed tells the gate, and what it is told in return."""
+"""The interface between the testbed and a *policy*, which decides whether each message is
+delivered, held or lost. The only policy is the one in gate/, which enforces a scenario's order of
+events.
+"""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from winnow.trace.events import Fate, MessageRoute, Node, StateChange
+from winnow.trace.scenarios.lines import ALL_PROCESSES
 
 
 @dataclass(eq=False, slots=True)
 class Channel:
-    """One direction of one connection. A new connection is a new channel."""
+    """One direction of one connection. When a connection is made again, it gets new channels."""
 
     source: Node
     dest: Node
     deliver: Callable[[bytes], None]
     held: int = 0  # how many of its messages are waiting
     route: MessageRoute | None = None  # None for OpenFlow
-    # Of a stream that can lose nothing, like HTTP/2: resets the connection, and closes the channel.
-    # That is what the loss of one of its messages comes to.
+    # Set only for a stream that cannot skip a message, such as HTTP/2. To lose one of its messages,
+    # the exchange calls this, which resets the whole connection.
     reset: Callable[[], None] | None = None
     is_open: bool = True
 
 
+class TimerOrder(NamedTuple):
+    """An instruction to delay the timers of one of the controller's processes, or to let one
+    replica's fire before the others', so that it wins an election.
+    """
+
+    process: str
+    replica: int | None  # whose timers are delayed; None for those of every replica
+    winner: int | None  # whose timer is to fire first; None if nobody's is to fire
+    is_due: bool = False  # the ordering's `wait` is over, so the winner's is to fire now
+
+    @property
+    def is_hurrying(self) -> bool:
+        """Whether one replica's clock is being run faster than the others' just now, so that its
+        timer fires first.
+        """
+        return self.is_due and self.process != ALL_PROCESSES
+
+
 @dataclass(slots=True)
 class Orders:
-    """What a policy has decided since the testbed last looked. Messages go by their positions."""
+    """The decisions about held messages and timers that the testbed has yet to carry out.
 
-    outcomes: list[tuple[int, Fate]] = field(default_factory=list)  # of messages that it held
-    catches: list[tuple[int, int]] = field(default_factory=list)  # a drop or hold, and its message
+    The code that enforces the scenario adds to them. A message is named by its position in the
+    trace.
+    """
+
+    # The fates of messages that it had held.
+    outcomes: list[tuple[int, Fate]] = field(default_factory=list)
+    # The input number of a drop or a hold, and the message that it caught.
+    catches: list[tuple[int, int]] = field(default_factory=list)
+    timers: list[TimerOrder] = field(default_factory=list)  # all that are in force just now
 
 
 @dataclass(slots=True)
@@ -38,7 +67,11 @@ class Moment:
 
 
 class Policy(Protocol):
-    """It must keep the order of each channel: behind a held message, it holds or loses all."""
+    """Decides whether each message is delivered, held back or lost.
+
+    It must keep the order on each channel, so once it holds a message, it must hold or lose all
+    that follow on that channel.
+    """
 
     orders: Orders
 
@@ -51,4 +84,4 @@ class Policy(Protocol):
     def tick(self, moment: Moment) -> None: ...
 
     def closed(self, channel: Channel) -> None:
-        """What was held on this channel is lost."""
+        """Tells the policy that a channel has closed, and that any messages held on it are lost."""

@@ -1,9 +1,13 @@
-"""Runs a scenario, written by hand or made up by the fuzzer as it goes, and records it."""
+"""Runs a controller through a list of inputs, and records the run as a trace. The inputs come from
+a scenario file, or from the fuzzer, which chooses them as the run goes on.
+"""
 
 from collections.abc import Callable, Iterable, Iterator
 from itertools import count
 from pathlib import Path
 from typing import Literal
+
+from msgspec.structs import replace
 
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.gate.names import ScenarioNames
@@ -12,7 +16,7 @@ from winnow.testbed.options import Options
 from winnow.testbed.run import new_header, open_run
 from winnow.testbed.testbed import Testbed
 from winnow.trace.events import Summary
-from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.lines import SETTLE, Line, orders_timers
 from winnow.trace.seeds import Seed
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
@@ -30,13 +34,20 @@ def record(
     seed: int | None = None,
     seeds: tuple[Seed, ...] = (),
 ) -> Summary:
-    """Takes the lines a burst at a time, each when the one before has settled."""
+    """Runs a scenario against a target, writes the trace to `out`, and returns its summary.
+
+    `lines` may be a generator. It is asked for the next group of inputs only when the network has
+    become quiet after the last, so the fuzzer can choose them by what the controller has done.
+    """
     if isinstance(lines, list) and lines and lines[0].is_opening:
         topology, seeds, lines = lines[0].network_of(topology), lines[0].seeds, lines[1:]
     names = ScenarioNames()
     gate = Gate(names.number_of, target.check.grace_s)
+    if isinstance(lines, list) and orders_timers(lines):
+        options = replace(options, orders_timers=True)
     with open_run(new_header(made_by, target, topology, seed, seeds), gate, out, options) as run:
         names.testbed = run.testbed
+        gate.start(lines[0] if isinstance(lines, list) and lines else SETTLE)
         run.start()
         if not run.is_over:
             Player(run, gate, names).play(_cues(lines(run.testbed) if callable(lines) else lines))

@@ -1,4 +1,4 @@
-"""Collects a run's records, and streams them to the trace file."""
+"""Collects the records of a run, and writes them to the trace file in batches."""
 
 from collections import deque
 
@@ -43,7 +43,11 @@ class Recording:
         return self.unwritten[position - self._written :]
 
     def take_news(self) -> list[Record]:
-        """The records since the last call, for a caller that asks after every settle."""
+        """Returns the records made since the last call.
+
+        Call it each time that the network has become quiet, because older records are then written
+        to the file and no longer kept.
+        """
         news = self.since(max(self._news_began, self._written))
         self._news_began = self.next_position
         return news
@@ -61,7 +65,10 @@ class Recording:
             )
 
     def write_before(self, position: int) -> None:
-        """Call this only where a pause of a few milliseconds cannot spoil a race."""
+        """Writes the records before this position to the file, if enough have gathered to be worth
+        it. That takes a few milliseconds, so call it only when a pause cannot change the outcome of
+        a race.
+        """
         if position - self._written >= _BATCH_RECORDS:
             self._write(position - self._written)
 

@@ -1,9 +1,12 @@
-"""One run, from the controller's start to the finished trace. A driver says what goes in when."""
+"""One run of a controller, from its start to the finished trace. The caller decides which inputs go
+in and when: that is a scenario, the fuzzer or a replay.
+"""
 
 import gc
 import os
 import secrets
 import time
+import traceback
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -11,6 +14,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from winnow.diagnosis.diagnose import with_diagnosis
 from winnow.testbed import inputs
 from winnow.testbed.declared.inputs import DeclaredInputs
 from winnow.testbed.errors import FloodError, StartError
@@ -24,7 +28,7 @@ from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Input, Settle, Summary
-from winnow.trace.file import TraceWriter
+from winnow.trace.file import TraceWriter, encode_trace, parse_trace
 from winnow.trace.output import OUTPUT, pack_output
 from winnow.trace.sameness import is_due_to_moves, with_followed_first
 from winnow.trace.scenarios.kinds import KINDS
@@ -54,11 +58,11 @@ class Run:
         self._known_quiet_s = quiet_s
         self._burst: list[Line] = []
         self._master_was_cut_off = False
-        self._grace_ends_s = 0.0  # that of the last burst
-        self._last_burst: list[tuple[int, Line]] = []  # outlasts the settles after it
-        self._makers: dict[tuple[str, str], int] = {}  # by the kind and place of a witness
+        self._grace_ends_s = 0.0  # when `grace` ends for the latest inputs
+        self._last_burst: list[tuple[int, Line]] = []  # the latest inputs between two settles
+        self._makers: dict[tuple[str, str], int] = {}  # see `fault_made_by`
         self.startup_s = 0.0
-        self.sought: Violation | None = None  # by a replay
+        self.sought: Violation | None = None  # the violation that a replay is trying to reproduce
         self._violation: Violation | None = None
         self._earlier: Violation | None = None
         self.violation_seen_s: float | None = None
@@ -95,11 +99,14 @@ class Run:
         return self._violation is not None or self.testbed.crash is not None
 
     def carry_on(self, past: Violation) -> None:
+        """Lets the run go on after a violation, which is then ignored for as long as it lasts."""
         self.testbed.overlook(past)
         self._violation = self.violation_seen_s = None
 
     def end_with(self, earlier: Violation) -> None:
-        """Makes a violation that the run had carried on past the one that it reports."""
+        """Makes the run report this earlier violation as its outcome, although `carry_on` had let
+        it go on past that violation.
+        """
         self._earlier = earlier
 
     @property
@@ -113,13 +120,13 @@ class Run:
         self.testbed.spin_watch.note_started()
 
     def apply(self, number: int, line: Line) -> None:
-        """Puts in one input, whose replicas are given by number."""
+        """Applies one input and records it. Its replicas must be given by number."""
         testbed, recording = self.testbed, self.testbed.recording
         master, leaders = testbed.network.leading_replica(), tuple(testbed.leaders.items())
         testbed.poller.tick()
         time_us = testbed.exchange.now_us
         recording.begin_step()
-        # The record stands before all that the input causes, but only acting tells if it did any.
+        # The record must precede all that the input causes. It is completed once the input is done.
         position = recording.add(Input(time_us, number, line, master, changed=True))
         recording.events += 1
         changed = inputs.act(testbed, line)
@@ -142,7 +149,7 @@ class Run:
         testbed.poller.tick()
         took_us = testbed.exchange.now_us - time_us
         recording.rewrite(position, Input(time_us, number, line, master, changed, took_us, leaders))
-        # One that the crash cut short has done its part, and must not be excused on another build.
+        # A command that failed because it crashed the controller has worked, so it does not count.
         if testbed.failed_commands > failed_before and not testbed.crash:
             self._note_failed_command(number)
 
@@ -153,7 +160,9 @@ class Run:
             self._unjudged = f"the command of input {number} failed, so that input never happened"
 
     def settle(self, line: Line, *, is_last: bool = False) -> None:
-        """The last settle is patient, since nothing comes after it to find what it missed."""
+        """Waits until the network is quiet, and checks the invariants. The last such wait of a run
+        is longer than the others, since no later one could catch what it misses.
+        """
         testbed = self.testbed
         began_us, grace_s = testbed.exchange.now_us, testbed.target.check.grace_s
         patience_s = LONGEST_IN_GRACES * grace_s + testbed.target.check.warmup_s
@@ -164,15 +173,16 @@ class Run:
             testbed,
             self._patient_s() if is_last else line.quiet_s or self.quiet_s,
             grace_s=grace_s,
-            # Once a run can no longer be called clean, more waiting would only make it slow.
+            # If an earlier settle had no verdict, the run has none either, so waiting longer gains
+            # nothing.
             patience_s=grace_s if self._unjudged else patience_s,
             awaits_warmup=is_last,
             awaits_takeover=self._master_was_cut_off,
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
         )
-        # After an upset, a pause in the controller's work may be a timeout or an election.
         if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):
             testbed.recording.warn(_ENDED_UNJUDGED)
+        # After a fault that can set off a timeout or an election, a pause is no batching delay.
         was_plain = not any(KINDS[each.do].upsets for each in self._burst)
         if self._burst and was_plain and not (line.wait_s or line.after):
             testbed.quiet.learn()
@@ -200,7 +210,9 @@ class Run:
         self._master_was_cut_off = False
 
     def stop(self) -> Strain:
-        """Ends the controller, since only then is its CPU time known."""
+        """Ends the controller, and returns figures on whether the run had too little CPU to be
+        trusted. The controller's CPU time is known only once it has ended.
+        """
         stalls = self.testbed.upsetting_stalls
         self.testbed.stop()
         usage = Usage.so_far().since(self._usage_before)
@@ -245,7 +257,11 @@ def new_header(
     seed: int | None = None,
     seeds: tuple[Seed, ...] = (),
 ) -> Header:
-    """Of the controller's seeds, each replica draws its own for those that `seeds` leaves out."""
+    """Makes the trace header for a new run.
+
+    The controller's random seeds, such as PYTHONHASHSEED, are drawn here for each replica, except
+    those that are given in `seeds`.
+    """
     seeds = with_the_rest_drawn(seeds, target.drawn_seeds, target.replicas, secrets.SystemRandom())
     return Header(secrets.token_hex(16), made_by, time.time(), target, topology, seed, seeds)
 
@@ -258,13 +274,16 @@ def open_run(
     options: Options,
     quiet_s: float | None = None,
 ) -> Iterator[Run]:
-    """The trace appears at `out` only once it is whole. A known `quiet_s` is not learned again."""
+    """Sets a run up, and ends all its processes afterwards. The trace appears at `out` only once it
+    is complete. `quiet_s` is how long the controller must be idle before its work counts as done.
+    If it is None, that time is measured during the run.
+    """
     install(header.target)
     with ExitStack() as resources:
         writer = resources.enter_context(_writing(out, header)) if out else None
         recording, options = Recording(writer), replace(options, seeds=header.seeds)
         testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
-        # Only now, so that building the testbed can still set off a collection of earlier runs.
+        # This comes after the testbed is built, so that earlier runs can still be collected then.
         resources.enter_context(_without_full_collections())
         try:
             yield Run(header, testbed, writer, quiet_s)
@@ -275,14 +294,17 @@ def open_run(
             )
             raise FloodError("\n".join([str(error), *logs])) from error
         except StartError as error:
-            # A wrong framing or a failed handshake is often why, and no log may tell of it.
+            # The cause is often a wrong framing or a failed TLS handshake, which only Winnow's own
+            # warnings show.
             warnings = [f"Warning: {each}" for each in testbed.warnings[:_WARNINGS_IN_AN_ERROR]]
             raise StartError("\n".join([*warnings, str(error)])) from error
 
 
 @contextmanager
 def _without_full_collections() -> Iterator[None]:
-    """Over the tables of 400 switches one takes a tenth of a second, while heartbeats wait."""
+    """Switches Python's full garbage collections off. With the tables of 400 switches, one takes a
+    tenth of a second, and the controller's heartbeats would wait that long.
+    """
     young, middle, old = gc.get_threshold()
     gc.set_threshold(young, middle, _NEVER)
     try:
@@ -301,8 +323,24 @@ def _writing(out: Path, header: Header) -> Iterator[TraceWriter]:
         raise BadInputError(f"{out}: cannot be written: {error.strerror}") from error
     try:
         with stream:
-            yield TraceWriter(stream, header)
+            writer = TraceWriter(stream, header)
+            yield writer
+        if writer.has_violation and header.made_by != "replay" and not is_special:
+            partial.write_bytes(_diagnosed(partial.read_bytes()))
         partial.replace(out)
     finally:
         if not is_special:
             partial.unlink(missing_ok=True)
+
+
+def _diagnosed(recording: bytes) -> bytes:
+    """Returns a failing trace with a first guess at the controller's mistake attached.
+
+    That guess only saves a farm some work. So if making it raises an error, the trace is returned
+    as it was, and is not lost.
+    """
+    try:
+        return encode_trace(with_diagnosis(parse_trace(recording)))
+    except Exception:
+        traceback.print_exc()
+        return recording

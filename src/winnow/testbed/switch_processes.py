@@ -1,17 +1,17 @@
-"""Gives each switch a process of its own, for those who ask for it.
+"""Runs each emulated switch in a process of its own, for `--switch-processes each`.
 
-The sockets stay with Winnow, which must see every message in one order, so each call on a switch
-becomes a round trip to its process. journal/switch-processes.md has what that costs.
+The sockets stay in Winnow's process, which must see all messages in one order. So each call to a
+switch becomes a round trip to its process. journal/switch-processes.md has what that costs.
 """
 
 import os
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
 from typing import Any, NoReturn, cast
 
 from winnow.fabric.network import Network
-from winnow.fabric.switches.switch import Switch, SwitchLike
+from winnow.fabric.switches.switch import Switch
 from winnow.testbed.options import Options
 from winnow.trace.targets.target import Switches, Target
 from winnow.trace.topologies.topology import Topology
@@ -23,16 +23,16 @@ def make_network(
     if options.switch_processes == "shared":
         return Network(topology, target.replicas, target.switches)
 
-    def make_switch(number: int, ports: dict[int, bool], limits: Switches) -> SwitchLike:
+    def make_switch(number: int, ports: dict[int, bool], limits: Switches) -> Switch:
         remote = _RemoteSwitch(Switch(number, ports, limits))
         resources.callback(remote.end)
-        return cast(SwitchLike, remote)
+        return cast(Switch, remote)
 
     return Network(topology, target.replicas, target.switches, make_switch)
 
 
 class _RemoteSwitch:
-    """Has every method of the switch that it stands for."""
+    """Stands in for a switch that runs in a child process, and passes each method call on to it."""
 
     def __init__(self, switch: Switch) -> None:
         self._pipe, far_end = Pipe()
@@ -54,13 +54,14 @@ class _RemoteSwitch:
 
 
 def _serve(switch: Switch, pipe: Connection) -> NoReturn:
-    """Ends when Winnow's end of the pipe closes, so it holds no other descriptor open."""
+    """Answers calls in the child process until Winnow closes the pipe. It first closes all other
+    descriptors, so that it does not keep the pipes of other switches open.
+    """
     try:
         os.closerange(3, pipe.fileno())
         os.closerange(pipe.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
-        with suppress(EOFError, OSError, KeyboardInterrupt):
-            while True:
-                method, arguments = pipe.recv()
-                pipe.send(getattr(switch, method)(*arguments))
+        while True:
+            method, arguments = pipe.recv()
+            pipe.send(getattr(switch, method)(*arguments))
     finally:
-        os._exit(0)
+        os._exit(0)  # whatever ended the loop, the child must not return into its parent's code

@@ -1,9 +1,10 @@
-"""Which hosts made a move that Winnow's own faults kept the controller from hearing of.
+"""Notes which hosts moved while Winnow's own faults kept the controller from hearing of it.
 
-A host announces a move once. Say that a recording pauses a replica, waits until another has taken
-over its switches, and then moves a host. Leave out the wait, and the switch's master is asleep.
-Frames then go to the old port, just as they do with the bug, but they would with no bug too. The
-witness is marked, and so does not pass for the recorded one (`trace/sameness.py`).
+A host announces its move only once. Say that a recording pauses a replica, waits until another has
+taken over its switches, and then moves a host. If a replay leaves the wait out, the announcement
+goes to the paused replica. Frames then go to the host's old port, just as they do with the bug, but
+they would with a correct controller too. Such a violation is marked, so that it is not taken for
+the recorded one (see trace/sameness.py).
 """
 
 from dataclasses import dataclass
@@ -17,20 +18,24 @@ from winnow.trace.scenarios.openflow_types import type_of
 @dataclass(frozen=True)
 class _Announcement:
     switch: int
-    told: set[int]  # replicas
-    changes: int  # that the controller had made to the switches by then
+    told: set[int]  # the replicas that were sent the host's ARP
+    changes: int  # how many changes the controller had made to the switches by then
 
 
 class UnheardMoves:
     def __init__(self, testbed: Testbed) -> None:
         self.hosts: set[str] = set()
-        self.by_minority: set[str] = set()  # of those, the ones that a cut-off replica heard
+        # Those of `hosts` whose move only a cut-off replica heard.
+        self.by_minority: set[str] = set()
         self._testbed = testbed
         self._has_masters = False
         self._in_this_burst: dict[str, _Announcement] = {}
 
     def note_input(self, line: Line, position: int) -> None:
-        """It has just changed something, and its record is at `position`."""
+        """Updates which hosts' moves the controller cannot have heard of.
+
+        Call it for each input that changed something, with the position of that input in the trace.
+        """
         testbed = self._testbed
         if line.host is not None and line.do in ("host-move", "host-send"):
             self.hosts.discard(line.host)
@@ -38,11 +43,14 @@ class UnheardMoves:
             self._in_this_burst.pop(line.host, None)
             if line.switch is not None and self._is_announced_once(line):
                 told = self._told_since(position)
-                if self._has_masters:  # the others may be told too, and rightly take no notice
+                if self._has_masters:  # a replica that is not the master may rightly ignore the ARP
                     told &= {testbed.network.master_of(line.switch)}
+                # A replica with a fast clock may take a live peer for dead, and take over from it.
+                if any(each.is_hurrying for each in testbed.policy.orders.timers):
+                    told = set()
                 announcement = _Announcement(line.switch, told, testbed.network.changes)
                 self._in_this_burst[line.host] = announcement
-        # Until the controller has acted, the news is lost with the replicas that have it.
+        # Until the controller has acted on a move, it is lost if the replicas that were told fail.
         for host, each in self._in_this_burst.items():
             if each.changes == testbed.network.changes:
                 awake = [one for one in each.told if self._is_listening(each.switch, one)]
@@ -55,7 +63,9 @@ class UnheardMoves:
         self._in_this_burst.clear()
 
     def _is_announced_once(self, move: Line) -> bool:
-        """A host on a new port repeats itself, and some controllers go and look for theirs."""
+        """Whether the controller has only one chance to learn of this move. It has more if the host
+        repeats its ARP, as it does on a new port, or if the controller searches for silent hosts.
+        """
         testbed = self._testbed
         is_repeated = (move.switch, move.port) in testbed.network.new_ports
         return not (is_repeated or testbed.target.fuzz_finds_silent_hosts)

@@ -1,1 +1,3 @@
-"""Events, the trace file, and the scenario, target and topology files."""
+"""The trace file and the events in it, and the three files that users write: targets, topologies
+and scenarios.
+"""

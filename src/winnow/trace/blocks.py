@@ -44,11 +44,11 @@ MAX_BLOCK_BYTES = {
 
 
 class TraceTooLargeError(BadInputError):
-    """The run has outgrown what a trace file may hold."""
+    """The run has recorded more than a trace file may hold."""
 
 
 class DamageError(Exception):
-    """These bytes are no whole trace. The text says why, and what to do."""
+    """The bytes are not a complete, undamaged trace. The text says why, and what to do about it."""
 
 
 def corrupt(detail: str) -> DamageError:
@@ -70,12 +70,14 @@ class Block(NamedTuple):
             raise corrupt("a block cannot be unpacked") from error
 
     def start(self, size_bytes: int) -> bytes:
-        """Without unpacking the rest."""
+        """Unpacks only the first `size_bytes` of the block."""
         return zstandard.ZstdDecompressor().stream_reader(self.packed).read(size_bytes)
 
 
 class BlockWriter:
-    """Refuses to write what `split_blocks` would refuse to read."""
+    """Writes the blocks of a trace file. It refuses to pass the size limits that a reader
+    enforces.
+    """
 
     def __init__(self, stream: BinaryIO) -> None:
         self._stream = stream
@@ -100,7 +102,8 @@ class BlockWriter:
             )
         self._put(_BLOCK_HEAD.pack(kind.value, len(packed), len(content)))
         self._put(packed)
-        # Left out of the running sum: a CRC taken over its own value starts afresh.
+        # The checksum itself is left out of the running sum. A CRC that takes in its own value
+        # becomes a constant, and would then no longer depend on the earlier blocks.
         self._stream.write(_CHECKSUM.pack(self._checksum))
         self._file_bytes = file_bytes
 
@@ -111,7 +114,7 @@ class BlockWriter:
 
 
 def split_blocks(data: bytes) -> list[Block]:
-    """Every block up to the summary, which ends a trace, with checksums and sizes verified."""
+    """Cuts a trace file into its blocks, and verifies their checksums and sizes."""
     _check_preamble(data)
     view = memoryview(data)
     position = _PREAMBLE.size
@@ -145,9 +148,7 @@ def _check_preamble(data: bytes) -> None:
     if len(data) < _PREAMBLE.size:
         raise _cut(data)
     if len(data) > MAX_FILE_BYTES:
-        raise DamageError(
-            f"a trace takes at most {MAX_FILE_BYTES >> 20} MiB (record a shorter run)"
-        )
+        raise DamageError(f"a trace takes {MAX_FILE_BYTES >> 20} MiB at most (record less)")
     _, version = _PREAMBLE.unpack_from(data)
     if version != VERSION:
         raise DamageError(

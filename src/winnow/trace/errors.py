@@ -1,5 +1,7 @@
-"""Errors that are the user's to mend."""
+"""The error for anything that the user can mend, such as a wrong file or argument."""
 
 
 class BadInputError(Exception):
-    """A file or an argument is wrong. The text says where, what, and how to mend it."""
+    """A file or an argument that the user gave is wrong. The error's text says where the mistake
+    is, what it is, and how to mend it.
+    """

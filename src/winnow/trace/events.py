@@ -1,8 +1,8 @@
-"""What a trace holds: a header, the records of one run in the order of time, and a summary.
+"""The contents of a trace: a header, the records of one run in the order of time, and a summary.
 
-A record is known by its position in the trace. The causal order is the order of sends and
-deliveries at each node, joined by the messages; a record's `cause` is the latest thing that had
-reached the process that sent it.
+A record is identified by its position in the trace. The `cause` of a message or a state change is
+the position of the last message that its process had received. Those links, with the order of the
+records at each switch and replica, give the happens-before order of the run.
 """
 
 from collections.abc import Sequence
@@ -17,8 +17,8 @@ from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation
 
-# A switch is its datapath id, and replica N is ~N, so that one integer names either.
-# A machine that is no replica, such as a chassis, counts on from the last replica.
+# One integer names either end of a message: a switch by its datapath id, and replica N as ~N.
+# Machines that are not replicas, such as OVN's chassis, are numbered after the last replica.
 Node = int
 
 NO_CAUSE = -1
@@ -33,10 +33,12 @@ class Fate(IntEnum):
 
 
 class MessageRoute(Struct, array_like=True, gc=False, frozen=True):
-    """Which of the target's own connections a message took. Order holds within one only."""
+    """Says which connection between two of the target's processes carried a message. Messages keep
+    their order only within one connection.
+    """
 
     channel: str  # the name of the port that was called
-    sender: str  # names of processes. The message's nodes say whose they are
+    sender: str  # this and `receiver` are names of processes, on the message's two nodes
     receiver: str
     connection: int  # numbered from 0 in the order in which they were made
     is_reply: bool  # it goes from the process that was called to the one that called
@@ -58,12 +60,12 @@ class Message(_Record, tag=0, frozen=True, omit_defaults=True):
     cause: int
     fate: Fate
     route: MessageRoute | None = None  # None for OpenFlow
-    # What the framing knows of it and its bytes do not show, as in "DATA /etcdserverpb.KV/Txn".
+    # What the framing knows about it that its bytes do not show, as in "DATA /etcdserverpb.KV/Txn".
     label: str = ""
 
 
 class Outcome(_Record, tag=1, frozen=True):
-    """A held message went on, or was lost."""
+    """Records whether a message that Winnow had held back was delivered in the end, or lost."""
 
     message: int
     fate: Fate
@@ -82,19 +84,24 @@ class Input(_Record, tag=3, frozen=True):
     line: Line  # with every replica given by number
     master: int | None  # the replica that was master of the most switches just before
     changed: bool  # False if it did nothing, like the link-up of a live link
-    took_us: int = 0  # until the next line could begin to wait. A command takes its time
-    leaders: tuple[tuple[str, int], ...] = ()  # who held each role that the target's states name
+    took_us: int = 0  # how long applying it took, which is long only if it runs a command
+    leaders: tuple[tuple[str, int], ...] = ()  # which replica held each of the target's roles
 
 
 class Caught(_Record, tag=4, frozen=True):
-    """A drop or a hold met its message."""
+    """Records which message a `drop` or `hold` input acted on.
+
+    Such an input waits for the next message that matches its pattern.
+    """
 
     input_number: int
     message: int
 
 
 class Settle(_Record, tag=5, frozen=True):
-    """A settle has ended. The first one of a trace ends the start-up."""
+    """Winnow has finished waiting for the network to become quiet. The first of these records in a
+    trace marks the end of the controller's start-up.
+    """
 
     line: Line
     began_us: int
@@ -118,8 +125,8 @@ class Header(Struct, frozen=True):
     started_unix_s: float
     target: Target
     topology: Topology
-    seed: int | None = None  # the fuzzer's
-    seeds: tuple[Seed, ...] = ()  # the controller's
+    seed: int | None = None  # the seed of the fuzzer
+    seeds: tuple[Seed, ...] = ()  # the seeds that the controller was started with
 
 
 class Summary(Struct, frozen=True):
@@ -131,13 +138,13 @@ class Summary(Struct, frozen=True):
     violation: Violation | None = None
     warnings: tuple[str, ...] = ()
     log_tails: tuple[str, ...] = ()  # the end of each replica's output
-    doubt: str = ""  # why the violation may be the work of a starved machine, if it may
+    doubt: str = ""  # if a shortage of CPU may have caused the violation, this says how
     unjudged: str = ""  # why a settle came to no verdict, so that "no violation" proves nothing
     failed_inputs: tuple[int, ...] = ()  # those whose commands failed, by number
-    late_violation_s: float | None = None  # when it came, if the network had seemed sound by then
+    late_violation_s: float | None = None  # when the violation came, if all had seemed sound before
     skipped_s: float = 0.0  # the part of `seconds` that was idle, and took no real time
-    why_real_time: str = ""  # why no more was skipped, though that was asked for
-    speed: float = 1.0  # that an old trace's target had. Its times have been multiplied by it
+    why_real_time: str = ""  # why idle time could not be skipped, if it could not
+    speed: float = 1.0  # an old trace's `speed`, by which its times have been multiplied
 
     @property
     def clock(self) -> Clock:

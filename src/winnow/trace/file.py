@@ -1,7 +1,7 @@
 """Writes and reads trace files.
 
-A trace may come from anyone. Reading one runs nothing, takes bounded memory, and gives either
-BadInputError or a Trace whose references all lead somewhere.
+A trace may come from anyone. Reading one runs no code and takes bounded memory. It either raises
+BadInputError, or returns a Trace in which every reference to a record, switch or replica is valid.
 """
 
 import io
@@ -37,7 +37,8 @@ from winnow.trace.targets.target import TargetFile
 
 MAX_ATTACHMENTS = 1000
 
-# Polls repeat themselves a few MB apart, so small blocks pack badly. One takes about 10 ms.
+# A controller's polls repeat a few MB apart, so smaller blocks would compress badly. Compressing a
+# block of this size takes about 10 ms.
 _RECORDS_BLOCK_BYTES = 4 * 2**20
 _ARRAY_HEAD = struct.Struct(">BI")
 _ARRAY_32 = 0xDD
@@ -46,7 +47,10 @@ Part = TypeVar("Part")
 
 
 class Cover(Struct, frozen=True):
-    """All of a trace but its records."""
+    """A trace's header, summary and attachments, without its recorded events.
+
+    It is much quicker to read than the whole trace.
+    """
 
     header: Header
     summary: Summary
@@ -58,15 +62,20 @@ class _OldTarget(Struct):
 
 
 class _OldHeader(Struct):
-    """A Target forgets its speed as it is decoded, and the trace's times need it too."""
+    """Reads only the `speed` from the header of a trace that an older Winnow wrote.
+
+    That setting made the controller's clock run faster, so it is needed to convert the trace's
+    times. A decoded Target no longer has it.
+    """
 
     target: _OldTarget
 
 
 class TraceWriter:
-    """Writes a trace as its run goes on. The caller closes the stream."""
+    """Writes a trace file while the run that it records goes on. The caller closes the stream."""
 
     def __init__(self, stream: BinaryIO, header: Header) -> None:
+        self.has_violation = False  # known once it is finished
         self._stream = stream
         self._blocks = BlockWriter(stream)
         self._encoder = msgpack.Encoder()
@@ -90,6 +99,7 @@ class TraceWriter:
                 self._write_pending()
 
     def finish(self, summary: Summary, attachments: dict[str, bytes] | None = None) -> None:
+        self.has_violation = summary.violation is not None
         if self._pending:
             self._write_pending()
         self._blocks.write(Kind.ATTACHMENTS, msgpack.encode(attachments or {}))
@@ -116,24 +126,26 @@ def read_trace(path: Path) -> Trace:
 
 
 def read_trace_bytes(path: Path) -> bytes:
-    """The file's bytes, unchecked; of an oversized file, just enough for a parser to refuse it."""
+    """Reads a trace file without checking it. Of a file that is too large, it reads just enough for
+    the parser to refuse it. A standalone trace file also holds a large build of the controller,
+    which is then stored on this machine.
+    """
     try:
         with path.open("rb") as stream:
             start = stream.read(len(standalone.MAGIC))
             if start != standalone.MAGIC:
                 return start + stream.read(MAX_FILE_BYTES + 1 - len(start))
-            data = standalone.read_enclosed_trace(stream)
+            data = stream.read(min(int.from_bytes(stream.read(8)), MAX_FILE_BYTES + 1))
             bundle = parse_cover(data, str(path)).header.target.bundle
             standalone.keep_enclosed_bundle(stream, bundle)
             return data
     except OSError as error:
-        raise BadInputError(
-            f"{path}: cannot read this trace: {error.strerror} (check the path)"
-        ) from error
+        text = f"{path}: cannot read this trace: {error.strerror} (check the path)"
+        raise BadInputError(text) from error
 
 
 def is_trace_file(path: Path) -> bool:
-    """Whether it begins as one does, whatever its name. It may still be damaged."""
+    """Whether the file begins as a trace does, whatever its name. It may still be damaged."""
     if not path.is_file():
         return False
     with path.open("rb") as stream:
@@ -141,7 +153,7 @@ def is_trace_file(path: Path) -> bool:
 
 
 def parse_trace(data: bytes, name: str = "") -> Trace:
-    """`name` says in an error where the bytes came from."""
+    """Decodes and checks a whole trace. `name` says in any error where the bytes came from."""
     with _reported_as(name):
         blocks = split_blocks(data)
         cover = _cover_of(blocks)
@@ -156,7 +168,9 @@ def parse_trace(data: bytes, name: str = "") -> Trace:
 
 
 def skim_trace(data: bytes) -> Trace:
-    """For bytes that `parse_trace` has accepted before: records are decoded when they are read."""
+    """Opens a trace quickly, and decodes each block of records only when it is first read. The
+    records are not checked, so use it only for bytes that `parse_trace` has accepted before.
+    """
     with _reported_as(""):
         blocks = split_blocks(data)
         cover = _cover_of(blocks)
@@ -190,7 +204,9 @@ class _PackedRecords(Sequence[Record]):
 
 
 def parse_cover(data: bytes, name: str = "") -> Cover:
-    """Verifies every checksum, but decodes no record."""
+    """Decodes a trace's header, summary and attachments. It verifies all checksums, but decodes no
+    record.
+    """
     with _reported_as(name):
         return _cover_of(split_blocks(data))
 
@@ -227,7 +243,7 @@ def _old_speed(blocks: list[Block]) -> float:
 
 
 def _declared_length(content: bytes) -> int:
-    """Of the MessagePack array or map that begins here, without decoding it."""
+    """The number of items in the MessagePack array or map that begins here, read from its head."""
     if b"\x80" <= content[:1] <= b"\x9f":  # the short forms
         return content[0] & 0x0F
     length_bytes = {b"\xdc": 2, b"\xde": 2, b"\xdd": 4, b"\xdf": 4}.get(content[:1], 0)

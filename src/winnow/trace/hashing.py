@@ -1,7 +1,7 @@
-"""How a file gets its id: a trace, a replay's log or a build, which the farm calls blobs.
+"""Computes the id under which a farm stores a file, such as a trace, a replay's log or a build.
 
 The file is cut into chunks, and a manifest lists their hashes. The id is the hash of the manifest,
-so a reader can check each chunk as it arrives, trusting nothing but the id.
+so a reader who knows only the id can check each chunk as it arrives.
 """
 
 import hashlib
@@ -49,5 +49,8 @@ def manifest_of(source: bytes | Path) -> Manifest:
 
 
 def blob_id(source: bytes | Path) -> str:
-    """The id that storage gives these bytes."""
+    """The id under which a farm would store these bytes, or this file.
+
+    It is a hash of the contents.
+    """
     return digest(manifest_of(source).encode())

@@ -1,7 +1,7 @@
-"""Converts targets and traces from when a target could ask for a faster clock with `speed`.
+"""Converts targets and traces that were made when a target could speed its clock up with `speed`.
 
-Their durations were in Winnow's seconds, each of which was `speed` of the controller's. Now every
-duration is in the controller's own seconds, so they are multiplied by it.
+Their durations were in real seconds, each of which lasted `speed` seconds for the controller. Now
+every duration is in the controller's own seconds, so the old ones are multiplied by `speed`.
 """
 
 import logging
@@ -15,7 +15,9 @@ Part = TypeVar("Part")
 
 
 def stretched(part: Part, speed: float) -> Part:
-    """A copy with every duration in it multiplied. A duration is known by the unit in its name."""
+    """Returns a copy of a record in which every duration is multiplied by `speed`. A field counts
+    as a duration if its name ends in a unit of time.
+    """
     if isinstance(part, tuple | list):
         return type(part)(stretched(each, speed) for each in part)
     if not isinstance(part, Struct):

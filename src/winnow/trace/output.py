@@ -1,7 +1,7 @@
-"""The last lines that the replicas wrote in a run, each with its place among the records.
+"""The last lines that the replicas printed in a run, and when each came among the recorded events.
 
-They are an attachment and not records: they are for people, and no replay may wait for one. A line
-that a replay should wait for is a `[[state]]` of the target.
+They are kept in an attachment of the trace, for people to read. A replay never waits for any of
+this output. A log line that it should wait for must be declared as a `[[state]]` of the target.
 """
 
 from collections.abc import Iterable
@@ -30,7 +30,9 @@ def pack_output(lines: Iterable[OutputLine]) -> bytes:
 
 
 def output_of(trace: Trace) -> list[OutputLine]:
-    """Empty if the trace has none that makes sense. An earlier version of Winnow kept none."""
+    """The controller's output that a trace holds. It is empty if the trace has none, as old ones do
+    not, or if that attachment is damaged.
+    """
     try:
         lines = msgpack.decode(trace.attachments[OUTPUT], type=list[OutputLine])
     except (KeyError, DecodeError, UnicodeError):

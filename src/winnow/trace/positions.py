@@ -1,48 +1,31 @@
-"""Finds the line of a key in TOML or JSON text that is known to parse.
+"""Finds the line on which a key stands in a TOML or JSON file, for an error message.
 
-The standard parsers keep no positions. These run only once a flaw has been found.
+The standard parsers keep no positions, so the text is read again once a mistake has been found.
 """
 
 import json
 import re
-from collections import Counter
+import tomllib
 
-from winnow.trace.flaws import Keys
+from winnow.trace.flaws import Keys, value_at
 
-_TOML_HEADER = re.compile(r"""\s*(\[\[?)\s*([A-Za-z_][\w.-]*)\s*\]\]?\s*(#.*)?$""")
-_TOML_KEY = re.compile(r"""\s*([\w.-]+|"[^"]*"|'[^']*')\s*=""")
 _JSON_FILLER = re.compile(r"[\s,:]*")
 
 
-def toml_line(text: str, keys: Keys, near: str = "") -> int:
-    """The line that best fits these keys. `near` picks a line within a value that has several."""
-    lines = text.split("\n")
-    starts = _toml_starts(lines)
-    while keys and keys not in starts:
-        keys = keys[:-1]
-    first = starts.get(keys, 1)
-    following = min((line for line in starts.values() if line > first), default=len(lines) + 1)
-    for number in range(first, following):
-        if near in lines[number - 1]:
-            return number
-    return first
-
-
-def _toml_starts(lines: list[str]) -> dict[Keys, int]:
-    starts: dict[Keys, int] = {}
-    repeats: Counter[str] = Counter()
-    table: Keys = ()
-    for number, line in enumerate(lines, start=1):
-        if header := _TOML_HEADER.match(line):
-            table = tuple(header[2].split("."))
-            starts.setdefault(table, number)
-            if header[1] == "[[":
-                table = (*table, repeats[header[2]])
-                repeats[header[2]] += 1
-                starts[table] = number
-        elif key := _TOML_KEY.match(line):
-            starts.setdefault((*table, *key[1].strip("\"'").split(".")), number)
-    return starts
+def toml_line(text: str, keys: Keys) -> int:
+    """Parses more and more of the text, until the statement that brings these keys is in it."""
+    depth, value = value_at(tomllib.loads(text), keys)
+    lines, first = text.split("\n"), 1
+    for last in range(1, len(lines) + 1):
+        try:
+            so_far = tomllib.loads("\n".join(lines[:last]) + "\n")
+        except tomllib.TOMLDecodeError:
+            continue  # in the middle of a value that takes several lines
+        if value_at(so_far, keys)[0] == depth:
+            word = value if isinstance(value, str) else ""
+            return next((at for at in range(first, last + 1) if word in lines[at - 1]), first)
+        first = last + 1
+    return 1
 
 
 def json_line(text: str, keys: Keys) -> int:
@@ -53,7 +36,7 @@ def json_line(text: str, keys: Keys) -> int:
 
 
 def _json_child(text: str, parent: int, wanted: str | int) -> int:
-    """Where a child's value begins, or where the parent does if it has no such child."""
+    """The offset at which a child's value begins, or the parent's if it has no such child."""
     if text[parent] not in "[{":
         return parent
     decoder = json.JSONDecoder()

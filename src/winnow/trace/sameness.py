@@ -1,19 +1,21 @@
-"""Whether a replay's violation is the recorded one.
+"""Decides whether the violation that a replay ended in is the one that was recorded.
 
-One violation can have several causes. Say that a recording ends with these witnesses:
+A violation lists *witnesses*, each of which is one way in which the invariant is broken. They need
+not all have the same cause. Say that a recording ends with these:
 
     1. frames for h5 match no entry at switch 2
     2. frames for h5 match no entry at switch 3
     3. frames for h8 are sent onto link 4-7, which is down
 
-A replay follows one cause: that of the first witness. The second is the same fault on another
-path, so it belongs to that cause too. The third is another cause. A replay that shows only that
-one has missed, and has made a finding of its own. If it counted, a search could drop the trigger
-of the first cause and certify the other.
+A replay tries to reproduce one cause only, that of the first witness, which we say that it
+*follows*. The second witness is the same fault on another path, so it belongs to that cause too.
+The third has another cause. A replay that shows only the third has not reproduced the violation. If
+it counted, minimizing could drop the input that triggers the first cause, and end up reporting the
+other bug.
 
-Leaving inputs out changes harmless things: the path, the sender, the port at which a host is
-sought. So each witness of a replay is matched to the recorded witness that it is most like, and
-the replay hits if one of them is matched to the cause that is followed.
+Leaving inputs out changes harmless details, such as the path, the sender, or the port to which a
+frame is wrongly sent. So each witness of a replay is paired with the recorded witness that it is
+most like, and the replay has reproduced the violation if one is paired with the followed cause.
 """
 
 from collections.abc import Set
@@ -23,16 +25,16 @@ from msgspec.structs import replace
 
 from winnow.trace.violation import Violation, Witness
 
-# A route that leads to where a host used to be ends in one of these ways, as the path has it.
+# A route to a host's old port ends in one of these ways. Which one depends only on the path.
 _MISROUTED = frozenset(("empty-port", "dead-port", "wrong-host", "ingress-port"))
 _SEEKS_A_HOST = _MISROUTED - {"ingress-port"}
-# The place of these is a failure that an input made, so it cannot differ by chance.
+# These happen at a link or switch that an input took down, so their place cannot differ by chance.
 _DEAD = frozenset(("dead-link", "dead-switch"))
 
 
 class _Likeness(IntEnum):
     NONE = 0
-    SAME_BURST = 1  # all else differs, as it may on another path
+    SAME_BURST = 1  # they only follow the same group of inputs
     SAME_HOSTS = 2
     SAME_PLACE = 3
 
@@ -42,13 +44,21 @@ def same_violation(recorded: Violation, seen: Violation) -> bool:
 
 
 def with_followed_first(recorded: Violation, seen: Violation) -> Violation:
-    """`seen`, so that whoever tells of it or replays it follows the same cause."""
+    """Reorders the evidence in a replay's violation, `seen`, so that the witnesses (the ways in
+    which the invariant is broken) with the same cause as the recorded one come first.
+
+    Reports and replays go by the first witness, so they then stay with the recording's bug.
+    """
     ranked = sorted(seen.witnesses, key=lambda each: not _is_followed(each, recorded, seen))
     return replace(seen, witnesses=tuple(ranked))
 
 
 def causes_of(violation: Violation) -> list[Violation]:
-    """The violation once for each of its causes, with a witness of that cause first."""
+    """Splits a violation that may be due to several bugs at once.
+
+    Returns one copy of it for each distinct cause, with that cause's evidence (its witness) listed
+    first.
+    """
     leaders: list[Witness] = []
     for witness in violation.witnesses:
         if not any(_are_one_cause(leader, witness, violation) for leader in leaders):
@@ -60,7 +70,11 @@ def causes_of(violation: Violation) -> list[Violation]:
 
 
 def has_only_other_causes(recorded: Violation, seen: Violation) -> bool:
-    """`seen` comes after the same input, and is what is left of `recorded` less its first cause."""
+    """Whether a replay failed after the same input as the recording, but not for the reason sought.
+
+    A recorded violation may have several causes, and a replay seeks only the first. This is true if
+    all that went wrong in the replay matches the other causes.
+    """
     others = causes_of(recorded)[1:]
     return (
         seen.after_input == recorded.after_input
@@ -79,12 +93,15 @@ def _is_followed(witness: Witness, recorded: Violation, seen: Violation) -> bool
             followed = max(followed, likeness)
         else:
             other = max(other, likeness)
-    # If only the burst speaks for it, it must not be just as like another cause.
+    # A tie with another cause counts only if the witnesses share at least their hosts.
     return followed > other or followed == other >= _Likeness.SAME_HOSTS
 
 
 def _are_one_cause(one: Witness, other: Witness, violation: Violation) -> bool:
-    """Two witnesses of one run: the same harm, to mostly the same hosts, at incidental places."""
+    """Whether two witnesses, which are pieces of evidence for one run's violation, have the same
+    cause. They do if they show the same kind of harm, done to mostly the same hosts, at places that
+    differ only because the frames took different paths.
+    """
     if one == other:
         return True
     hurt, also_hurt = _hosts_hurt(one), _hosts_hurt(other)
@@ -97,7 +114,7 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
         return _Likeness.NONE
     share_a_host = not _hosts_hurt(one).isdisjoint(_hosts_hurt(other))
     if one.kind in _SEEKS_A_HOST and other.kind in _SEEKS_A_HOST:
-        # With some of a host's moves left out, the port at which it is wrongly sought is another.
+        # If a replay leaves out some of a host's moves, its frames go to a different wrong port.
         if not share_a_host:
             return _Likeness.NONE
         return _Likeness.SAME_PLACE if one.place == other.place else _Likeness.SAME_HOSTS
@@ -106,7 +123,8 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
     if one.place == other.place or is_renamed:
         return _Likeness.SAME_PLACE
     if recorded.invariant == "one-master":
-        # Which switches a replica was master of is the controller's choice, unless an input chose.
+        # Which switches are left without a master can differ between runs, so any will do, unless
+        # the recording's inputs were aimed at that very switch.
         is_chosen = one.place in recorded.suspects or other.place in seen.suspects
         is_alike = not is_chosen and _is_same_burst(recorded, seen)
         return _Likeness.SAME_HOSTS if is_alike else _Likeness.NONE
@@ -125,18 +143,26 @@ def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation
 
 
 def _deafness(witness: Witness) -> int:
-    """To let a cut-off replica be master may be a bug. To miss what a dead one was told is none."""
+    """Rates how far Winnow's own faults kept the controller from hearing of a host's move: 0 if it
+    heard, 1 if only a cut-off replica did, 2 if none did. A replay in which it heard less than in
+    the recording does not show the same bug, since a correct controller would fail there too.
+    """
     return 0 if not witness.is_unheard else 1 if witness.is_heard_by_minority else 2
 
 
 def is_due_to_moves(witness: Witness, hosts: Set[str]) -> bool:
-    """Whether it is no more than what comes of not knowing that these hosts have moved."""
+    """Whether this evidence of a violation shows just what must happen if the controller does not
+    know that these hosts have moved: frames for them go to their old ports.
+    """
     addressees = set(witness.addressees or witness.hosts[1:2])
     return witness.kind in (*_MISROUTED, "leak") and bool(addressees) and addressees <= hosts
 
 
 def manner_of(witness: Witness) -> str:
-    """How it goes wrong, apart from what depends on the path."""
+    """Names the kind of harm in a piece of evidence for a violation, coarsely enough to compare two
+    runs. For example, a frame that ends at an empty port and one that reaches the wrong host are
+    both "misrouted", since only the path decides which of them happens.
+    """
     if witness.kind in _DEAD:
         return "dead"
     if witness.kind in _MISROUTED:

@@ -1,8 +1,9 @@
-"""The seeds that a controller's runtime lets anyone set, such as PYTHONHASHSEED.
+"""The random seeds that a controller takes from its environment, such as PYTHONHASHSEED.
 
-Python draws a hash seed at each start, and it decides the order in which a set is walked. A bug may
-strike under one seed and never under another. So Winnow draws the seeds itself and records them. A
-result names a seed only if its bug needs it, and every replay draws the others afresh.
+Python draws a hash seed at each start, which decides the order in which it iterates over a set. A
+bug may strike under one seed and never under another. So Winnow draws the seeds itself and records
+them. A minimized result names a seed only if its bug needs it, and every replay draws the others
+afresh.
 """
 
 import random
@@ -14,11 +15,13 @@ from msgspec import Meta, Struct
 RUNTIMES_SEEDS = ("PYTHONHASHSEED",)
 
 VariableName = Annotated[str, Meta(pattern=r"^[A-Za-z_]\w*$")]
-_SEEDS = range(1, 2**31)  # every language can read these, and to some 0 means "no seed"
+_SEEDS = range(1, 2**31)  # fits a signed 32-bit integer; to some runtimes 0 means "no seed"
 
 
 class Seed(Struct, frozen=True, forbid_unknown_fields=True):
-    """An environment variable, and its value for each replica in turn. One value is for all."""
+    """An environment variable that seeds the controller's randomness, such as PYTHONHASHSEED, with
+    its value for each replica in turn. If there is only one value, all replicas get it.
+    """
 
     name: VariableName
     values: Annotated[tuple[int, ...], Meta(min_length=1)]
@@ -35,7 +38,10 @@ class Seed(Struct, frozen=True, forbid_unknown_fields=True):
 def with_the_rest_drawn(
     named: Iterable[Seed], names: Iterable[str], count: int, chance: random.Random
 ) -> tuple[Seed, ...]:
-    """A seed for each of `names`: the named one if there is one, or else `count` new values."""
+    """Returns a random seed for each of the environment variables in `names`.
+
+    One that is given in `named` is kept, and each other gets `count` newly drawn values.
+    """
     given = {seed.name: seed for seed in named}
     return tuple(
         given.get(name) or Seed(name, tuple(chance.choices(_SEEDS, k=count))) for name in names
@@ -43,10 +49,12 @@ def with_the_rest_drawn(
 
 
 def simpler_seeds(seeds: tuple[Seed, ...]) -> Iterator[tuple[Seed, ...]]:
-    """What a search may try in place of these, the simplest first.
+    """Yields simpler versions of a controller's random seeds for minimizing to try, the simplest
+    first.
 
-    Another replica may lead next time, so a bug that needs its leader's seed comes back most
-    often when every replica has that one.
+    It first leaves each seed out, so that it is drawn at random, and then gives all replicas the
+    same value. Another replica may be the leader next time, so a bug that needs its leader's seed
+    comes back most often when they all have it.
     """
     for at in range(len(seeds)):
         yield seeds[:at] + seeds[at + 1 :]

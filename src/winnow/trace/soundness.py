@@ -1,23 +1,12 @@
-"""Checks that what a trace says makes sense, so that its readers need not.
+"""Checks that the contents of a trace are consistent, so that the code that reads it need not.
 
-Checksums catch accidents. These checks catch a file that was built to do harm.
+Checksums catch accidental damage. These checks catch a file that was built to do harm.
 """
 
 import math
 
-from winnow.trace.events import (
-    NO_CAUSE,
-    Caught,
-    Connection,
-    Header,
-    Input,
-    Message,
-    Outcome,
-    Record,
-    Settle,
-    StateChange,
-    Summary,
-)
+from winnow.trace import events
+from winnow.trace.events import NO_CAUSE, Header, Message, Record, Summary
 from winnow.trace.flaws import FlawError
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.targets.layout import machine_count
@@ -25,7 +14,8 @@ from winnow.trace.targets.target_file import check_target
 from winnow.trace.topologies.topology_file import check_topology
 
 MAX_RECORDS = 5_000_000
-# The words of commands and the groups of state changes: few bytes in a file, but many in memory.
+# Limits the words of commands and the groups of state changes, which take few bytes in a file but
+# many in memory.
 MAX_WORDS = 5_000_000
 _LATEST_S = 1e11
 
@@ -41,7 +31,9 @@ def check_cover(header: Header, summary: Summary) -> None:
 
 
 class RecordChecker:
-    """Gathers a trace's records, block by block, and raises FlawError at the first bad one."""
+    """Collects a trace's records block by block, and raises FlawError at the first one that refers
+    to a record, switch or replica which does not exist.
+    """
 
     def __init__(self, header: Header) -> None:
         self._records: list[Record] = []
@@ -58,11 +50,8 @@ class RecordChecker:
         nodes = self._nodes
         for position, record in enumerate(records, start=len(self._records)):
             if type(record) is Message:
-                is_sound = (
-                    NO_CAUSE <= record.cause < position
-                    and record.source in nodes
-                    and record.dest in nodes
-                )
+                has_ends = record.source in nodes and record.dest in nodes
+                is_sound = has_ends and NO_CAUSE <= record.cause < position
             else:
                 is_sound = self._is_sound(record, position)
             if not is_sound:
@@ -74,7 +63,7 @@ class RecordChecker:
     def finish(self) -> list[Record]:
         records = self._records
         for position, record in enumerate(records):
-            if type(record) is Outcome or type(record) is Caught:
+            if type(record) is events.Outcome or type(record) is events.Caught:
                 in_range = 0 <= record.message < len(records)
                 if not in_range or type(records[record.message]) is not Message:
                     raise _dangling(position)
@@ -82,12 +71,14 @@ class RecordChecker:
 
     def _is_sound(self, record: Record, position: int) -> bool:
         match record:
-            case StateChange():
+            case events.StateChange():
                 self._words += 2 * len(record.groups)
                 return NO_CAUSE <= record.cause < position and record.replica in self._replicas
-            case Connection():
+            case events.Connection():
                 return record.switch in self._switches and record.replica in self._replicas
-            case Input(line=line) | Settle(line=line):
+            case events.Input(number=number) if number < 0:
+                return False
+            case events.Input(line=line) | events.Settle(line=line):
                 self._words += len(line.command) + 2 * len(line.arguments or ())
                 is_whole = all(getattr(line, key) is not None for key in KINDS[line.do].required)
                 times = (line.wait_s, line.within_s or 0, line.delay_s or 0)

@@ -1,22 +1,18 @@
-"""A trace and its build's bundle in one file, which needs nothing else.
+"""A file that holds both a trace and the large build that it names, so that it needs nothing else.
 
-    MAGIC, the trace's length in 8 bytes, the trace, the bundle's archive
+    MAGIC, the trace's length in 8 bytes, the trace, the archive of the build
 
-Reading such a file puts the bundle with this machine's others, and gives the plain trace.
+Reading such a file stores the build with the others on this machine, and gives the plain trace.
 """
 
 import shutil
-import struct
 from pathlib import Path
 from typing import BinaryIO
 
-from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.targets import bundles
 from winnow.trace.targets.target import Bundle
 
 MAGIC = b"\x89WINNOW+"
-
-_LENGTH = struct.Struct(">Q")
 
 
 def write_standalone(trace: bytes, bundle: Bundle | None, path: Path) -> None:
@@ -24,18 +20,14 @@ def write_standalone(trace: bytes, bundle: Bundle | None, path: Path) -> None:
         path.write_bytes(trace)
         return
     with bundles.require_archive(bundle).open("rb") as archive, path.open("wb") as stream:
-        stream.write(MAGIC + _LENGTH.pack(len(trace)) + trace)
+        stream.write(MAGIC + len(trace).to_bytes(8) + trace)
         shutil.copyfileobj(archive, stream)
 
 
-def read_enclosed_trace(stream: BinaryIO) -> bytes:
-    """From just after the MAGIC."""
-    length = int.from_bytes(stream.read(_LENGTH.size))
-    return stream.read(min(length, MAX_FILE_BYTES + 1))
-
-
 def keep_enclosed_bundle(stream: BinaryIO, bundle: Bundle | None) -> None:
-    """From just after the trace."""
+    """Stores on this machine the controller's build that follows the trace in a standalone trace
+    file. The stream must be positioned just past the trace.
+    """
     if bundle is None or bundles.archive_of(bundle).exists():
         return
     with bundles.draft_file() as draft:

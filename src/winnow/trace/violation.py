@@ -1,4 +1,4 @@
-"""A broken invariant, with the evidence for it."""
+"""The records that describe a violated invariant, and the evidence for it."""
 
 from msgspec import Struct
 
@@ -11,9 +11,9 @@ class Hop(Struct, frozen=True, array_like=True):
 
 
 class Witness(Struct, frozen=True, omit_defaults=True):
-    """One way in which the invariant is broken."""
+    """One way in which an invariant is broken, such as frames that are lost at one switch."""
 
-    # How it goes wrong, in a word that does not depend on the place: "dead-link", "no-entry".
+    # What goes wrong, in a word that does not name the place, such as "dead-link" or "no-entry".
     kind: str
     # Where: "link 7-9", "switch 7", "port 7:3". For a crash, the error with its numbers masked.
     place: str
@@ -22,24 +22,28 @@ class Witness(Struct, frozen=True, omit_defaults=True):
     path: tuple[Hop, ...] = ()
     entry: str = ""  # the offending flow entry
     addressees: tuple[str, ...] = ()  # all whose frames go wrong in this way, up to a bound
-    # The input that failed the dead link or switch, or that plugged the reached host in.
+    # The number of the input that took the dead link or switch down, or that moved the reached
+    # host.
     made_by: int | None = None
-    # Faults had kept the controller from hearing where its addressees are.
+    # Winnow's own faults had kept the controller from hearing that the addressees had moved.
     is_unheard: bool = False
-    is_heard_by_minority: bool = False  # if so: only a replica that was cut off did hear
+    is_heard_by_minority: bool = False  # only a replica that was cut off heard of the move
 
 
 class Violation(Struct, frozen=True, omit_defaults=True):
     invariant: str
-    witnesses: tuple[Witness, ...]  # at least one; one for each kind and place, up to a bound
+    witnesses: tuple[Witness, ...]  # one for each kind and place; at least 1, and at most 32
     # The number of the last input before it was judged; None if no input had gone in.
     after_input: int | None = None
-    since_input: int | None = None  # the first input of that one's burst
-    suspects: tuple[str, ...] = ()  # the switches that the burst's inputs named, as places
+    since_input: int | None = None  # the first input since the settle before that one
+    suspects: tuple[str, ...] = ()  # the switches that those inputs named, each as in "switch 7"
 
 
 def fault_made_by(line: Line) -> tuple[str, str] | None:
-    """The kind and place of a witness that can only come about through this input."""
+    """The kind and place of a violation that only this input can bring about, or None.
+
+    For example, frames can be sent onto a dead link 7-9 only after an input took that link down.
+    """
     if line.do == "link-down" and line.a is not None and line.b is not None:
         return "dead-link", f"link {min(line.a, line.b)}-{max(line.a, line.b)}"
     if line.do == "switch-down":

@@ -1,4 +1,4 @@
-"""Inputs, nodes and violations, in words for a person."""
+"""Puts inputs, message patterns and violations into words, for the commands' output and reports."""
 
 import shlex
 
@@ -14,7 +14,7 @@ def counted(count: int, noun: str, plural: str = "") -> str:
 
 
 def describe_line(line: Line) -> str:
-    """As in "link 7-9 goes down, after a FLOW_MOD to switch 7"."""
+    """Describes a scenario line, as in "link 7-9 goes down, after a FLOW_MOD to switch 7"."""
     replica = describe_replica(line.replica) if line.replica is not None else ""
     if line.alias and not isinstance(line.replica, int):
         replica += f' ("{line.alias}")'
@@ -42,14 +42,19 @@ def describe_line(line: Line) -> str:
 
 
 def _declared(line: Line, replica: str) -> str:
-    """As in '"deny" (host h1, to h3, service 23) at replica 0'."""
+    """Describes an input that the target file defines for itself, such as a change of policy.
+
+    An example is '"deny" (host h1, service 23) at replica 0'.
+    """
     drawn = (("switch", line.switch), ("host", line.host), ("to", line.to), *(line.arguments or ()))
     values = ", ".join(f"{name} {value}" for name, value in drawn if value is not None)
     return _phrase(f'"{line.name}" ({values})' if values else f'"{line.name}"', ("at", replica))
 
 
 def _other_side(line: Line) -> str:
-    """Of a fault on a replica's connections, as in "replica 1 (only what it sends)"."""
+    """Describes whom a partition or a slow channel separates a replica from, as in "replica 1 (only
+    what it sends)".
+    """
     if line.switch is not None:
         side = f"switch {line.switch}"
     elif line.peer is None:
@@ -70,12 +75,14 @@ def describe_length(summary: Summary) -> str:
 
 
 def describe_speed(speed: float) -> str:
-    """To end a clause with; nothing for real time."""
+    """Words such as ", with the controller's clock at 4x", for an old trace that was recorded with
+    a sped-up clock. They are empty for all newer traces, whose `speed` is 1.
+    """
     return "" if speed == 1 else f", with the controller's clock at {speed:g}x"
 
 
 def describe_selector(selector: Selector) -> str:
-    """A noun with no article, as in "FLOW_MOD from the master to switch 7"."""
+    """Describes the events that a pattern matches, as in "FLOW_MOD from the master to switch 7"."""
     replica = None if selector.replica is None else describe_replica(selector.replica)
     if selector.state is not None:
         return _phrase(f'change of "{selector.state}"', ("at", replica))
@@ -102,7 +109,9 @@ def describe_selector(selector: Selector) -> str:
 
 
 def describe_ends(selector: Selector) -> tuple[str | None, str | None]:
-    """The sender and the receiver, as in "replica 0's agent" and "etcd". None for anyone."""
+    """Names the sender and the receiver that a message pattern asks for, as in "replica 0's agent"
+    and "etcd". Either is None if the pattern matches anyone.
+    """
 
     def describe_end(replica: ReplicaName | None, process: str | None) -> str | None:
         if replica is None:
@@ -116,7 +125,9 @@ def describe_ends(selector: Selector) -> tuple[str | None, str | None]:
 
 
 def describe_tag(selector: Selector) -> str | None:
-    """The bytes that it asks for at one place, as a number: "0x05"."""
+    """The bytes that a message pattern requires at a fixed offset, written as a number such as
+    "0x05". They tell the kinds of binary message apart. It is None if the pattern has none.
+    """
     is_a_tag = selector.hex and selector.offset is not None
     return f"0x{int(selector.hex or '', 16):02x}" if is_a_tag else None
 
@@ -133,7 +144,9 @@ def describe_node(node: Node) -> str:
 
 
 def describe_violation(violation: Violation) -> str:
-    """One line: the invariant, when it was judged, and its first witness."""
+    """Describes a violation in one line: which invariant was broken, after which input, and the
+    first piece of evidence.
+    """
     if violation.after_input is None:
         when = "before any input"
     else:
@@ -146,7 +159,9 @@ def describe_doubt(doubt: str) -> str:
 
 
 def describe_evidence(witness: Witness) -> list[str]:
-    """What a witness adds to its sentence, a line for each part."""
+    """Returns lines of text that show the evidence for a violation: the hosts concerned, the path
+    that the frame took, and the flow entry at fault.
+    """
     hops = " > ".join(f"{hop.switch}:{hop.in_port}" for hop in witness.path)
     parts = {"hosts": ", ".join(witness.hosts), "path": hops, "entry": witness.entry}
     if witness.is_unheard:

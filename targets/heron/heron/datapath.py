@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterable
 
 from heron import openflow
+from heron.notes import note
 from heron.openflow import Slot
 
 RETRY_S = 0.45
@@ -82,6 +83,7 @@ class Datapath:
             overtaken = self._wanted != self._written
             if overtaken and random.random() < 0.7 and self._fires("stale-barrier"):
                 self._wanted = self._written
+                note("stale-barrier", f"switch {self.number}", "behind")
             self._audit()
         elif kind == openflow.MULTIPART_REPLY:
             self._read.update(openflow.parse_flows(body[8:]))
@@ -92,10 +94,12 @@ class Datapath:
         if self._written is not None and self._read != self._written:
             self._groups_written = False  # An entry is refused if its group was lost on the way.
         self._installed, self.phase = self._read, "idle"
+        note("late-sweep", f"switch {self.number}", "")
         self._write()
 
     def want(self, flows: dict[Slot, bytes]) -> None:
         self._wanted = flows
+        note("stale-barrier", f"switch {self.number}", "")
         if self.phase == "idle":
             self._write()
 

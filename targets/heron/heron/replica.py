@@ -13,6 +13,7 @@ import zlib
 from heron import openflow
 from heron.datapath import Datapath
 from heron.gossip import Fact, Gossip
+from heron.notes import note
 from heron.routes import Map, Place
 from heron.settings import Settings
 
@@ -39,6 +40,8 @@ class Replica:
         self._trees: dict[int, dict[int, int]] = {}
         self._reasons: list[str] = []
         self._beat_s = self._plan_s = self._takeover_s = 0.0
+        self._ticked_s = time.monotonic()
+        self._stalled_us, self._caught_up_s = 0, 0.0
         self._dead_since_s: dict[Place, float] = {}
         self._sweeps: list[tuple[float, int, Place]] = []
         self._unguarded: set[int] = set()
@@ -59,7 +62,15 @@ class Replica:
             with self._lock:
                 self._tick(time.monotonic())
 
+    def _notice_a_stall(self, now_s: float) -> None:
+        """After a pause, the sockets hold messages that came at some time since it began."""
+        silent_s, self._ticked_s = now_s - self._ticked_s, now_s
+        if silent_s > 2 * self._settings.heartbeat_s:
+            self._stalled_us = time.time_ns() // 1000 - int(silent_s * 1e6)
+            self._caught_up_s = now_s + self._settings.heartbeat_s
+
     def _tick(self, now_s: float) -> None:
+        self._notice_a_stall(now_s)
         if now_s > self._beat_s:
             self._beat_s = now_s + self._settings.heartbeat_s
             self._gossip.tell_all(self._fact("beat", self._settings.replica, (self._digest(),)))
@@ -122,8 +133,7 @@ class Replica:
                 self._disagreements[peer] = 0
                 self._gossip.tell(peer, list(self._facts.values()))
 
-    def _announce(self, kind: str, subject: int, values: tuple[int, ...]) -> None:
-        fact = self._fact(kind, subject, values)
+    def _announce(self, fact: Fact) -> None:
         self._learn(fact)
         self._gossip.tell_all(fact)
 
@@ -131,7 +141,8 @@ class Replica:
         known = self._facts.get((fact.kind, fact.subject))
         if known and known.stamp_us >= fact.stamp_us:
             return
-        if fact.kind == "host":
+        is_news = fact.kind != "host" or fact.values != self._place(fact.subject)
+        if fact.kind == "host" and is_news:
             self._note_move(fact.subject)
         self._facts[fact.kind, fact.subject] = fact
         if fact.kind == "host":
@@ -139,13 +150,17 @@ class Replica:
             draft = self._saved.with_suffix(".new")
             draft.write_text(json.dumps(hosts))
             draft.replace(self._saved)
-        self._plan_soon(fact.kind)
+            stamps = sum(each.stamp_us for each in hosts)
+            note("thin-digest", f"replica {self._settings.replica}", str(stamps))
+        if is_news:
+            self._plan_soon(fact.kind)
 
     def _note_move(self, host: int) -> None:
         now_s = time.monotonic()
         self._sweeps.append((now_s + SWEEP_S, host, self._place(host)))
         if now_s - self._takeover_s < TAKEOVER_S and self._fires("early-move"):
             self._unguarded.add(host)
+            note("early-move", f"host {host}", "unguarded")
 
     def _place(self, host: int) -> Place:
         fact = self._facts.get(("host", host))
@@ -166,6 +181,8 @@ class Replica:
         only_hosts = set(self._reasons) == {"host"}
         if not only_hosts and not (self._reasons[0] == "host" and self._fires("cached-trees")):
             self._trees = {}
+        if not only_hosts:
+            note("cached-trees", f"replica {self._settings.replica}", "stale" * bool(self._trees))
         self._reasons = []
         places = [self._place(host) for host in range(len(self._map.hosts))]
         dead = self._dead_ports()
@@ -196,6 +213,7 @@ class Replica:
             destination = openflow.field(openflow.ETH_DST, self._map.hosts[host].mac)
             slot = openflow.Slot(1, 10, frozenset({destination}))
             datapath.send(openflow.FLOW_MOD, openflow.flow_mod(openflow.DELETE_STRICT, slot))
+            note("late-sweep", f"switch {old[0]}", "swept")
 
     # Switches.
 
@@ -267,9 +285,16 @@ class Replica:
         for port, is_down in openflow.parse_ports(descriptions):
             (dead.add if is_down else dead.discard)(port)
         if dead != before:
-            self._announce("port", switch, tuple(sorted(dead)))
+            self._announce(self._fact("port", switch, tuple(sorted(dead))))
 
     def _host_seen(self, switch: int, port: int, frame: bytes) -> None:
+        """An announcement that waited out a pause must not beat what others heard meanwhile."""
+        self._notice_a_stall(time.monotonic())
         for number, host in enumerate(self._map.hosts):
-            if host.mac == frame[6:12] and self._place(number) != (switch, port):
-                self._announce("host", number, (switch, port))
+            # Also where it is thought to be: it may have left and come back without our knowing.
+            if host.mac == frame[6:12]:
+                fact = self._fact("host", number, (switch, port))
+                if time.monotonic() < self._caught_up_s:
+                    self._stalled_us += 1  # so that of two such announcements the later wins
+                    fact = fact._replace(stamp_us=self._stalled_us)
+                self._announce(fact)

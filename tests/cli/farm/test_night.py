@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -20,7 +21,6 @@ from bench.farm.rig import wait_until
 from tests.cli.test_commands import KESTREL, WINNOW, as_json, winnow
 from winnow.farm.operate import readiness
 from winnow.farm.operate.local import LocalFarm
-from winnow.night.book import Book, unpack
 
 # Broken by any one link or switch that is down at a settle. XML cannot hold its words as such.
 INVARIANT = """
@@ -92,12 +92,11 @@ def test_a_night_ends_with_its_bugs_listed_drawn_and_announced(
     assert any("winnow_reproduction_ratio NaN" not in text for text in metrics)
 
     failed = [job for job in as_json("status")["jobs"] if job["result"]]
-    # A result has one input. Its trace may have a second that breaks the same, and be no duplicate.
-    twin = as_json("submit", failed[0]["result"], "--allow-duplicate")["job"]
-    settled = as_json("status", twin, "--wait")
-    assert (settled["state"], settled["result"]) == ("duplicate", None)
-    assert settled["replays"] <= 4
-    assert sum(bug["failures"] for bug in as_json("bugs")["bugs"] if bug["shape"]) == 4
+    # The first few failures that look alike are all searched, as further roads to their bug.
+    twins = [as_json("submit", failed[0]["trace"], "--allow-duplicate")["job"] for _ in range(4)]
+    settled = [as_json("status", twin, "--wait") for twin in twins]
+    assert ("duplicate", None, 0) in [(it["state"], it["result"], it["replays"]) for it in settled]
+    assert sum(bug["failures"] for bug in as_json("bugs")["bugs"] if bug["shape"]) == 7
     page = httpx.get(f"{farm.config().urls[0]}/jobs/{night['job']}", headers=headers, timeout=60)
     assert "Which fault went in at which moment" in page.text
 
@@ -129,12 +128,8 @@ def test_a_night_waits_out_the_death_of_the_whole_farm(farm: LocalFarm, tmp_path
 def test_on_one_machine_it_goes_on_past_each_bug_and_remembers_them(tmp_path: Path) -> None:
     target, folder = fragile_target(tmp_path / "target"), tmp_path / "night"
     command = [WINNOW, "fuzz", str(target), "-t", "ring:4", "--keep-going", "-o", str(folder)]
-    with subprocess.Popen(
-        [*command, "--weight", "switch-down=0", "-j2", "--json"],
-        stdout=PIPE,
-        stderr=PIPE,
-        text=True,
-    ) as night:
+    command += ["--weight", "switch-down=0", "-j2", "--json"]
+    with subprocess.Popen(command, stdout=PIPE, stderr=PIPE, text=True) as night:
         assert night.stderr is not None
         for line in night.stderr:
             if "is a duplicate of" in line:
@@ -145,4 +140,21 @@ def test_on_one_machine_it_goes_on_past_each_bug_and_remembers_them(tmp_path: Pa
     bugs = [bug for bug in result["bugs"] if bug["shape"]]
     assert bugs and all(as_json("verify", bug["trace"])["inputs"] == 1 for bug in bugs)
     assert result["coverage"]["failures"]["duplicate"] >= 1
-    assert unpack((folder / "book").read_bytes(), Book).triggers
+
+    # The next night in the folder knows the bug: its first failure needs no search.
+    with subprocess.Popen(command, stdout=PIPE, stderr=PIPE, text=True) as night:
+        assert night.stderr is not None
+        ending = next(line for line in night.stderr if re.match("Failure [0-9a-f]+ is ", line))
+        assert winnow(*command[1:]).returncode == 2, "two nights cannot share a folder"
+        night.kill()
+    assert "is a duplicate of" in ending
+    # Nor does a night that was killed keep the one after it from ending on time.
+    assert winnow(*command[1:], "--seconds", "1").returncode in (1, 4)
+    assert len(list((folder / "failures").iterdir())) >= 3
+
+
+def test_on_one_machine_a_controller_that_cannot_start_is_bad_input(tmp_path: Path) -> None:
+    target = fragile_target(tmp_path / "target")
+    (target / "controller.py").write_text("raise SystemExit('no licence')")
+    night = winnow("fuzz", target, "-t", "ring:4", "--keep-going", "-o", tmp_path / "night")
+    assert (night.returncode, "no licence" in night.stderr) == (2, True)

@@ -125,16 +125,19 @@ def test_a_return_with_other_headers_is_no_loop(rig: Rig) -> None:
 
 
 def test_a_fast_failover_group_survives_a_dead_link(rig: Rig) -> None:
+    def paths_between_the_red_hosts() -> list[tuple[int, ...]]:
+        return [rig.view.follow(*pair).switches for pair in (("red1", "red2"), ("red2", "red1"))]
+
     for switch, host, direct in ((1, "red2", 2), (2, "red1", 1)):
         buckets = (bucket(output(direct), port=direct), bucket(output(3), port=3))
         rig.send(group_mod(1, of.GROUP_FAILOVER, *buckets), switch=switch)
         rig.route(host, switch, of.group(1))
         rig.route(host, 3, output(direct))
     assert rig.faults() == []
-    assert rig.network.links_in_use() == [(1, 2)]
+    assert paths_between_the_red_hosts() == [(1, 2), (2, 1)]
     rig.network.set_link(1, 2, False, 0.0)
     assert rig.faults() == []
-    assert rig.network.links_in_use() == [(1, 3), (2, 3)]
+    assert paths_between_the_red_hosts() == [(1, 3, 2), (2, 3, 1)]
 
 
 def test_an_expired_entry_is_a_blackhole_and_checking_does_not_keep_it_alive(rig: Rig) -> None:

@@ -85,6 +85,22 @@ def verdicts(network: Network) -> list[Violation | None]:
     return [Checker(network, [name], {}).check() for name in NAMES]
 
 
+def outcomes(kept: Paths) -> dict[object, object]:
+    """Where every copy of every frame ended and by which path, also if that breaks no invariant."""
+    found: dict[object, object] = {}
+    for sender, journeys in kept._journeys.items():
+        for journey in journeys:
+            walk = journey.walk
+            assert walk is not None
+            endings = filter(None, (walk.loss, walk.loop, *walk.leaks, *walk.refused.values()))
+            found[sender, journey.addressee, journey.source.traffic] = (
+                {host: trail.hops() for host, (trail, _) in walk.reached.items()},
+                [(each.kind, each.place, each.trail.hops()) for each in endings],
+                walk.to_controller,
+            )
+    return found
+
+
 def verdicts_from_scratch(network: Network) -> list[Violation | None]:
     incremental, network.paths = (
         network.paths,
@@ -92,7 +108,7 @@ def verdicts_from_scratch(network: Network) -> list[Violation | None]:
     )
     with patch.object(paths, "_MIN_STEPS_TO_LEAD", NEVER):
         fresh = verdicts(network)
-    assert network.links_in_use() == incremental.links_in_use()
+    assert outcomes(network.paths) == outcomes(incremental)
     network.paths = incremental
     return fresh
 

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
 from tests.farm.api.served import MAX_TRACE_BYTES, TOKENS, Served, served
 from tests.minimize.planted import Bug
-from winnow.farm.api import ingest
+from winnow.farm.api import intake
 from winnow.farm.api.shapes import CampaignRequest
 from winnow.farm.config import Token
 from winnow.farm.records.tokens import TokenBook
@@ -166,7 +166,7 @@ def test_a_refusal_never_leaves_a_job_behind(farm: Served, http: httpx.Client) -
 
 
 def test_uploads_beyond_the_room_are_pushed_back(farm: Served, http: httpx.Client) -> None:
-    count = ingest.ROOM_BYTES // MAX_TRACE_BYTES
+    count = intake.ROOM_BYTES // MAX_TRACE_BYTES
     uploads = [_begin_upload(farm, MAX_TRACE_BYTES, b"x") for _ in range(count)]
     http.get("/v1/jobs")
     response = http.post("/v1/traces", content=TRACE)

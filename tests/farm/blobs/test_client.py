@@ -2,22 +2,30 @@
 
 import asyncio
 import contextlib
+import gc
 import random
 import shutil
 import signal
+import socket
 from collections.abc import AsyncIterator
+from http import HTTPStatus
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, cast
 
+import aiohttp
 import pytest
 from msgspec import structs
 
-from bench.storage.blob_rig import STORES, BlobRig, blob_servers
+from bench.storage.blob_rig import STORES, BlobRig, blob_servers, stocks_of
 from bench.storage.rig import flip_bit, until
+from winnow.farm.blobs import client
 from winnow.farm.blobs.client import connect_blobs
-from winnow.farm.blobs.remote import CallFailedError, by_preference, remote_stores
+from winnow.farm.blobs.remote import CallFailedError, RemoteStore, by_preference, remote_stores
 from winnow.farm.blobs.sealed import Key, seal
+from winnow.farm.config import Access, StoreAddress
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
-from winnow.trace.hashing import CHUNK_BYTES, blob_id, manifest_of
+from winnow.trace.hashing import CHUNK_BYTES, Manifest, blob_id, manifest_of
 
 pytestmark = pytest.mark.anyio
 
@@ -218,7 +226,7 @@ async def test_a_list_is_refused_while_a_silent_store_may_have_the_only_copy(rig
     """Three stores answer, but two of them have just lost their disks. A backup rests on this."""
     async with rig.client() as blobs:
         name = await blobs.put(LARGE)
-        while not all(stock.is_checked for stock in (await blobs.stocks()).values()):
+        while not all(stock.is_checked for stock in (await stocks_of(blobs)).values()):
             await asyncio.sleep(0.1)
     holders = sorted(rig.copies(name))
     rig.kill(*holders)
@@ -231,3 +239,53 @@ async def test_a_list_is_refused_while_a_silent_store_may_have_the_only_copy(rig
     await rig.start(holders[0])
     async with rig.client() as blobs:
         assert [each async for each in blobs.list()] == [name]
+
+
+async def test_a_store_that_dies_at_the_end_of_an_upload_leaves_no_stray_error(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Its connection is closing, and the upload's task has not yet been told."""
+    transports: list[asyncio.Transport] = []
+    errors: list[object] = []
+    start = aiohttp.ClientResponse.start
+
+    async def note_transport(response: aiohttp.ClientResponse, connection: Any) -> Any:
+        transports.append(connection.transport)
+        return await start(response, connection)
+
+    async def seal_and_close(source: bytes, manifest: Manifest) -> AsyncIterator[bytes]:
+        async for piece in seal(source, manifest):
+            yield piece
+        await until(lambda: bool(transports))
+        transports[0].abort()
+
+    monkeypatch.setattr(aiohttp.ClientResponse, "start", note_transport)
+    monkeypatch.setattr(client, "seal", seal_and_close)
+    asyncio.get_running_loop().set_exception_handler(lambda _, error: errors.append(error))
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        store = StoreAddress("store1", "127.0.0.1", 0, 0, 0, server.getsockname()[1])
+        async with client.connect_blobs(Access("farm", (store,), "worker", "key")) as blobs:
+            with pytest.raises(UnavailableError):
+                await blobs.put(b"trace")
+    await asyncio.sleep(0.1)
+    gc.collect()
+    assert not errors
+
+
+async def test_a_store_that_has_turned_a_worker_away_is_asked_again_while_two_are_frozen() -> None:
+    """After a partition it lets no worker in until it has read which machines are revoked."""
+    stores = [
+        cast(RemoteStore, SimpleNamespace(name=name, is_distrusted=False, distrust=lambda: None))
+        for name in STORES
+    ]
+    refusals = iter(range(3))
+
+    async def call(store: RemoteStore) -> str:
+        if store.name in STORES[:2]:
+            await asyncio.Future()
+        if store.name == STORES[2] and next(refusals, None) is not None:
+            raise CallFailedError(store.name, "it cannot read the ledger", HTTPStatus.FORBIDDEN)
+        return store.name
+
+    async with asyncio.timeout(10):
+        assert set(await client.first_answers(stores, call, 3, hedge_s=0.01)) == set(STORES[2:])

@@ -1,4 +1,7 @@
+import asyncio
 import random
+import time
+from collections.abc import Sequence
 from pathlib import Path
 from types import SimpleNamespace
 from typing import NoReturn
@@ -7,10 +10,10 @@ import pytest
 
 from bench.storage.rig import flip_bit
 from winnow.farm.blobs import repair
-from winnow.farm.blobs.folder import BlobFolder
+from winnow.farm.blobs.folder import FOLDERS, BlobFolder
 from winnow.farm.blobs.remote import CallFailedError, Listing, RemoteStore, Stock, by_preference
 from winnow.farm.blobs.repair import Repairer, plan_repair
-from winnow.farm.blobs.sealed import Key, seal
+from winnow.farm.blobs.sealed import Key, first_line, seal
 from winnow.trace.hashing import blob_id, manifest_of
 
 KEY = Key(blob_id(b"trace"))
@@ -45,12 +48,11 @@ def test_stores_that_all_act_at_once_on_partial_views_leave_three_copies(seed: i
 async def test_the_scrub_finds_damage_that_nobody_has_read(tmp_path: Path) -> None:
     folder, prefix = BlobFolder(tmp_path / "blobs", 0), KEY.blob_id[:2]
     await folder.save(KEY, seal(b"trace", manifest_of(b"trace")))
-    scrubber = Repairer("store1", folder, [])
-    await scrubber.scrub_once(prefix)
+    await folder.scrub(prefix)
     assert (await folder.listing(prefix)).copies == {str(KEY)}
     path = tmp_path / "blobs" / prefix / str(KEY)
     flip_bit(path, path.stat().st_size - 1)
-    await scrubber.scrub_once(prefix)
+    await folder.scrub(prefix)
     assert not (await folder.listing(prefix)).copies
 
 
@@ -84,6 +86,9 @@ def _repairer(own: str, listings: dict[str, Listing], folder: Path) -> Repairer:
             return listings[self.name]
 
         def read(self, blob_id: str, first: int = 0) -> NoReturn:
+            raise CallFailedError(self.name, "it is busy")
+
+        async def read_small(self, keys: Sequence[Key]) -> NoReturn:
             raise CallFailedError(self.name, "it is busy")
 
     return Repairer(own, BlobFolder(folder, 0), [Peer(name) for name in listings])
@@ -122,3 +127,74 @@ async def test_a_stand_in_that_lost_its_disk_is_not_whole_until_there_are_three_
     listings[slow] = listings[holders[0]]
     await repairer.repair_once()
     assert repairer.scarce == set()
+
+
+@pytest.mark.anyio
+async def test_small_blobs_are_refilled_in_a_few_calls_and_only_sound_ones_are_kept(
+    tmp_path: Path,
+) -> None:
+    source, empty = (BlobFolder(tmp_path / name, 0) for name in ("source", "empty"))
+    blobs = [data for data in map(b"%d".__mod__, range(4000)) if blob_id(data) < "1"]
+    sealed = {Key(blob_id(data)): first_line(manifest_of(data)) + data for data in blobs}
+    assert len(source.save_small(sealed)) > 200
+    damaged, *_ = sealed
+    flip_bit(tmp_path / "source" / damaged.blob_id[:2] / str(damaged), len(sealed[damaged]) - 1)
+    calls: list[Sequence[Key]] = []
+
+    class Peer(RemoteStore):
+        is_distrusted = False
+
+        def __init__(self, name: str, folder: BlobFolder) -> None:
+            self.name, self.folder = name, folder
+
+        async def stock(self, revisions: bool = False) -> Stock:
+            return await self.folder.stock(revisions)
+
+        async def listing(self, prefix: str) -> Listing:
+            return await self.folder.listing(prefix)
+
+        async def read_small(self, keys: Sequence[Key]) -> dict[Key, bytes]:
+            calls.append(keys)
+            return dict(self.folder.read_small(keys))
+
+        def read(self, blob_id: str, first: int = 0) -> NoReturn:
+            calls.append([Key(blob_id)])
+            raise CallFailedError(self.name, "its copy is damaged")
+
+    repairer = Repairer("empty", empty, [Peer("source", source), Peer("empty", empty)])
+    await repairer.repair_once()
+    assert (repairer.lacking, calls[-1]) == (1, [damaged])
+    assert len(calls) < 10
+    del sealed[damaged]
+    assert dict(empty.read_small([damaged, *sealed])) == sealed
+
+
+@pytest.mark.anyio
+async def test_on_a_busy_machine_the_scrub_still_gets_round_and_always_in_one_order(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Time in which it waits for a core is no load of its own, and earns no rest."""
+    folder = BlobFolder(tmp_path / "blobs", 0)
+    blobs = [b"%d" % number for number in range(20)]
+    folder.save_small({Key(blob_id(data)): first_line(manifest_of(data)) + data for data in blobs})
+    checked: list[str] = []
+    rests_s: list[float] = []
+
+    def wait_for_a_core(blob_id: str, _: Path) -> bool:
+        checked.append(blob_id)
+        time.sleep(0.05)
+        return True
+
+    async def rest(rest_s: float) -> None:
+        rests_s.append(rest_s)
+        if len(rests_s) == 2 * len(FOLDERS):
+            raise asyncio.CancelledError
+
+    monkeypatch.setattr("winnow.farm.blobs.folder.is_sound", wait_for_a_core)
+    repairer = Repairer("store1", folder, [])
+    monkeypatch.setattr(repair, "asyncio", SimpleNamespace(sleep=rest, to_thread=asyncio.to_thread))
+    with pytest.raises(asyncio.CancelledError):
+        await repairer.scrub()
+    assert sum(rests_s[len(FOLDERS) :]) < 1.5 * repair.SCRUB_EVERY_S
+    assert checked[: len(blobs)] == checked[len(blobs) :]
+    assert sorted(checked[: len(blobs)]) == sorted(map(blob_id, blobs))

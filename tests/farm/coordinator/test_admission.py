@@ -1,13 +1,16 @@
-from tests.farm.coordinator.waiting import backlog_of, job_in, novel, results
+from msgspec.structs import replace
+
+from tests.farm.coordinator.waiting import backlog_of, job_in, novel, result
 from winnow.farm.coordinator.admission import (
     FIRST_FEW,
     LEAST_ACTIVE,
-    LEAST_IN_FRONT,
     TAKE_OVER_S,
     Peers,
     admit,
     home_of,
+    room_for_samples,
 )
+from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN
 from winnow.farm.jobs import Job, Lane
 
 
@@ -26,7 +29,7 @@ def _in_lane(admitted: dict[str, Lane], lane: Lane) -> list[str]:
 def test_the_group_with_the_fewest_going_is_admitted_first() -> None:
     held = _held("flood", LEAST_ACTIVE - 12) + _held("rare", 10)
     backlog = backlog_of(
-        *results("flood"), *results("rare"), *_waiting("flood", 2), *_waiting("rare", 3)
+        result("flood"), result("rare"), *_waiting("flood", 2), *_waiting("rare", 3)
     )
     assert _in_lane(admit(held, backlog, 8), "ordinary") == ["r1", "r2"]
 
@@ -40,31 +43,37 @@ def test_a_new_group_gets_its_first_few_going_on_a_full_farm() -> None:
 def test_a_new_group_gets_no_more_than_its_first_few_and_its_front_on_a_full_farm() -> None:
     admitted = admit(_held("flood", LEAST_ACTIVE), backlog_of(*_waiting("rare", 10)), 8)
     assert len(_in_lane(admitted, "ordinary")) == FIRST_FEW
-    assert len(admitted) == FIRST_FEW + LEAST_IN_FRONT
+    assert len(admitted) == FIRST_FEW + 1
 
 
-def test_nothing_is_probed_or_moved_up_while_there_is_room() -> None:
-    admitted = admit([], backlog_of(*results("flood"), *_waiting("flood", 200)), 600)
+def test_nothing_is_moved_up_while_there_is_room() -> None:
+    admitted = admit([], backlog_of(result("flood"), *_waiting("flood", 200)), 600)
     assert len(_in_lane(admitted, "ordinary")) == len(admitted) == 200
 
 
-def test_jobs_with_no_room_are_probed_once_a_cause_is_known() -> None:
+def test_of_jobs_with_no_room_one_goes_to_the_front_until_a_result_explains_them() -> None:
     held, waiting = _held("flood", LEAST_ACTIVE), _waiting("flood", 100)
-    before = admit(held, backlog_of(*waiting), 8)
-    assert list(before.values()) == ["front"] * LEAST_IN_FRONT
-    after = admit(held, backlog_of(*results("flood"), *waiting), 8)
-    assert after == dict.fromkeys(["f1", "f2", "f3", "f4"], "probing")
-
-
-def test_probes_take_no_room_from_searches() -> None:
-    held = [job_in("flood", f"{number}", owner="me", lane="probing") for number in range(300)]
-    admitted = admit(held, backlog_of(*results("flood"), *_waiting("flood", 500)), 600)
-    assert len(_in_lane(admitted, "ordinary")) == len(admitted) == 200
+    assert admit(held, backlog_of(*waiting), 8) == {"f1": "front"}
+    assert admit(held, backlog_of(result("flood"), *waiting), 8) == {}
 
 
 def test_a_novel_job_begins_at_once_behind_any_flood() -> None:
-    backlog = backlog_of(*results("flood"), *_waiting("flood", 100), novel("flood", "rare"))
+    backlog = backlog_of(result("flood"), *_waiting("flood", 100), novel("flood", "rare"))
     assert _in_lane(admit(_held("flood", LEAST_ACTIVE), backlog, 8), "front") == ["rare"]
+
+
+def test_a_night_on_one_worker_finishes_one_search_before_it_begins_the_next() -> None:
+    found = [job_in(name, name, may_be_duplicate=True, part_of="night") for name in "abc"]
+    assert [list(admit([], backlog_of(*found), workers)) for workers in (1, 3)] == [["a"], [*"abc"]]
+    searched = job_in("a", "a", owner="me", lane="front", part_of="night")
+    assert admit([searched], backlog_of(*found[1:]), 1) == {}
+    hard = replace(searched, replays=REPLAYS_IN_A_TURN)
+    assert admit([hard], backlog_of(*found[1:]), 1) == {"b": "front"}
+
+
+def test_no_sample_begins_while_new_bugs_fill_the_front() -> None:
+    front = [job_in("new", f"{at}", owner="me", lane="front") for at in range(FIRST_FEW)]
+    assert [room_for_samples(each, 8) for each in (front[1:], front)] == [1, 0]
 
 
 def test_only_the_jobs_of_a_coordinator_that_goes_get_a_new_home() -> None:

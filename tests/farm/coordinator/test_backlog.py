@@ -1,43 +1,128 @@
-from tests.farm.coordinator.waiting import backlog_of, cause, job_in, novel, results
-from winnow.farm.coordinator.backlog import LATEST_RESULTS
-from winnow.farm.jobs import Line, Ranking
+from typing import Any
+
+from msgspec.structs import replace
+
+from tests.farm.coordinator.waiting import backlog_of, diagnosis, job_in, result
+from winnow.diagnosis.record import Circumstance
+from winnow.farm.coordinator.backlog import REPLAYS_OF_MOST, TRIES_IN_FRONT, WAIT_FOR_SAMPLE_S
+from winnow.farm.jobs import Job
+from winnow.trace.targets.build import Build
 
 
-def test_one_result_makes_no_cause_known() -> None:
-    backlog = backlog_of(*results("flood", count=1), job_in("flood", "next"))
-    assert not backlog.known("flood")
-    assert not list(backlog.worth_a_probe("flood"))
+def found(job: str, *circumstances: Circumstance, **fields: Any) -> Job:
+    guess = diagnosis(*circumstances)
+    return job_in("flood", job, first_guess=guess, may_be_duplicate=True, **fields)
 
 
-def test_a_cause_that_has_stopped_coming_is_forgotten() -> None:
-    old, new = results("flood", "fixed", 500), results("flood", "new", LATEST_RESULTS)
-    assert [each.cause for each in backlog_of(*old, *new).known("flood")] == [cause("new")]
+def _in_front(*jobs: Job) -> list[str]:
+    held = [job for job in jobs if job.owner]
+    return [job.job for job in backlog_of(*jobs).maybe_new(held, most_alike=1, most=2)]
 
 
-def test_a_novel_job_is_probed_again_when_a_second_flood_becomes_known() -> None:
-    backlog = backlog_of(*results("flood"), novel("flood", "job"))
-    assert (list(backlog.promising("flood")), list(backlog.worth_a_probe("flood"))) == (["job"], [])
-    for result in results("flood", "host-move"):
-        backlog.take_job(result)
-    assert (list(backlog.promising("flood")), list(backlog.worth_a_probe("flood"))) == ([], ["job"])
+def _sorted(*jobs: Job, now_s: float = 0) -> tuple[list[str], list[str]]:
+    samples, left_out = backlog_of(*jobs).sample([job for job in jobs if job.owner], now_s)
+    return [job.job for job in samples], sorted(job.job for job in left_out)
 
 
-def test_a_job_that_only_ends_like_a_known_cause_waits_behind_one_that_does_not() -> None:
-    lines: tuple[Line, ...] = ("duplicate", "alike", "unexplained")
-    known = (cause().identity(),)
-    jobs = [job_in("flood", line, ranking=Ranking(line, "", None, known)) for line in lines]
-    backlog = backlog_of(*results("flood"), *jobs)
-    assert list(backlog.in_turn("flood")) == ["unexplained", "alike", "duplicate"]
+def test_a_failure_is_new_unless_it_has_all_that_a_result_needed() -> None:
+    assert _in_front(result("flood"), found("known", "takeover", "reconnection")) == []
+    assert _in_front(result("flood"), found("new", "write-lost")) == ["new"]
 
 
-def test_every_waiting_job_has_one_place_in_its_groups_turn() -> None:
-    jobs = [
-        job_in("flood", "set aside", ranking=Ranking("set-aside", "")),
-        job_in("flood", "unprobed"),
-        job_in("flood", "duplicate", ranking=Ranking("duplicate", "")),
-        job_in("flood", "odd", ranking=Ranking("unexplained", "", None, (cause().identity(),))),
-        novel("flood", "novel"),
+def test_a_result_explains_nothing_in_another_build_nor_if_it_is_in_doubt() -> None:
+    assert _in_front(result("flood"), found("later", "takeover", build=Build("ab"))) == ["later"]
+    assert _in_front(result("flood", doubt="It may be"), found("next", "takeover")) == ["next"]
+
+
+def test_a_result_that_needed_only_faults_that_were_over_explains_no_other_failure() -> None:
+    after_a_takeover = replace(diagnosis(), earlier=("takeover",))
+    known = result("flood", first_guess=diagnosis(), diagnosis=after_a_takeover)
+    assert _in_front(known, found("another bug", "write-lost")) == ["another bug"]
+
+
+def test_look_alikes_wait_for_the_first_search_unless_that_takes_long() -> None:
+    first, second = found("first", owner="me", tenure=1, lane="front"), found("second")
+    assert (_in_front(first, second), _sorted(first, second, now_s=10**6)) == ([], ([], []))
+    assert _in_front(replace(first, replays=REPLAYS_OF_MOST), second) == ["second"]
+
+
+def test_new_failures_wait_for_the_searches_under_way_unless_their_violation_is_new() -> None:
+    def unlike(job: str, **fields: Any) -> Job:
+        return replace(found(job), first_guess=replace(diagnosis(), harm=job), **fields)
+
+    first, second = (unlike(job, owner="me", tenure=1, lane="front") for job in "ab")
+    assert _in_front(first, unlike("c"), unlike("d")) == ["c"]
+    assert _in_front(first, second, unlike("c"), unlike("d", group="crash")) == ["d"]
+
+
+def test_the_failure_that_is_most_unlike_those_searched_is_the_next_sample() -> None:
+    same = [found(f"same{at}", "takeover", "write-lost") for at in range(3)]
+    odd = found("odd", "takeover", "replica-restart")
+    assert _sorted(result("flood"), *same, odd) == (["odd"], ["same0", "same1"])
+
+
+def test_a_failure_that_could_confirm_an_odd_result_is_sampled_before_any_other() -> None:
+    both = diagnosis("takeover", "replica-restart")
+    results = result("flood"), result("flood", "odd", first_guess=both, diagnosis=both)
+    unlike = found("unlike", "takeover", "report-lost", "reconnection")
+    again = found("again", *both.circumstances)
+    assert _sorted(*results, unlike, again)[0] == ["again"]
+
+
+def test_a_search_of_a_known_bug_is_given_up_once_it_costs_far_more_than_the_others() -> None:
+    backlog = backlog_of(result("flood", worker_s=100))
+    known, new = found("known", "takeover", worker_s=400), found("new", worker_s=4000)
+    assert backlog.is_not_worth_more(known)
+    for job in (replace(known, worker_s=200), replace(known, may_be_duplicate=False), new):
+        assert not backlog.is_not_worth_more(job)
+
+
+def test_no_failure_of_a_known_bug_waits_for_long() -> None:
+    jobs = result("flood"), found("known", "takeover")
+    assert _sorted(*jobs, now_s=WAIT_FOR_SAMPLE_S + 1) == ([], ["known"])
+
+
+def test_the_sample_goes_on_growing_but_ever_more_slowly() -> None:
+    backlog, searched = backlog_of(result("flood")), []
+    for number in range(1000):
+        job = found(f"{number}", "takeover")
+        backlog.take_job(job)
+        is_sampled = bool(backlog.sample([], 0)[0])
+        searched += [number] * is_sampled
+        backlog.take_job(replace(job, version=2, state="duplicate", tenure=int(is_sampled)))
+    assert searched[:2] == [0, 1] and searched[-1] > 900 and len(searched) < 50
+
+
+def test_look_alikes_that_cannot_be_certified_stop_taking_the_front_and_say_why_they_end() -> None:
+    in_vain = [
+        found(f"{at}", state="not-certified", tenure=1, lane="front")
+        for at in range(TRIES_IN_FRONT)
     ]
-    backlog = backlog_of(*results("flood"), *jobs)
-    assert [backlog.ahead_of(job) for job in jobs] == [4, 3, 2, 1, 0]
-    assert len(list(backlog.in_turn("flood"))) == len(jobs)
+    late = found("late")
+    assert _in_front(*in_vain[1:], late) == ["late"] and _in_front(*in_vain, late) == []
+    assert _sorted(*in_vain, late, now_s=WAIT_FOR_SAMPLE_S + 1) == ([], ["late"])
+    ended = late.left_out(None, 0)
+    assert ended.state == "not-certified" and "never examined" in ended.reason
+
+
+def test_samples_that_were_given_up_do_not_keep_a_new_bug_from_the_front() -> None:
+    given_up = [found(f"{at}", state="duplicate", tenure=1, lane="sample") for at in range(9)]
+    assert _in_front(result("flood"), *given_up, found("new", "write-lost")) == ["new"]
+
+
+def test_a_found_failure_that_was_set_aside_and_is_not_explained_gets_its_turn_again() -> None:
+    assert _in_front(found("aside", tenure=1, lane="sample", set_aside="for long")) == ["aside"]
+
+
+def test_what_a_user_submitted_or_has_no_first_guess_is_never_left_out() -> None:
+    bare = replace(found("bare"), first_guess=None)
+    jobs = result("flood"), job_in("flood", "submitted"), bare
+    assert _sorted(*jobs, now_s=10**6) == ([], [])
+    assert [backlog_of(*jobs).ahead_of(job) for job in jobs] == [None, 0, 1]
+
+
+def test_only_a_found_failure_is_told_which_kinds_of_input_the_known_bugs_need() -> None:
+    done = job_in("flood", "done", state="done", pattern="p", needed_kinds=("link-down",))
+    backlog = backlog_of(done, replace(done, job="same bug"))
+    assert backlog.needed_kinds_for(found("next")) == ("link-down",)
+    assert backlog.needed_kinds_for(job_in("flood", "submitted")) == ()

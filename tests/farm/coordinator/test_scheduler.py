@@ -4,7 +4,7 @@ from itertools import permutations
 import pytest
 
 from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler, fill
-from winnow.farm.jobs import CAMPAIGNS
+from winnow.farm.jobs import CAMPAIGNS, Lane
 
 
 def _scheduler(workers: int, *claims: tuple[str, str, int, int]) -> Scheduler:
@@ -109,3 +109,15 @@ def test_a_worker_loads_no_other_trace_for_a_guess_unless_its_job_has_far_more()
     assert scheduler.pick("warm") == Pick(warm, speculative=True)
     warm.spare_running = 12
     assert scheduler.pick("warm") == Pick(other, speculative=True)
+
+
+@pytest.mark.parametrize(("lane", "fuzzing"), [("ordinary", 1.2), ("front", 10.8)])
+def test_a_night_takes_its_large_share_from_its_own_searches_and_not_from_users_traces(
+    lane: Lane, fuzzing: float
+) -> None:
+    scheduler = _scheduler(12, ("fuzz", CAMPAIGNS, 0, 14))
+    scheduler.night_share = 0.9
+    for number in range(40):
+        scheduler.open_claim(f"job{number}", f"group{number}", lane).waiting = 1
+    scheduler.reckon(HeadCount(12), now_s=0.1)
+    assert scheduler.own["fuzz"].share == pytest.approx(fuzzing)

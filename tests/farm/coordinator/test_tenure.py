@@ -1,6 +1,7 @@
 from winnow.farm.coordinator.job_runs.base import JobProgress
-from winnow.farm.coordinator.tenure import advance
+from winnow.farm.coordinator.tenure import _batches, advance
 from winnow.farm.jobs import Job
+from winnow.farm.store.interface import MAX_APPEND_BYTES
 
 
 def test_a_log_that_was_cut_short_cannot_make_a_result_grow() -> None:
@@ -25,3 +26,8 @@ def test_a_log_that_was_cut_short_cannot_make_a_result_grow() -> None:
     assert (
         advance(later, JobProgress("done", inputs=3, orderings=2, result="best"), 0, 0).inputs == 3
     )
+
+
+def test_entries_share_a_write_as_far_as_they_fit() -> None:
+    entries = [bytes([number]) * (MAX_APPEND_BYTES // 3) for number in range(5)]
+    assert list(_batches(entries)) == [entries[:3], entries[3:]]

@@ -2,29 +2,29 @@
 
 from typing import Any
 
+from winnow.diagnosis.record import Circumstance, Diagnosis
 from winnow.farm.coordinator.backlog import Backlog
-from winnow.farm.jobs import Job, Ranking
-from winnow.minimize.causes import Cause, CauseInput
+from winnow.farm.jobs import Job
+
+
+def diagnosis(*circumstances: Circumstance) -> Diagnosis:
+    return Diagnosis("blackhole", "dead", "link 1-2", "link-down", circumstances=circumstances)
 
 
 def job_in(group: str, job: str, **fields: Any) -> Job:
-    common: dict[str, Any] = {"target": "t", "submitted_by": "me", "submitted_unix_s": 0}
-    return Job(job=job, kind="minimize", group=group, **common, **fields)
+    common = {"target": group, "submitted_by": "me", "submitted_unix_s": 0}
+    common |= {"first_guess": diagnosis("takeover", "write-lost"), **fields}
+    return Job(job=job, kind="minimize", group=group, **common)  # type: ignore[arg-type]
 
 
-def cause(kind: str = "link-down") -> Cause:
-    return Cause((CauseInput(kind),))
-
-
-def results(group: str, kind: str = "link-down", count: int = 2) -> list[Job]:
-    return [
-        job_in(group, f"{group} {kind} {number}", state="done", cause=cause(kind))
-        for number in range(count)
-    ]
+def result(group: str, job: str = "", **fields: Any) -> Job:
+    """It shows that the bug needs the takeover, and not the lost write."""
+    done = {"state": "done", "tenure": 1, "diagnosis": diagnosis("takeover"), **fields}
+    return job_in(group, job or f"result of {group}", **done)
 
 
 def novel(group: str, job: str) -> Job:
-    return job_in(group, job, ranking=Ranking("novel", "", probed_for=(cause().identity(),)))
+    return job_in(group, job, first_guess=diagnosis("write-lost"))
 
 
 def backlog_of(*jobs: Job) -> Backlog:

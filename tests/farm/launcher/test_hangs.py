@@ -21,9 +21,10 @@ from winnow.farm.config import StoreAddress
 from winnow.farm.launcher import server
 from winnow.farm.launcher.epochs import decree, start_epoch
 from winnow.farm.operate.configure import STORE_FILE
-from winnow.farm.store.bus import dial, hang_up, stop
+from winnow.farm.store.bus import dial, hang_up
 from winnow.farm.store.calls import Caller
 from winnow.farm.store.interface import StoreError
+from winnow.farm.tasks import stop
 
 pytestmark = pytest.mark.anyio
 

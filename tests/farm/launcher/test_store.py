@@ -9,7 +9,6 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
-from msgspec import structs
 
 from bench.storage.rig import STORES, Rig, flip_bit, patiently, until
 from chaos.machine import pids_of
@@ -20,10 +19,10 @@ from winnow.farm.launcher import run, voter
 from winnow.farm.launcher.copy import verify
 from winnow.farm.launcher.replica import DivergedError, Replica
 from winnow.farm.launcher.store import serve
-from winnow.farm.operate.configure import STORE_FILE, save_farm
-from winnow.farm.store.bus import stop
+from winnow.farm.operate.configure import STORE_FILE
 from winnow.farm.store.calls import LedgerCall, Read, Reply
 from winnow.farm.store.interface import EMPTY, UnavailableError, UnknownOutcomeError
+from winnow.farm.tasks import stop
 
 pytestmark = pytest.mark.anyio
 
@@ -207,8 +206,8 @@ async def test_the_bus_leaves_a_frozen_store(rig: Rig) -> None:
 
 async def test_filling_disks_refuse_new_work_once_too_few_have_room(rig: Rig) -> None:
     config, free_bytes = rig.farm.config(), shutil.disk_usage(rig.farm.folder).free
-    store = structs.replace(config.store, reserve_bytes=3 * free_bytes // 2)
-    save_farm(structs.replace(config, store=store), rig.farm.config_folder)
+    config.store.reserve_bytes = 3 * free_bytes // 2
+    config.save(rig.farm.config_folder)
     async with rig.client() as storage:
         for name in STORES[:3]:
             await patiently(storage.require_writable)
@@ -286,8 +285,8 @@ async def test_the_operator_s_own_server_is_the_one_that_runs(rig: Rig, tmp_path
     config = rig.farm.config()
     packaged = Path(f"/proc/{rig.server_pids('store1')[0]}/exe").resolve()
     own = Path(shutil.copy(packaged, tmp_path / "own-server"))
-    store = structs.replace(config.store, nats_server=str(own))
-    save_farm(structs.replace(config, store=store), rig.farm.config_folder)
+    config.store.nats_server = str(own)
+    config.save(rig.farm.config_folder)
     await rig.stop("store1")
     rig.start("store1")
     await rig.serving("store1")

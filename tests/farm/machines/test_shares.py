@@ -12,6 +12,7 @@ import pytest
 from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
+from bench.storage.blob_rig import stocks_of
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
 from winnow.farm.blobs.folder import BlobFolder
 from winnow.farm.blobs.server import SAVES_AT_ONCE, BlobServer
@@ -19,7 +20,7 @@ from winnow.farm.config import Access, StoreAddress
 from winnow.farm.launcher.blob_supervisor import BlobSupervisor
 from winnow.farm.machines import gatekeeper, shares
 from winnow.farm.machines.gatekeeper import Gatekeeper, NotAdmittedError
-from winnow.farm.operate.configure import Farm, new_farm, with_one_key
+from winnow.farm.operate.configure import Farm, new_farm
 from winnow.farm.operate.readiness import all_whole
 from winnow.farm.store.calls import Report
 from winnow.farm.store.interface import UnavailableError
@@ -43,7 +44,7 @@ class OneStore:
         return connect_blobs(replace(access, stores=(address,), has_bucket=True))
 
     def new_machine(self) -> Access:
-        return with_one_key(self.farm).worker.access
+        return self.farm.new_worker_access()
 
     @contextlib.asynccontextmanager
     async def idle_uploads(self, access: Access, count: int) -> AsyncIterator[None]:
@@ -95,7 +96,7 @@ async def test_junk_leaves_room_for_users_and_other_machines_and_its_machine_is_
                 await blobs.put(os.urandom(2**18))
     async with store.client(store.farm.coordinator.access) as blobs:
         await blobs.require_room()
-        (stock,) = (await blobs.stocks()).values()
+        (stock,) = (await stocks_of(blobs)).values()
     assert stock.free_bytes > 0.85 * DISK_BYTES
     assert [greedy.password.startswith(name) for name in stock.greedy] == [True]
     async with store.client(store.new_machine()) as blobs:
@@ -137,7 +138,7 @@ async def test_a_store_whose_own_slots_are_stuck_is_not_whole(
     supervisor = BlobSupervisor(access, tmp_path, "store1", tmp_path)
     async with store.idle_uploads(access, SAVES_AT_ONCE), store.client(access) as blobs:
         monkeypatch.setattr("winnow.farm.blobs.server.SILENCE_S", 0.1)
-        (supervisor.stock,) = (await blobs.stocks()).values()
+        (supervisor.stock,) = (await stocks_of(blobs)).values()
     assert "can take no trace" in supervisor.complaint()
 
 
@@ -152,7 +153,8 @@ def test_a_farm_that_has_no_room_for_a_trace_is_not_whole(full: int, is_whole: b
 
 
 def test_a_store_that_has_not_read_which_machines_are_revoked_lets_none_in() -> None:
-    farm = with_one_key(new_farm())
+    farm = new_farm()
+    farm.worker.access = farm.new_worker_access()
     judge = Gatekeeper(farm.store.access, farm.store.access.stores[0])
     with pytest.raises(gatekeeper.NotAdmittedError, match="cannot read in the ledger"):
         judge.admit(farm.worker.access.password)

@@ -1,4 +1,5 @@
 import stat
+from copy import deepcopy
 from pathlib import Path
 
 import pytest
@@ -11,7 +12,7 @@ STORES = ["s1", "s2", "s3", "s4", "s5"]
 
 def test_each_file_holds_only_its_own_role_s_secrets(tmp_path: Path) -> None:
     farm = configure.new_farm(STORES, ["c1", "c2", "c3"], tls=True)
-    configure.save_farm(farm, tmp_path)
+    farm.save(tmp_path)
     texts = {path.name: path.read_text() for path in tmp_path.glob("*.json")}
 
     def holders(secret: str) -> set[str]:
@@ -41,7 +42,8 @@ def test_by_default_everything_is_on_loopback_and_no_port_is_used_twice() -> Non
 
 def test_more_stores_leave_the_old_ones_and_the_secrets_as_they_were() -> None:
     farm = configure.new_farm(STORES, ["c1"], tls=True)
-    grown = configure.with_more_stores(farm, ["s6"])
+    grown = deepcopy(farm)
+    grown.add_stores(["s6"])
     assert grown.worker.access.stores[:5] == farm.worker.access.stores
     assert [store.name for store in grown.worker.access.stores[5:]] == ["store6"]
     assert grown.worker.access.voters == farm.worker.access.stores

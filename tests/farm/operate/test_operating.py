@@ -106,7 +106,7 @@ def test_each_core_gets_a_worker_and_those_that_are_gone_are_missed(
     command += ["--config", str(rig.farm.config_folder / "worker.json"), "--name", "w7"]
 
     def states() -> list[tuple[str, str]]:
-        return [(each.name, each.state) for each in rig.client.workers()]
+        return [(each.name, each.state) for each in rig.client.workers().workers]
 
     with subprocess.Popen([*command, "--dir", tmp_path]) as machine:
 
@@ -134,7 +134,7 @@ def test_each_core_gets_a_worker_and_those_that_are_gone_are_missed(
     assert f'worker="{names[0]}"}} 0.0' in metrics
     wait_until(
         lambda: all(
-            [each.state for each in Client([url], config.token("admin")).workers()]
+            [each.state for each in Client([url], config.token("admin")).workers().workers]
             == ["missing"] * len(names)
             for url in config.urls
         ),
@@ -234,4 +234,4 @@ def test_a_rolling_upgrade_under_load_refuses_nothing_and_loses_nothing(
             assert rig.client.status(job).state == "done"
             assert rig.client.fetch(trace) == data
         asyncio.run(readiness.bring_up(rig.farm, rig.farm.plan(1)))
-        wait_until(lambda: [each.version for each in rig.client.workers()] == ["next"], 60)
+        wait_until(lambda: [each.version for each in rig.client.workers().workers] == ["next"], 60)

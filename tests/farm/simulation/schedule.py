@@ -30,7 +30,7 @@ class Tally:
     faults: int
     replays: int
     takeovers: int  # or later tenures of a job that had gone back to wait
-    ranked: int  # jobs that were probed or set aside
+    ranked: int  # jobs that were moved to the front or set aside
 
 
 def run_schedule(seed: int) -> Tally:
@@ -40,10 +40,10 @@ def run_schedule(seed: int) -> Tally:
 
 
 def run_flooded_schedule(seed: int) -> Tally:
-    """With so little room and such short turns that jobs are probed and set aside throughout."""
+    """With so little room and such short turns that jobs are moved up and set aside throughout."""
     schedule = _FloodedSchedule(World(seed))
     with (
-        patch.multiple(admission, LEAST_ACTIVE=1, FIRST_FEW=1, LEAST_IN_FRONT=1),
+        patch.multiple(admission, LEAST_ACTIVE=1, FIRST_FEW=1),
         patch.multiple(tenure, REPLAYS_IN_A_TURN=12, LEAST_TURN_S=0),
     ):
         return schedule.world.run(schedule.play())
@@ -89,7 +89,7 @@ class _Schedule:
                 check_answer(world, job, cause)
         replays = sum(sighting.event == "start" for sighting in world.sightings)
         takeovers = sum(max(world.job(job).tenure - 1, 0) for job in jobs)
-        ranked = sum(world.job(job).ranking is not None for job in jobs)
+        ranked = sum(bool(job.set_aside) or job.lane == "front" for job in map(world.job, jobs))
         return Tally(len(self._faults), replays, takeovers, ranked)
 
     def _plant(self) -> tuple[Planted, str]:
@@ -169,7 +169,7 @@ class _FloodedSchedule(_Schedule):
     faults_for_s = 3 * FAULTS_FOR_S
 
     def _plant(self) -> tuple[Planted, str]:
-        (kind,) = self._chance.choices([Kind(), Kind(needless=1), Kind(("host-move",))], [6, 1, 1])
+        (kind,) = self._chance.choices([Kind(), Kind((), 2), Kind(("takeover",), 1)], [6, 1, 1])
         return planted_as(kind, self._chance, 12, replay_s=0.5, load_s=0.3), "a"
 
 

@@ -308,7 +308,7 @@ def test_a_job_shows_its_best_lead_before_it_has_a_result_and_says_that_it_is_no
         job = await world.submit(standin_trace(EASY, "look", "run"), "key")
         await world.until(lambda: world.job(job).lead is not None, within_s=600)
         assert (world.job(job).inputs, world.job(job).result) == (None, None)
-        assert "its best lead, which is not certified, has" in world.job(job).describe_lead()
+        assert "its best candidate, which is not certified, has" in world.job(job).describe_lead()
         await world.until(lambda: not world.job(job).is_open, within_s=1200)
         assert world.job(job).describe_lead() == ""
 

@@ -102,8 +102,8 @@ def test_a_liar_makes_no_new_bug_a_duplicate(
         known, _ = await find(Kind())
         await world.until(lambda: not world.job(known).is_open, within_s=300)
         _lie(world, monkeypatch, said)
-        # It looks the same, and its first suspect is no part of its cause.
-        novel = [await find(Kind(needless=1)) for _ in range(6)]
+        # It looks the same, but lacks a circumstance that the known bug needs.
+        novel = [await find(Kind((), inputs=2)) for _ in range(6)]
         await world.until(lambda: not any(world.job(job).is_open for job, _ in novel), 2000)
         for job, planted in novel:
             assert world.job(job).duplicate_of != known

@@ -1,20 +1,22 @@
-"""A rare bug behind its look-alikes, with real searches and probes, in simulated time."""
+"""A rare bug behind its look-alikes, with real searches, in simulated time."""
 
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from bench.farm.fairness import time_within
-from bench.farm.standin import Planted, hungry_trace
-from tests.farm.simulation.flood import COMMON, Kind, planted_as, submit_planted
+from bench.farm.standin import Planted, hungry_trace, standin_trace
+from tests.farm.simulation.flood import Kind, planted_as, submit_planted
 from tests.farm.simulation.schedule import check_answer, check_records, check_starts
 from tests.farm.simulation.world import World
 from winnow.farm.coordinator import admission, tenure
-from winnow.farm.records import history
+from winnow.farm.coordinator.backlog import TRIES_IN_FRONT
+from winnow.farm.jobs import Job
 
-NEEDS_MORE = Kind(("link-down", "link-up", *COMMON))
-NEEDS_LESS = Kind(needless=1)
-UNLIKE = Kind(("controller-crash master", "link-down"))
+NEEDS_MORE = Kind(("same-thing-changing", "takeover", "replica-restart"), inputs=5)
+NEEDS_LESS = Kind((), inputs=2)
+UNLIKE = Kind(("report-lost",), inputs=2)
 
 
 @pytest.fixture(autouse=True)
@@ -31,18 +33,11 @@ def _open(world: World, jobs: dict[str, Planted]) -> int:
     return sum(world.job(job).is_open for job in jobs)
 
 
-def _history(world: World, job: str) -> history.JobHistory:
-    appends = world.contents.logs[history.log_name(job)]
-    return history.history_of(job, (entry for append in appends for entry in append.entries))
-
-
 def _check_promises(world: World, jobs: dict[str, Planted]) -> None:
     for job, planted in jobs.items():
         check_records(world, job)
         check_starts(world, job)
         check_answer(world, job, planted.bug.causes[0])
-        attempts = _history(world, job).attempts
-        assert not any(each.is_probe and each.in_batch for each in attempts)
 
 
 def test_rare_bugs_overtake_the_duplicates_which_all_finish_in_the_end() -> None:
@@ -57,8 +52,7 @@ def test_rare_bugs_overtake_the_duplicates_which_all_finish_in_the_end() -> None
             flood |= await _submit(world, Kind(), 5)
         await world.until(lambda: not _open(world, rare), within_s=600)
         assert _open(world, flood) > len(flood) / 2
-        lines = [job.ranking and job.ranking.line for job in map(world.job, rare)]
-        assert lines == ["unexplained", "novel", "novel"]
+        assert [world.job(job).lane for job in rare] == ["front"] * 3
         await world.until(lambda: not _open(world, flood), within_s=600)
         _check_promises(world, flood | rare)
 
@@ -78,7 +72,7 @@ def test_a_bug_with_other_looks_gets_workers_for_its_guesses_behind_a_flood() ->
     world.run(story())
 
 
-def test_a_farm_with_room_probes_nothing() -> None:
+def test_a_farm_with_room_moves_nothing_up() -> None:
     world = World(seed=1)
 
     async def story() -> None:
@@ -86,32 +80,44 @@ def test_a_farm_with_room_probes_nothing() -> None:
         for _ in range(2):
             jobs = await _submit(world, Kind(), admission.LEAST_ACTIVE)
             await world.until(lambda: not _open(world, jobs), within_s=300)  # noqa: B023
-        assert all(world.job(job).cause and world.job(job).lane == "ordinary" for job in jobs)
-        assert not any(each.is_probe for job in jobs for each in _history(world, job).attempts)
+        assert all(world.job(job).diagnosis and world.job(job).lane == "ordinary" for job in jobs)
 
     world.run(story())
 
 
 @pytest.mark.parametrize("fault", ["killed", "paused"])
-def test_probes_keep_the_promises_when_their_coordinator_is_lost(fault: str) -> None:
+def test_found_failures_keep_the_promises_when_a_coordinator_is_lost(fault: str) -> None:
     world = World(seed=1)
+
+    async def find() -> tuple[str, Planted]:
+        planted = planted_as(Kind(), world.chance, replay_s=1.0, load_s=0.5)
+        key = f"{world.chance.getrandbits(64):x}"
+        trace = standin_trace(planted, "flood", key)
+        receipt = await world.ask(
+            lambda each: each.frontend.submit(trace, key, True, "test", may_be_duplicate=True)
+        )
+        return receipt.job or "", planted
 
     async def story() -> None:
         await world.start(coordinators=3, workers=12)
-        jobs = await _submit(world, Kind(), 50)
+        jobs = dict([await find() for _ in range(200)])
 
-        def being_probed() -> list[str]:
-            held = (job for job in map(world.job, jobs) if job.owner and job.lane == "probing")
-            return [job.job for job in held if job.job in {each.job for each in world.sightings}]
+        def being_sampled() -> list[Job]:
+            return [job for job in map(world.job, jobs) if job.owner and job.lane == "sample"]
 
-        await world.until(being_probed, within_s=300)
-        interrupted = world.job(being_probed()[0])
+        await world.until(being_sampled, within_s=300)
+        interrupted = being_sampled()[0]
         (owner,) = (each for each in world.coordinators if each.machine.name == interrupted.owner)
         owner.machine.is_dead, owner.machine.is_paused = fault == "killed", fault == "paused"
-        await world.until(lambda: world.job(interrupted.job).ranking, within_s=60)
-        assert world.job(interrupted.job).tenure > interrupted.tenure
+        await world.until(lambda: world.job(interrupted.job).tenure > interrupted.tenure, 60)
         owner.machine.resume()
         await world.until(lambda: not _open(world, jobs), within_s=600)
+        duplicates = [job for job in map(world.job, jobs) if job.state == "duplicate"]
+        assert len(duplicates) > 180
+        for job in duplicates:
+            check_records(world, job.job)
+            assert job.result is None and world.job(job.duplicate_of or "").state == "done"
+            del jobs[job.job]
         _check_promises(world, jobs)
 
     world.run(story())
@@ -124,13 +130,15 @@ def test_endless_searches_do_not_keep_a_look_alike_out(monkeypatch: pytest.Monke
 
     async def story() -> None:
         await world.start(coordinators=3, workers=12)
-        count = admission.LEAST_ACTIVE + admission.LEAST_IN_FRONT
+        count = admission.LEAST_ACTIVE + TRIES_IN_FRONT
         traces = [hungry_trace(1.0, "flood", world.chance) for _ in range(count)]
         endless = [await world.submit(trace, f"key{at}") for at, trace in enumerate(traces)]
         await asyncio.sleep(5)
-        easy = await _submit(world, Kind())
+        # With a first guess, it would not look like the others, and would go to the front.
+        planted = planted_as(Kind(), world.chance, replay_s=1.0, load_s=0.5)
+        easy = {await submit_planted(world, replace(planted, first_guess=None)): planted}
         await world.until(lambda: not _open(world, easy), within_s=120)
-        aside = [job for job in map(world.job, endless) if job.ranking is not None]
+        aside = [job for job in map(world.job, endless) if job.set_aside]
         assert aside and all(job.is_open for job in aside)
         await world.until(
             lambda: all(world.job(job.job).replays > job.replays for job in aside), 120

@@ -2,13 +2,14 @@
 
 import asyncio
 from itertools import pairwise
+from math import inf
 
 import pytest
 
 from bench.farm import fairness
 from bench.farm.standin import Planted, StandinPerformer, hungry_trace, plan_for_ever, standin_trace
-from tests.farm.simulation.world import World
-from tests.farm.store.memory import MemoryStorage
+from tests.farm.simulation.world import Node, World
+from tests.farm.store.memory import Faults, MemoryStorage
 from tests.minimize.planted import Bug
 from winnow.farm.coordinator.admission import LEAST_ACTIVE
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
@@ -147,6 +148,117 @@ def test_after_a_loss_a_job_with_a_small_share_waits_for_no_whole_turn(
         for job in jobs:
             moments_s = [lost_s, *_starts_s(world, job, lost_s), world.now_s]
             assert max(later - each for each, later in pairwise(moments_s)) < 25
+
+    world.run(story())
+
+
+@pytest.mark.parametrize("fault", ["a store's blobs", "one worker's bus"])
+def test_a_machine_that_half_works_gives_costly_jobs_their_turn_as_a_lost_one_does(
+    fault: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Their share of a crowded farm would keep them waiting for over half a minute."""
+    world = World(seed=1)
+    stores = [StoreHealth(f"store{number}", "serving") for number in range(5)]
+    monkeypatch.setattr(MemoryStorage, "health", lambda _: Health(None, tuple(stores)))
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=8)
+        costs_s = [6.0] * 4 + [1.0] * 36
+        traces = [
+            hungry_trace(cost_s, f"look{n}", world.chance) for n, cost_s in enumerate(costs_s)
+        ]
+        jobs = [await world.submit(trace, f"key{n}") for n, trace in enumerate(traces)]
+        await asyncio.sleep(100)
+        lost_s = world.now_s
+        if fault == "a store's blobs":
+            stores[0] = StoreHealth("store0", "serving", "its blob server fails")
+        else:  # as while it finds out that its store is cut off, and moves to another
+            world.workers[0].faults.cut_off = True
+            await asyncio.sleep(3)
+            world.workers[0].faults.cut_off = False
+        await asyncio.sleep(lost_s + 55 - world.now_s)
+        for job in jobs:
+            moments_s = [lost_s, *_starts_s(world, job, lost_s), world.now_s]
+            assert max(later - each for each, later in pairwise(moments_s)) < 18
+
+    world.run(story())
+
+
+def _close_the_ledger(coordinators: list[Node], *, is_closed: bool) -> None:
+    """Their bus goes on working."""
+    for node in coordinators:
+        assert node.coordinator and isinstance(node.coordinator.storage, MemoryStorage)
+        node.coordinator.storage.ledger._faults = Faults(cut_off=True) if is_closed else node.faults
+
+
+@pytest.mark.parametrize("election_s", [0, 9])
+def test_a_coordinator_that_alone_cannot_reach_the_ledger_gives_up_its_jobs_and_workers(
+    election_s: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world = World(seed=1)
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=12)
+        traces = [hungry_trace(1.5, f"look{number}", world.chance) for number in range(40)]
+        jobs = [await world.submit(trace, f"key{n}") for n, trace in enumerate(traces)]
+        await asyncio.sleep(60)
+        lost_s = world.now_s
+        _close_the_ledger(world.coordinators, is_closed=True)
+        await asyncio.sleep(election_s)
+        _close_the_ledger(world.coordinators[1:], is_closed=False)
+        await asyncio.sleep(lost_s + 60 - world.now_s)
+        waits_s = [min(_starts_s(world, job, lost_s + 1), default=inf) - lost_s for job in jobs]
+        at_work = {each.worker for each in world.sightings if each.at_s > lost_s + 40}
+        assert len(at_work) == 12
+        assert max(waits_s) < max(election_s + 12, 15)
+
+    world.run(story())
+
+
+def test_an_election_or_a_lost_quorum_moves_no_job(monkeypatch: pytest.MonkeyPatch) -> None:
+    world = World(seed=1)
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=6)
+        traces = [hungry_trace(1.5, f"look{number}", world.chance) for number in range(10)]
+        jobs = [await world.submit(trace, f"key{n}") for n, trace in enumerate(traces)]
+        for outage_s in (4, 9, 60):
+            await asyncio.sleep(20)
+            _close_the_ledger(world.coordinators, is_closed=True)
+            await asyncio.sleep(outage_s)
+            for node in world.coordinators:  # each finds the new leader in its own time
+                _close_the_ledger([node], is_closed=False)
+                await asyncio.sleep(1)
+        await asyncio.sleep(20)
+        assert {world.job(job).tenure for job in jobs} == {1}
+
+    world.run(story())
+
+
+def test_every_coordinator_counts_every_worker_though_they_move_about_on_a_slow_bus(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world = World(seed=1)
+    monkeypatch.setattr(Search, "plan", plan_for_ever)
+
+    def counts() -> set[int]:
+        coordinators = filter(None, (node.coordinator for node in world.coordinators))
+        return {each.dispatcher.scheduler.count_by_name() for each in coordinators}
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=12)
+        for number in range(40):
+            await world.submit(hungry_trace(0.5, f"look{number}", world.chance), f"key{number}")
+        for node in world.coordinators + world.workers:
+            node.faults.max_delay_s = 0.1
+        for _ in range(100):
+            await asyncio.sleep(0.23)
+            assert counts() == {12}
+        world.workers[0].machine.is_dead = True
+        await world.until(lambda: counts() == {11}, within_s=4)
 
     world.run(story())
 

@@ -1,4 +1,4 @@
-"""A night and its duplicates, with real coordinators, searches and probes, in simulated time."""
+"""A night and its duplicates, with real coordinators and searches, in simulated time."""
 
 import asyncio
 import time
@@ -12,7 +12,8 @@ from tests.farm.simulation.test_flood import NEEDS_LESS, NEEDS_MORE, UNLIKE
 from tests.farm.simulation.world import World
 from winnow.farm.api.shapes import NightReport, NightRequest
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.jobs import Job
+from winnow.farm.jobs import CampaignPlan, Job
+from winnow.farm.run_tally import tally_since
 from winnow.night.book import Book, unpack
 
 
@@ -72,6 +73,48 @@ def test_a_run_that_was_made_again_after_a_crash_is_one_failing_run(world: World
     world.run(story())
 
 
+async def _tally(world: World) -> tuple[int, int]:
+    """Clean and failing runs, as `winnow bugs` counts them."""
+
+    async def ask(coordinator: Coordinator) -> tuple[int, int]:
+        await coordinator.catalog.refresh()
+        tally = tally_since(coordinator.catalog, 0.0)
+        return tally.clean, tally.failing
+
+    return await world.ask(ask)
+
+
+def test_a_campaign_that_failed_and_was_then_made_again_cleanly_is_not_clean(world: World) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        plan = CampaignPlan(TARGET, TOPOLOGY)
+        await world.ask(lambda each: each.frontend.start_campaign(plan, range(2), 10, "key", "me"))
+        await _find(world, UNLIKE)
+        await world.until(lambda: all(job.state == "done" for job in _jobs(world, "campaign")), 600)
+        assert await _tally(world) == (1, 1)
+
+    world.run(story())
+
+
+def test_a_failure_whose_report_was_lost_takes_nothing_from_a_nights_clean_runs(
+    world: World,
+) -> None:
+    async def story() -> None:
+        await world.start(coordinators=1, workers=3)
+        night = await _start_night(world, 300)
+        await world.until(lambda: bool(_jobs(world, "campaign")), within_s=60)
+        for _ in range(2):
+            await _find(world, UNLIKE)
+        await world.until(lambda: not world.job(night).is_open, within_s=400)
+        # A stand-in makes one run in each campaign, and that run is clean.
+        clean = sum(job.state == "done" for job in _jobs(world, "campaign"))
+        assert clean > 2 and await _tally(world) == (clean, 2)
+        report = await _report(world, night)
+        assert (report.clean_runs, report.failing_runs) == (clean, 2)
+
+    world.run(story())
+
+
 def test_a_night_keeps_every_worker_busy_to_its_end_though_its_coordinators_are_lost(
     world: World,
 ) -> None:
@@ -98,7 +141,7 @@ def test_a_night_keeps_every_worker_busy_to_its_end_though_its_coordinators_are_
         later = world.job(await _start_night(world, 600, "tuesday")).night
         assert later is not None
         book = unpack(await world.ask(lambda each: each.storage.blobs.get(later.book)), Book)
-        assert (len(book.knowledge.situations), book.reached) == (coverage.situations, {})
+        assert not (book.total.runs or book.total.knowledge.situations)
 
     world.run(story())
 
@@ -113,7 +156,8 @@ def test_a_flood_ends_as_duplicates_and_each_rare_bug_in_it_gets_its_own_result(
         flood = dict([await _find(world, Kind()) for _ in range(60)])
         rare = dict([await _find(world, kind) for kind in (NEEDS_MORE, UNLIKE)])
         await world.until(lambda: not any(world.job(job).is_open for job in flood | rare), 900)
-        rare |= dict([await _find(world, NEEDS_LESS)])
+        # A bug that needs all that the flood does, and more, is listed apart at its second result.
+        rare |= dict([await _find(world, kind) for kind in (NEEDS_LESS, NEEDS_MORE)])
         await world.until(lambda: not any(world.job(job).is_open for job in rare), 900)
         for job, cause in rare.items():
             check_answer(world, job, cause)
@@ -124,17 +168,15 @@ def test_a_flood_ends_as_duplicates_and_each_rare_bug_in_it_gets_its_own_result(
         assert len(duplicates) >= 57
         assert all(job.result is None and job.trace for job in duplicates)
         assert all(job.duplicate_of in flood for job in duplicates)
-        assert sum(job.replays for job in duplicates) <= 5 * len(duplicates)
+        assert all("never examined" in job.reason and not job.replays for job in duplicates)
 
         await asyncio.sleep(30)
         report = await _report(world, night)
         assert report.coverage.failures["duplicate"] == len(duplicates)
-        assert sum(times for _, times in report.bugs) == 63
-        assert report.job.night is not None
-        blob = report.job.night.book
-        book = unpack(await world.ask(lambda each: each.storage.blobs.get(blob)), Book)
-        shares = sorted(trigger.share_let_through for trigger in book.triggers)
-        assert len(shares) == 4 and shares[0] < 0.01 < 0.2 < shares[1]
+        assert sum(times for _, times in report.bugs) == 64
+        # One bug needs nothing that the flood lacks, so the unexamined may be of either.
+        unsorted = [times for bug, times in report.bugs if bug.state == "unsorted"]
+        assert (len(report.bugs), unsorted) == (5, [len(duplicates)])
 
     world.run(story())
 
@@ -146,5 +188,22 @@ def test_a_night_with_no_workers_fails_and_the_same_key_then_starts_another(worl
         await world.until(lambda: not world.job(night).is_open, within_s=90)
         assert world.job(night).state == "failed"
         assert await _start_night(world, 60) != night
+
+    world.run(story())
+
+
+def test_a_night_stops_fuzzing_before_its_failures_fill_the_farm(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("winnow.farm.nights.MOST_FAILURES", 3)
+
+    async def story() -> None:
+        await world.start(coordinators=1, workers=6)
+        night = await _start_night(world, 36_000)
+        await asyncio.sleep(5)
+        for _ in range(3):
+            await _find(world, UNLIKE)
+        await world.until(lambda: not world.job(night).is_open, within_s=1800)
+        assert world.job(night).reason == "it stopped fuzzing after 3 failures"
 
     world.run(story())

@@ -66,6 +66,13 @@ class Faults:
         raise UnknownOutcomeError("the stores did not acknowledge a write in time")
 
 
+def _matches(logs: str, log: str) -> bool:
+    wanted, words = logs.split("."), log.split(".")
+    return len(wanted) == len(words) and all(
+        pattern in ("*", word) for pattern, word in zip(wanted, words, strict=True)
+    )
+
+
 class MemoryLedger:
     def __init__(self, contents: Contents, faults: Faults) -> None:
         self._contents = contents
@@ -80,7 +87,7 @@ class MemoryLedger:
         def look() -> Page:
             if "*" in logs:
                 later = self._contents.appends[after:]
-                found = tuple(append for append in later if names.matches(logs, append.log))
+                found = tuple(append for append in later if _matches(logs, append.log))
             else:
                 whole = self._contents.logs.get(logs, [])
                 found = tuple(append for append in whole if append.version > after)

@@ -28,7 +28,7 @@ OWN_CLOCKS = {
     "launcher/voter.py": "so does one that is fenced for an operator's word",
     "blobs/folder.py": "it compares with the times of its own files, and forgets only tombstones",
     "operate/certificates.py": "a certificate lasts ten years",
-    "solo_night.py": "there is only one machine",
+    "operate/folder_storage.py": "there is only one machine",
     "web/html.py": "a page says how long ago something was",
 }
 

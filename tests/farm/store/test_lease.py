@@ -5,8 +5,8 @@ import pytest
 
 from tests.farm.store.memory import Faults, MemoryStorage
 from winnow.farm.store import lease as lease_module
-from winnow.farm.store.interface import EMPTY, MAX_APPEND_BYTES
-from winnow.farm.store.lease import Lease
+from winnow.farm.store.interface import EMPTY
+from winnow.farm.store.lease import DeposedError, Lease
 
 pytestmark = pytest.mark.anyio
 
@@ -27,8 +27,12 @@ async def test_entries_land_once_and_in_order_however_many_writes_time_out(
     assert entries == [b"claim", *(b"%d" % number for number in range(100))]
 
 
-async def test_waiting_calls_share_a_write_as_far_as_they_fit() -> None:
-    storage = MemoryStorage()
+async def test_a_write_that_landed_unseen_is_not_taken_for_the_next_one() -> None:
+    storage = MemoryStorage(faults=Faults(random.Random(1), max_delay_s=0.05))
     lease = Lease(storage.ledger, "job", EMPTY)
-    await asyncio.gather(*(lease.append([bytes(MAX_APPEND_BYTES // 3)]) for _ in range(5)))
-    assert [len(append.entries) for append in storage.contents.appends] == [3, 2]
+    first = asyncio.create_task(lease.append([b"first"]))
+    while not storage.contents.appends:
+        await asyncio.sleep(0)
+    first.cancel()
+    with pytest.raises(DeposedError):
+        await lease.append([b"second"])

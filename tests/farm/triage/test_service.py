@@ -13,17 +13,17 @@ import pytest
 from tests.farm.simulation.world import Node, World
 from tests.farm.store.memory import Contents, Faults, MemoryStorage
 from tests.farm.triage.failures import failure, save
+from winnow.diagnosis.record import digest
 from winnow.farm.config import Webhook
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.store.interface import StoreError
 from winnow.farm.triage.records import LOG, FixCheck
 from winnow.farm.triage.service import Triage
-from winnow.farm.triage.sorting import pile_of
 from winnow.farm.triage.webhook import keep_announcing
 from winnow.trace.errors import BadInputError
 
 SHAPES = [f"shape {number}" for number in range(6)]
-BUGS = [pile_of("dead-link", shape) for shape in SHAPES]
+BUGS = [digest("dead-link", shape) for shape in SHAPES]
 JOBS = [failure(f"job{number}", SHAPES[number % 6]) for number in range(30)]
 
 

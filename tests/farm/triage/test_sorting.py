@@ -1,12 +1,18 @@
 import random
+from itertools import permutations
 
+import msgspec
 from msgspec.structs import replace
 
+from tests.farm.coordinator.waiting import diagnosis
 from tests.farm.triage.failures import failure
+from winnow.diagnosis.record import Circumstance, digest
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import (
+    BugEdit,
     Checked,
     Decision,
+    Edited,
     Entry,
     FixCheck,
     Merged,
@@ -14,9 +20,9 @@ from winnow.farm.triage.records import (
     Split,
     Unmerged,
 )
-from winnow.farm.triage.sorting import Sorter, pile_of
+from winnow.farm.triage.sorting import Sorter
 
-FLAP, CRASH = pile_of("dead-link", "flap"), pile_of("dead-link", "crash")
+FLAP, CRASH = digest("dead-link", "flap"), digest("dead-link", "crash")
 FIXED = FixCheck("fixed", "build 2", "it was clean")
 
 
@@ -38,6 +44,13 @@ def members(sorter: Sorter) -> dict[str, str]:
     }
 
 
+def test_a_bug_from_before_results_had_patterns_keeps_its_id_and_so_its_title() -> None:
+    record = msgspec.to_builtins(failure("a", "flap")) | {"form": "a link flaps"}
+    bug = digest("sample", "a link flaps")
+    sorter = sorted_from(msgspec.convert(record, Job), Edited(bug, BugEdit(title="Mine")))
+    assert [(each.bug, each.title) for each in sorter.bugs(0)] == [(bug, "Mine")]
+
+
 def test_a_failure_goes_by_its_violation_until_its_job_is_done_and_then_by_its_shape() -> None:
     half_way = failure("b", "crash and much else", state="running")
     sorter = sorted_from(failure("a", None), half_way, failure("c", None))
@@ -52,17 +65,17 @@ def test_one_shape_with_two_violations_is_two_bugs() -> None:
     assert len(sorter.bugs(0)) == 2
 
 
-def test_crashes_with_one_error_stay_apart_and_are_listed_side_by_side() -> None:
+def test_crashes_with_one_error_stay_apart_and_the_most_unlike_bugs_are_listed_first() -> None:
     shapes = {"a": "flap", "b": "flap", "c": "flap", "d": "move"}
     crashes = [failure(job, shapes[job], group="KeyError", invariant="crash") for job in shapes]
     sorter = sorted_from(*crashes, failure("e", "flap"), failure("f", "flap"))
-    assert list(members(sorter).values()) == ["abc", "d", "ef"]
+    assert list(members(sorter).values()) == ["abc", "ef", "d"]
 
 
 def test_failures_with_no_result_are_never_called_a_bug() -> None:
     sorter = sorted_from(failure("a", None, state="not-certified"), failure("b", "flap"))
     assert [(bug.state, bug.failures) for bug in sorter.bugs(0)] == [("new", 1), ("unsorted", 1)]
-    assert sorter.unannounced() == [FLAP]
+    assert [each.bug for each in sorter.news()] == [FLAP]
 
 
 def test_later_failures_follow_a_merge_until_it_is_undone() -> None:
@@ -124,3 +137,67 @@ def test_a_bug_is_named_by_its_mistake_and_lists_its_roads() -> None:
     (bug,) = sorter.bugs(0)
     assert (bug.name, bug.shapes, bug.roads[0]) == (mistake, 3, Road("master killed", 2))
     assert [each.job for each in sorter.failures(bug.bug) if each.is_in_doubt] == ["d"]
+
+
+def _result(job: str, needs: Circumstance) -> Job:
+    return failure(job, needs, first_guess=diagnosis(needs), diagnosis=diagnosis(needs))
+
+
+def _unexamined(job: str, *circumstances: Circumstance) -> Job:
+    return failure(job, None, state="duplicate", first_guess=diagnosis(*circumstances))
+
+
+def test_an_unexamined_failure_leaves_its_bug_once_another_bug_explains_it_as_well() -> None:
+    first, second = _result("a", "takeover"), _result("b", "role-lost")
+    clear, unclear = _unexamined("c", "takeover"), _unexamined("d", "takeover", "role-lost")
+    one, other = digest("dead-link", "takeover"), digest("dead-link", "role-lost")
+    assert members(sorted_from(first, clear, unclear)) == {one: "a", "dead-link": "cd"}
+    attested = first, replace(first, job="e")
+    sorter = sorted_from(*attested, clear, unclear)
+    assert members(sorter) == {one: "acde"} and sorter.bug(one, 0).unexamined == 2
+    for steps in ((*attested, clear, unclear, second), (*attested, second, clear, unclear)):
+        assert members(sorted_from(*steps)) == {one: "ace", other: "b", "dead-link": "d"}
+        assert members(sorted_from(*steps, Merged(other, one))) == {one: "abcde"}
+
+
+def test_one_result_is_enough_to_file_the_duplicates_of_a_crash() -> None:
+    jobs = _result("a", "takeover"), _unexamined("c", "takeover")
+    sorter = sorted_from(*(replace(job, invariant="crash") for job in jobs))
+    assert list(members(sorter).values()) == ["ac"]
+
+
+def test_unexamined_failures_follow_their_results_when_those_are_split_off() -> None:
+    jobs = _result("a", "takeover"), _result("b", "takeover"), _unexamined("c", "takeover")
+    assert members(sorted_from(*jobs, Split("mine", ("a", "b")))) == {"mine": "abc"}
+
+
+def test_an_odd_result_is_a_road_of_the_bug_that_explains_it_until_it_is_found_again() -> None:
+    plain, odd = digest("dead-link", "takeover"), digest("dead-link", "takeover, helped")
+    first, second = _result("a", "takeover"), _result("b", "takeover")
+    helped = replace(_result("c", "takeover"), shape="takeover, helped", inputs=5)
+    helped = replace(helped, diagnosis=diagnosis("takeover", "write-lost"))
+    for jobs in permutations((first, second, helped)):
+        assert members(sorted_from(*jobs)) == {plain: "abc"}
+        assert sorted_from(*jobs).bug(odd, 0).bug == plain
+        assert members(sorted_from(*jobs, replace(helped, job="d"))) == {plain: "ab", odd: "cd"}
+    assert members(sorted_from(first, second, replace(helped, inputs=3)))[odd] == "c"
+    needing_another = replace(helped, diagnosis=diagnosis("write-lost"))
+    assert members(sorted_from(first, second, needing_another))[odd] == "c"
+    by_a_timer = replace(diagnosis("takeover"), course="undone")
+    timers = [replace(each, diagnosis=by_a_timer) for each in (first, second)]
+    assert members(sorted_from(*timers, helped))[odd] == "c"
+    ticket = Edited(odd, BugEdit(ticket="NET-1"))
+    assert members(sorted_from(helped, ticket, first, second))[odd] == "c"
+
+
+def test_later_results_of_a_road_that_a_fix_has_set_apart_follow_it() -> None:
+    jobs = [failure(job, road, pattern="same") for job, road in zip("abc", "xyy", strict=True)]
+    sorter = sorted_from(*jobs[:2], Split("left", ("b",), with_roads=True), jobs[2])
+    assert members(sorter) == {digest("sample", "same"): "a", "left": "bc"}
+
+
+def test_undoing_a_merge_takes_back_the_ticket_that_came_with_it() -> None:
+    steps = failure("a", "flap"), failure("b", "crash"), Edited(CRASH, BugEdit(ticket="NET-1"))
+    assert sorted_from(*steps, Merged(CRASH, FLAP)).bug(FLAP, 0).ticket == "NET-1"
+    sorter = sorted_from(*steps, Merged(CRASH, FLAP), Unmerged(FLAP))
+    assert [sorter.bug(each, 0).ticket for each in (FLAP, CRASH)] == ["", "NET-1"]

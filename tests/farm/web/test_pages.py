@@ -24,15 +24,15 @@ from tests.farm.store.memory import Contents, MemoryStorage
 from tests.farm.triage.failures import failure, save
 from tests.report.examples import HOSTILE, result_of, trace_of
 from winnow.cli.main import app
+from winnow.diagnosis.record import Diagnosis, digest
 from winnow.farm.client import Client
-from winnow.farm.jobs import Job, Ranking
+from winnow.farm.jobs import Job
 from winnow.farm.triage.records import FixCheck
-from winnow.farm.triage.sorting import pile_of
 from winnow.report.page.explanation import explain
 from winnow.trace.file import parse_trace
 
 RESULT = result_of(trace_of(words=HOSTILE))
-CRASH, FLAP, OLD = (pile_of("dead-link", shape) for shape in ("crash", "flap", HOSTILE))
+CRASH, FLAP, OLD = (digest("dead-link", shape) for shape in ("crash", "flap", HOSTILE))
 PATIENCE_MS = 30_000
 
 
@@ -118,16 +118,16 @@ def test_the_night_leads_to_a_bug_and_its_minimal_trace(farm: Served) -> None:
         assert Path(download.value.path()).read_bytes() == RESULT
 
 
-def test_a_job_says_why_it_waits_and_whose_duplicate_it_seems(
+def test_a_job_says_that_it_was_never_examined_and_whose_duplicate_it_seems(
     farm: Served, contents: Contents
 ) -> None:
-    ranking = Ranking("duplicate", "a probe found the cause of job a", like="a")
-    asyncio.run(save(MemoryStorage(contents).ledger, failure("late", None, ranking=ranking)))
+    late = failure("late", None, may_be_duplicate=True, first_guess=Diagnosis("loop", "loop"))
+    asyncio.run(save(MemoryStorage(contents).ledger, late.left_out("a", 200.0)))
     with browsing(farm.url) as page:
         sign_in(page, farm.url)
         page.goto(f"{farm.url}/jobs/late")
-        expect(page.locator("dl")).to_contain_text("behind those that may be new: a probe found")
-        page.click("dl a")
+        expect(page.locator("dl")).to_contain_text("never examined")
+        page.click(".facts a[href='/jobs/a']")
         expect(page).to_have_url(f"{farm.url}/jobs/a")
 
 

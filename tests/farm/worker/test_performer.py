@@ -3,6 +3,7 @@ import math
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any
 
 import msgspec
 import pytest
@@ -53,13 +54,15 @@ def _performer(blobs: Blobs, folder: Path) -> SandboxedPerformer:
     return SandboxedPerformer(sandbox, installer, blobs, outbox, folder, "me", Meter())
 
 
-async def _fuzz(command: str, folder: Path, limit_s: float = 120) -> Outcome:
+async def _fuzz(command: str, folder: Path, limit_s: float = 120, **shift: Any) -> Outcome:
     blobs = MemoryStorage().blobs
     performer = _performer(blobs, folder)
     plan = CampaignPlan(Target("test", ("sh", "-c", command)), load_topology("ring:4"))
     campaign = Campaign(await blobs.put(msgspec.msgpack.encode(plan)), seed=1, events=100)
     try:
-        return await performer.perform(Task("task", "job", Fuzz(campaign), limit_s), _permit)
+        return await performer.perform(
+            Task("task", "job", Fuzz(campaign, **shift), limit_s), _permit
+        )
     finally:
         await performer.close()
 
@@ -111,6 +114,25 @@ def test_a_campaign_that_is_stopped_while_it_hands_in_a_failure_ends_if_it_can(
     else:
         with pytest.raises(asyncio.CancelledError):
             asyncio.run(stopped_by_its_own_failure())
+
+
+def test_a_shift_whose_worker_is_wanted_for_a_search_still_reports_its_runs(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def stopped_by_its_own_failure() -> Outcome:
+        async def send(_outbox: Outbox, _campaign: str, _trace: bytes) -> Receipt:
+            fuzzing.cancel()
+            await asyncio.sleep(0.05)
+            return Receipt("trace", "its job")
+
+        monkeypatch.setattr(Outbox, "send", send)
+        listen = "import socket; socket.create_server(('', {openflow_port})).accept(); exit(3)"
+        command = f'{{python}} -c "{listen}"'
+        fuzzing = asyncio.create_task(_fuzz(command, tmp_path, book="0" * 64, seconds=3600))
+        return await fuzzing
+
+    outcome = asyncio.run(stopped_by_its_own_failure())
+    assert isinstance(outcome, Fuzzed) and outcome.lesson and not outcome.unjudged
 
 
 def test_a_controller_that_does_not_start_is_blamed_with_its_last_words(tmp_path: Path) -> None:

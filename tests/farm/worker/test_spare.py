@@ -39,7 +39,11 @@ def test_a_job_gets_the_spare_at_the_ordinary_priority(
 
 
 @pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP])
-def test_a_spare_that_is_dead_or_not_ready_is_replaced(tmp_path: Path, fate: int) -> None:
+def test_a_spare_that_is_dead_or_not_ready_is_replaced(
+    tmp_path: Path, fate: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(spare, "READY_WITHIN_S", 0.5)
+
     async def take() -> None:
         prepared, pid = await _prepared(tmp_path)
         os.kill(pid, fate)

@@ -17,6 +17,7 @@ from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock import skipping
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.errors import ControllerError
+from winnow.testbed.processes.idleness import are_stopped
 from winnow.testbed.processes.process import Process
 
 WAITS = Path(__file__).with_name("waits.py")
@@ -65,6 +66,16 @@ def test_a_wait_is_skipped_and_ends_on_time(bench: Bench, way: str) -> None:
     # Whatever real time a busy machine took may have been added, and nothing else.
     assert LONG_S - 0.001 <= waited_s <= LONG_S + 0.1 + bench.poller.real_s
     assert bench.poller.skipped_s > LONG_S and not bench.clock.obstacle
+
+
+def test_every_thread_of_a_traced_process_has_stopped_once_it_is_paused(bench: Bench) -> None:
+    code = "import threading as t; [t.Thread(target=t.Event().wait).start() for _ in range(50)]"
+    process = bench.start(sys.executable, "-c", code + "; print(1, flush=True)")
+    while not process.tail:
+        bench.poller.serve(bench.poller.wait(0.01))
+    process.send_signal(signal.SIGSTOP)
+    assert are_stopped(process.pids())
+    process.kill()
 
 
 def test_a_static_program_has_the_same_clock(bench: Bench, tmp_path: Path) -> None:

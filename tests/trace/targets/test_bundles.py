@@ -2,6 +2,7 @@ import io
 import os
 import tarfile
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -84,10 +85,11 @@ def test_a_hostile_archive_touches_nothing_outside_its_folder(
 
 def test_an_idle_bundle_makes_way_but_not_one_that_a_run_holds(tmp_path: Path) -> None:
     idle, held, fresh = (_unpacked(tmp_path / "build", name) for name in (b"1", b"22", b"333"))
-    hold = bundles.hold(held)
+    hold = ExitStack()
+    hold.enter_context(bundles.hold(held))
     for bundle in (idle, held):
         os.utime(bundles.unpacked_folder(bundle), (1, 1))
     _unpacked(tmp_path / "build", b"4444")
-    os.close(hold)
+    hold.close()
     assert [bundles.is_unpacked(each) for each in (idle, held, fresh)] == [False, True, True]
     assert bundles.archive_of(idle).exists()

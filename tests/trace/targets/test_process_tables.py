@@ -54,6 +54,11 @@ def test_a_port_belongs_to_the_process_that_is_given_it(tmp_path: Path) -> None:
         ('["store"]', '["main"]', ':13: "main" would wait for itself'),
         ('["store"]', '["agent"]', ':13: there is no process "agent" on its machine'),
         ('"{raft_address}"]', '"{raft_adress}"]', ":14: unknown placeholder"),
+        (
+            '[[process]]\nname = "agent"',
+            '[process.env]\nA = "{b}"\n[[process]]\nname = "agent"',
+            ":16: unknown",
+        ),
         ('on = "chassis"', 'on = "host"', ':17: there is no "host" under'),
         ("{raft_addresses}", "{raft_address}", ':18: its machine has no port "raft"'),
     ],

@@ -92,7 +92,10 @@ def test_tags_subnets_and_rules_are_written_only_where_there_are_any(tmp_path: P
     [
         ({"reach": [{"from": "h9", "expect": "block"}]}, '"h9" is no host or tenant'),
         ({"reach": [{"traffic": "tcp", "expect": "block"}]}, '"tcp" is no kind of traffic'),
-        ({"subnets": [{"prefix": "10.0.0.1/24", "gateway_mac": ""}]}, "is no IPv4 prefix"),
+        (
+            {"subnets": [{"prefix": "10.0.0.1/24", "gateway_mac": "0e:00:00:00:00:01"}]},
+            "is no IPv4 prefix",
+        ),
         ({"subnets": [{"prefix": "10.0.0.0/24", "gateway_mac": ""}]}, "is no MAC address"),
     ],
 )

@@ -1,4 +1,4 @@
-"""`winnow bisect`: over some builds, over a git repository, or over a farm's stored builds."""
+"""`winnow bisect`: finds the first commit, or the first of some builds, that has a bug."""
 
 import tempfile
 from collections.abc import Callable
@@ -9,18 +9,10 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from winnow.cli.farm.fixes import (
-    BugArgument,
-    ConfidenceOption,
-    JobsOption,
-    replays_here,
-    table_of_counts,
-    traces_of,
-    with_workers,
-)
-from winnow.cli.farm.jobs import at_the_farm
-from winnow.cli.local.runs import EnvOption, interrupted_by_sigterm, load_target_with
-from winnow.cli.output import JsonFlag, Status, example, finish, note
+from winnow.cli.connection import connect
+from winnow.cli.farm import fixes
+from winnow.cli.options import EnvOption, interrupted_by_sigterm, load_target_with
+from winnow.cli.output import Status, example, finish, note
 from winnow.cli.trace_argument import is_an_id
 from winnow.fixes import bisecting
 from winnow.fixes.bisecting import Bisection
@@ -42,45 +34,36 @@ app = typer.Typer()
     )
 )
 def bisect(
-    bug: BugArgument,
+    bug: fixes.BugArgument,
     builds: Annotated[
-        list[Path] | None,
-        typer.Argument(
-            metavar="[TARGET]...",
-            help="The builds, from oldest to newest. Default: the farm's, on its workers.",
-        ),
+        list[Path] | None, typer.Argument(metavar="[TARGET]...", help="Builds, the oldest first.")
     ] = None,
     good: Annotated[
-        str | None,
-        typer.Option(metavar="REV", help="Bisect this folder's git repository, from this commit."),
+        str | None, typer.Option(metavar="REV", help="A commit that does not have the bug.")
     ] = None,
     bad: Annotated[
         str, typer.Option(metavar="REV", help="A later commit that has the bug.")
     ] = "HEAD",
     target: Annotated[
-        Path | None,
-        typer.Option(
-            metavar="PATH",
-            help="The target file in the repository. Default: the one that has the trace's name.",
-        ),
+        Path | None, typer.Option(metavar="PATH", help="The target file in the repository.")
     ] = None,
     build_command: Annotated[
-        str | None,
-        typer.Option(
-            metavar="COMMAND",
-            help="A shell command that builds each commit, at the top of a clone.",
-        ),
+        str | None, typer.Option(metavar="COMMAND", help="A shell command that builds a commit.")
     ] = None,
     env: EnvOption = None,
-    confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
-    jobs: JobsOption = None,
-    as_json: JsonFlag = False,
+    confidence: fixes.ConfidenceOption = DEFAULT_CONFIDENCE,
+    jobs: fixes.JobsOption = None,
 ) -> None:
     """Find the commit, or the first of some builds, that brought a bug in.
 
-    Each is judged as by `winnow fixed`, and one that is inconclusive or does not build is passed
-    over. It exits with 4 if the newest does not show the bug, if the commit that was called good
-    does, or if more than one may have brought it in.
+    With --good it bisects the git repository of the current folder. Each commit is checked out in a
+    clone, at whose top --build-command is run. Without --target, the target file is the one that
+    has the trace's name. With neither --good nor TARGETs, it bisects the farm's builds on its
+    workers.
+
+    Each build is judged as by `winnow fixed`, and one that is inconclusive or does not build is
+    passed over. It exits with 4 if the newest does not show the bug, if the commit that was called
+    good does, or if more than one may have brought it in.
     """
     from winnow.fixes.clearing import check_build
     from winnow.fixes.commits import Repository
@@ -90,16 +73,14 @@ def bisect(
         raise BadInputError("give either the builds, or --good REV for a git repository")
     assurance = Assurance(confidence)
     if not (good or builds):
-        found, names = _bisect_stored(bug, assurance, as_json)
-        return _finish(found, names, names, as_json)
-    traces, _ = traces_of(bug, as_json, with_original=False, other_shapes=0)
+        found, names = _bisect_stored(bug, assurance)
+        return _finish(found, names, names)
+    traces, _ = fixes.traces_of(bug, with_original=False, other_shapes=0)
     recorded = traces[0].cover.header.target
-    check = partial(check_build, traces, site=replays_here(jobs), assurance=assurance)
+    check = partial(check_build, traces, site=fixes.replays_here(jobs), assurance=assurance)
     if not good:
-        names, targets = (
-            [*map(str, builds or ())],
-            [load_target_with(each, env) for each in builds or ()],
-        )
+        names = [str(each) for each in builds or ()]
+        targets = [load_target_with(each, env) for each in builds or ()]
         for each in targets:
             comparable_build(recorded, each)  # refuses it before any replay
 
@@ -107,7 +88,7 @@ def bisect(
             note(f"{names[at]}:")
             return check(targets[at])
 
-        return _finish(bisecting.bisect(len(targets), check_build_at), names, names, as_json)
+        return _finish(bisecting.bisect(len(targets), check_build_at), names, names)
     with tempfile.TemporaryDirectory(prefix="winnow-bisect-") as scratch, interrupted_by_sigterm():
         repository = Repository(Path.cwd(), Path(scratch))
         path = repository.path_of(target) if target else repository.find_target(recorded)
@@ -117,13 +98,18 @@ def bisect(
 
         found, commits = _bisect_commits(repository, good, bad, lambda commit: check(load(commit)))
         words = [*map(repository.describe, commits)]
-    return _finish(found, commits, words, as_json, is_first_given_as_good=True)
+    return _finish(found, commits, words, has_good=True)
 
 
 def _bisect_commits(
     repository: "Repository", good: str, bad: str, check: Callable[[str], FixReport]
 ) -> tuple[Bisection, list[str]]:
-    """The commit that is called good is not trusted, and is replayed if the search gets there."""
+    """Bisects the git commits from `good` to `bad`, and returns the outcome and the commits
+    searched.
+
+    If a merge is to blame, it goes on into the merged branch. The commit that is called good is not
+    trusted, and is replayed if the search gets there.
+    """
     oldest = repository.commit_of(good)
     commits = [oldest, *repository.leading_to(repository.commit_of(bad), after=oldest)]
     if len(commits) == 1:
@@ -149,16 +135,14 @@ def _bisect_commits(
         commits = [commits[first - 1], *merged, commits[first]]
 
 
-def _finish(
-    found: Bisection,
-    names: list[str],
-    words: list[str],
-    as_json: bool,
-    *,
-    is_first_given_as_good: bool = False,
-) -> None:
+def _finish(found: Bisection, names: list[str], words: list[str], has_good: bool = False) -> None:
+    """Prints the outcome of a bisection, and ends the command.
+
+    `names` names the builds for `--json`, and `words` for people. `has_good` says that the user
+    called the first build good, so finding the bug already there counts as no answer.
+    """
     suspects = [names[build] for build in found.suspects]
-    is_named = len(suspects) == 1 and not (is_first_given_as_good and found.suspects == [0])
+    is_named = len(suspects) == 1 and not (has_good and found.suspects == [0])
     result = {
         "first_bad": suspects[0] if is_named else None,
         "suspects": suspects,
@@ -167,31 +151,31 @@ def _finish(
         ],
     }
     status = Status.DONE if is_named else Status.NOT_CERTIFIED
-    finish(_describe_bisection(found, words), result, as_json, status)
+    finish(_describe_bisection(found, words), result, status)
 
 
-def _bisect_stored(bug: str, assurance: Assurance, as_json: bool) -> tuple[Bisection, list[str]]:
+def _bisect_stored(bug: str, assurance: Assurance) -> tuple[Bisection, list[str]]:
     from winnow.farm.rechecks.farm_replays import FarmReplays
     from winnow.farm.rechecks.known_bugs import bisect_stored, builds_up_to
 
     if not is_an_id(bug):
         raise BadInputError("name the builds, from oldest to newest (or a farm's bug, for its own)")
-    with at_the_farm(as_json) as client:
-        found = client.bug(bug).bug
-        stored = builds_up_to(client, found.target)
-        # Bisection takes the builds to be good and then bad, so it must stop short of a fix.
-        seen = [at for at, each in enumerate(stored) if each.build == found.first_build]
-        stored = stored[: seen[0] + 1] if seen else stored
-        if not stored:
-            raise BadInputError(f"the farm has no build of {found.target} (nights store theirs)")
-        site = FarmReplays(with_workers(client))
-        _, bisection = bisect_stored(client, found, stored, site, assurance)
+    client = connect()
+    found = client.bug(bug).bug
+    stored = builds_up_to(client, found.target)
+    # Bisection takes the builds to be good and then bad, so it must stop short of a fix.
+    seen = [at for at, each in enumerate(stored) if each.build == found.first_build]
+    stored = stored[: seen[0] + 1] if seen else stored
+    if not stored:
+        raise BadInputError(f"the farm has no build of {found.target} (nights store theirs)")
+    site = FarmReplays(fixes.with_workers(client))
+    _, bisection = bisect_stored(client, found, stored, site, assurance)
     return bisection, [str(each.build) for each in stored]
 
 
 def _describe_bisection(found: Bisection, builds: list[str]) -> str:
     probes = sorted(found.probes, key=lambda probe: probe.build)
-    table = table_of_counts(
+    table = fixes.table_of_counts(
         [(f"{probe.verdict:8}{builds[probe.build]}", probe.counts) for probe in probes]
     )
     match found.suspects:

@@ -1,14 +1,14 @@
-"""The commands of triage: `bugs`, `builds`, `rename`, `link`, `mute`, `merge` and `split`."""
+"""The commands that list a farm's bugs, and record what users decide about them."""
 
 import time
-import uuid
 from typing import Annotated, NoReturn
 
-import msgspec
 import typer
 
-from winnow.cli.farm.jobs import LISTED, KeyOption, at_the_farm
-from winnow.cli.output import JsonFlag, example, finish
+from winnow.cli.bug_line import describe_bug
+from winnow.cli.connection import KeyOption, connect
+from winnow.cli.farm.jobs import LISTED
+from winnow.cli.output import example, finish
 from winnow.farm.triage.records import Bug, BugDetail, BugEdit, BugFilter, BugState
 from winnow.trace.errors import BadInputError
 from winnow.trace.words import counted
@@ -29,7 +29,7 @@ def bugs(
     bug: Annotated[str | None, typer.Argument(metavar="[BUG]")] = None,
     hours: Annotated[
         float,
-        typer.Option(min=0, metavar="H", help="A bug is new if it was first seen this lately."),
+        typer.Option(min=0, metavar="H", help="A bug is new if first seen within H hours."),
     ] = 24,
     search: Annotated[
         str, typer.Option(metavar="WORDS", help="Only those with all of these words.")
@@ -38,21 +38,20 @@ def bugs(
     target: Annotated[str, typer.Option(metavar="NAME", help="Only those of this target.")] = "",
     invariant: Annotated[str, typer.Option(metavar="NAME", help="Only those that break it.")] = "",
     build: Annotated[
-        str, typer.Option(metavar="LABEL", help="Only those seen in it. A digest's start will do.")
+        str, typer.Option(metavar="LABEL", help="Only those seen in this build (label or digest).")
     ] = "",
-    as_json: JsonFlag = False,
 ) -> None:
     """List the farm's distinct bugs, or one bug's failures.
 
     Two failures are one bug if they show the same mistake of the controller, in the same
-    circumstances. Each different set of inputs that leads to it is a road.
+    circumstances. Different inputs may lead to one bug, and each such way to it is called a road.
     """
-    with at_the_farm(as_json) as client:
-        if bug is not None:
-            detail = client.bug(bug)
-            finish(_describe_failures(detail), msgspec.structs.asdict(detail), as_json)
-        wanted = BugFilter(search, state, target, invariant, build)
-        listing = client.bugs(max(time.time() - 3600 * hours, 0), wanted)
+    client = connect()
+    if bug is not None:
+        detail = client.bug(bug)
+        finish(_describe_failures(detail), detail)
+    wanted = BugFilter(search, state, target, invariant, build)
+    listing = client.bugs(max(time.time() - 3600 * hours, 0), wanted)
     nothing = "No bug has been found." if wanted == BugFilter() else "No bug is like that."
     lines = [*map(describe_bug, listing.bugs)] or [nothing]
     runs = listing.runs
@@ -60,27 +59,25 @@ def bugs(
     lines += [
         f"{counted(each.runs, 'run')} of {each.target}: {each.reason}" for each in runs.setbacks
     ]
-    finish("\n".join(lines), msgspec.structs.asdict(listing), as_json)
+    finish("\n".join(lines), listing)
 
 
 @app.command(epilog=example("winnow builds"))
-def builds(as_json: JsonFlag = False) -> None:
-    """List the builds on which nights and campaigns have run, oldest first."""
-    with at_the_farm(as_json) as client:
-        stored = list(dict.fromkeys(client.builds()))
+def builds() -> None:
+    """List the builds that the farm has fuzzed, oldest first."""
+    stored = list(dict.fromkeys(connect().builds()))
     lines = [f"{each.build.digest[:12]}  {each.target}  {each.build.label}" for each in stored]
-    finish("\n".join(lines) or "There are none.", {"builds": stored}, as_json)
+    finish("\n".join(lines) or "There are none.", {"builds": stored})
 
 
 @app.command(epilog=example("winnow rename 3f9a1c 'A flap is lost while it is replicated'"))
 def rename(
     bug: BugArgument,
     title: Annotated[str, typer.Argument(metavar="TITLE", help="An empty one takes it away.")],
-    key: KeyOption = None,
-    as_json: JsonFlag = False,
+    key: KeyOption = "",
 ) -> None:
-    """Give a bug a title, which lists and pages show in place of its mistake."""
-    _edit(bug, BugEdit(title=title.strip()), key, as_json)
+    """Give a bug a title, which lists and pages show in place of Winnow's own description."""
+    _edit(bug, BugEdit(title=title.strip()), key)
 
 
 @app.command(epilog=example("winnow link 3f9a1c https://tracker.example.org/NET-412"))
@@ -89,37 +86,52 @@ def link(
     ticket: Annotated[
         str, typer.Argument(metavar="TICKET", help="A URL or a name. An empty one takes it away.")
     ],
-    key: KeyOption = None,
-    as_json: JsonFlag = False,
+    key: KeyOption = "",
 ) -> None:
     """Link a bug to its ticket."""
-    _edit(bug, BugEdit(ticket=ticket.strip()), key, as_json)
+    _edit(bug, BugEdit(ticket=ticket.strip()), key)
+
+
+@app.command(epilog=example("winnow assign 3f9a1c routing-lead"))
+def assign(
+    bug: BugArgument,
+    owner: Annotated[
+        str,
+        typer.Argument(
+            metavar="OWNER", help="A name, or a login on GitHub. An empty one takes it away."
+        ),
+    ],
+    key: KeyOption = "",
+) -> None:
+    """Say who is to fix a bug."""
+    _edit(bug, BugEdit(owner=owner.strip().removeprefix("@")), key)
 
 
 @app.command(epilog=example("winnow mute 3f9a1c --reason 'Waits for the new election code'"))
 def mute(
     bug: BugArgument,
     reason: Annotated[str, typer.Option(metavar="TEXT", help="Shown beside the bug.")],
-    key: KeyOption = None,
-    as_json: JsonFlag = False,
+    key: KeyOption = "",
 ) -> None:
-    """Silence a bug. It is still counted, but fails no night or `regress`, and makes no news."""
+    """Silence a bug.
+
+    It is still counted, but is not announced, and does not make `winnow night` or `winnow regress`
+    fail.
+    """
     if not reason.strip():
         raise BadInputError("--reason: say why, for whoever finds the bug muted")
-    _edit(bug, BugEdit(muted=reason.strip()), key, as_json)
+    _edit(bug, BugEdit(muted=reason.strip()), key)
 
 
 @app.command(epilog=example("winnow unmute 3f9a1c"))
-def unmute(bug: BugArgument, key: KeyOption = None, as_json: JsonFlag = False) -> None:
+def unmute(bug: BugArgument, key: KeyOption = "") -> None:
     """Undo `winnow mute`."""
-    _edit(bug, BugEdit(muted=""), key, as_json)
+    _edit(bug, BugEdit(muted=""), key)
 
 
-def _edit(bug: str, edit: BugEdit, key: str | None, as_json: bool) -> NoReturn:
-    key = key or uuid.uuid4().hex
-    with at_the_farm(as_json, key) as client:
-        edited = client.edit(bug, edit, key)
-    finish("\n".join(_describe_record(edited)), msgspec.structs.asdict(edited), as_json)
+def _edit(bug: str, edit: BugEdit, key: str) -> NoReturn:
+    edited = connect().edit(bug, edit, key)
+    finish("\n".join(_describe_record(edited)), edited)
 
 
 @app.command(epilog=example("winnow merge 3f9a1c07b2de 81d0c4e6a975"))
@@ -128,15 +140,13 @@ def merge(
         list[str], typer.Argument(metavar="BUG...", help="As `winnow bugs` lists them.")
     ],
     into: Annotated[str, typer.Argument(metavar="INTO", help="The bug that they become part of.")],
-    key: KeyOption = None,
-    as_json: JsonFlag = False,
+    key: KeyOption = "",
 ) -> None:
     """Make several bugs one. Later failures of any of them go to it too."""
-    key = key or uuid.uuid4().hex
-    with at_the_farm(as_json, key) as client:
-        for bug in bugs:
-            merged = client.merge(bug, into, key)
-    finish(describe_bug(merged), msgspec.structs.asdict(merged), as_json)
+    client = connect()
+    for bug in bugs:
+        merged = client.merge(bug, into, key)
+    finish(describe_bug(merged), merged)
 
 
 @app.command(
@@ -147,30 +157,18 @@ def split(
     jobs: Annotated[
         list[str] | None, typer.Argument(metavar="[JOB]...", help="The failures to take out.")
     ] = None,
-    key: KeyOption = None,
-    as_json: JsonFlag = False,
+    key: KeyOption = "",
 ) -> None:
     """Make a new bug of some of a bug's failures; or, with no jobs, undo the merges into it."""
-    key = key or uuid.uuid4().hex
-    with at_the_farm(as_json, key) as client:
-        made = client.split(bug, jobs or (), key)
-    finish(describe_bug(made), msgspec.structs.asdict(made), as_json)
-
-
-def describe_bug(bug: Bug) -> str:
-    what = bug.name
-    if bug.state == "unsorted":
-        what = f"no minimal trace, {counted(bug.open_jobs, 'job')} at work"
-    elif bug.shapes > 1:
-        what += f" ({bug.shapes} roads)"
-    failures = counted(bug.failures, "failure")
-    return f"{bug.bug}  {bug.state:<9}  {failures:>14}  {bug.invariant} in {bug.target}: {what}"
+    made = connect().split(bug, jobs or (), key)
+    finish(describe_bug(made), made)
 
 
 def _describe_record(bug: Bug) -> list[str]:
     check = bug.check
     facts = {
         "Ticket": bug.ticket,
+        "Owner": bug.owner,
         "Muted": bug.muted,
         "Brought in by": " or ".join(map(str, bug.brought_in)),
         "First seen in": bug.first_build,
@@ -191,6 +189,7 @@ def _describe_failures(detail: BugDetail) -> str:
         lines.append(f"  Its smallest trace: winnow fetch {bug.bug} -o {bug.bug}.trace")
     lines += [
         f"{each.job}  {each.state:<13}  {each.build or ''}  {each.shape or ''}"
+        + "never examined" * each.is_unexamined
         + (" (in doubt: see `winnow status`)" if each.is_in_doubt else "")
         for each in detail.failures[:LISTED]
     ]

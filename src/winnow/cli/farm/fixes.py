@@ -1,15 +1,15 @@
-"""`winnow fixed`."""
+"""`winnow fixed`, which checks a fix, and the code that `regress` and `bisect` share with it."""
 
 import time
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
 import typer
 
-from winnow.cli.farm.jobs import at_the_farm
-from winnow.cli.local.runs import BuildOption, EnvOption, install_aloud, load_target_with
-from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, note, write_file
+from winnow.cli import options
+from winnow.cli.connection import connect
+from winnow.cli.output import CommandError, Status, example, finish, note, write_file
 from winnow.cli.trace_argument import is_an_id
 from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
 from winnow.fixes.counts import Counts
@@ -23,39 +23,24 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 _STATUSES = {"fixed": Status.DONE, "still-there": Status.VIOLATION}
+_JUNIT_OUTCOMES: dict[str, Literal["passed", "failure", "error"]] = {
+    "fixed": "passed",
+    "still-there": "failure",
+    "inconclusive": "error",
+}
 
 BugArgument = Annotated[
     str, typer.Argument(metavar="BUG", help="A result's file, or the id of a bug on the farm.")
 ]
 JobsOption = Annotated[
-    int | None,
-    typer.Option(
-        "--jobs",
-        "-j",
-        min=1,
-        metavar="N",
-        help="Replays at a time. Default: one for four idle cores.",
-    ),
+    int | None, options.jobs_option("Replays at a time. Default: one for 4 idle cores.")
 ]
 ConfidenceOption = Annotated[
     float,
-    typer.Option(
-        min=0.5,
-        max=0.999999,
-        metavar="P",
-        help="How sure it must be that a build which still has the bug does not pass.",
-    ),
+    typer.Option(min=0.5, max=0.999999, metavar="P", help="How sure a pass must be to be right."),
 ]
 TimesOption = Annotated[
-    int,
-    typer.Option(
-        min=1,
-        metavar="N",
-        help="At least so many clean replays of a result. The confidence may take more.",
-    ),
-]
-JunitOption = Annotated[
-    Path | None, typer.Option(metavar="PATH", help="Also write the outcome as JUnit XML.")
+    int, typer.Option(min=1, metavar="N", help="Clean replays to ask for, at the least.")
 ]
 
 
@@ -69,28 +54,27 @@ def fixed(
     bug: BugArgument,
     target_path: Annotated[Path, typer.Option("--target", metavar="TARGET", help="The new build.")],
     original: Annotated[
-        Path | None,
-        typer.Option(
-            metavar="TRACE", help="The trace that was minimized. A farm's bug has its own."
-        ),
+        Path | None, typer.Option(metavar="TRACE", help="The trace that BUG was minimized from.")
     ] = None,
-    env: EnvOption = None,
-    label: BuildOption = None,
+    env: options.EnvOption = None,
+    build: options.BuildOption = None,
     confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
     times: TimesOption = 1,
     on_farm: Annotated[
         bool, typer.Option("--on-farm", help="Replay on the farm's workers, and not here.")
     ] = False,
     jobs: JobsOption = None,
-    junit: JunitOption = None,
-    as_json: JsonFlag = False,
+    junit: options.JunitOption = None,
 ) -> None:
     """Check whether a new build fixes a bug, with the build that the trace carries as a control.
 
-    The new build must also survive a much longer ending, other waits and the nearby orders.
-    It is judged by the trace's invariants and grace, whatever its own file says.
-    It exits with 0 for fixed, 1 for still there, and 4 for inconclusive. For
-    a bug on the farm, results of its other shapes are replayed too, and the verdict is recorded.
+    The new build must also pass variants of the trace, with a much longer ending, with other waits,
+    and with events in a slightly different order. It is judged by the invariants and the time to
+    recover (`grace`) that are in the trace, whatever its own target file says.
+
+    It exits with 0 for fixed, 1 for still there, and 4 for inconclusive. For a bug on the farm,
+    traces that reach it by other inputs are replayed too, and the verdict is recorded. If only some
+    of those still fail, they become a bug of their own.
     """
     from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES
     from winnow.fixes.clearing import check_build
@@ -99,10 +83,8 @@ def fixed(
     from winnow.trace.file import read_trace_bytes
 
     began_s = time.monotonic()
-    target = load_target_with(target_path, env, label)
-    traces, bug_id = traces_of(
-        bug, as_json, with_original=not original, other_shapes=MOST_OTHER_SHAPES
-    )
+    target = options.load_target_with(target_path, env, build)
+    traces, bug_id = traces_of(bug, with_original=not original, other_shapes=MOST_OTHER_SHAPES)
     if original is not None:
         traces.insert(1, original_of(traces[0], read_trace_bytes(original)))
     recorded, assurance = traces[0].cover.header.target, Assurance(confidence, times)
@@ -111,31 +93,34 @@ def fixed(
     if on_farm:
         from winnow.farm.rechecks.farm_replays import FarmReplays
 
-        with at_the_farm(as_json) as client:
-            finding = check_build(traces, target, FarmReplays(with_workers(client)), assurance)
+        client = connect()
+        finding = check_build(traces, target, FarmReplays(with_workers(client)), assurance)
     else:
-        for build in (comparable_build(recorded, target), recorded):
-            install_aloud(build)
+        options.install_aloud(comparable_build(recorded, target))
+        options.install_aloud(recorded)
         finding = check_build(traces, target, replays_here(jobs), assurance)
-    text, seconds = _describe(finding), time.monotonic() - began_s
-    if junit is not None:
-        _write_junit(junit, f"{bug} is fixed", finding, text, seconds)
+    seconds = time.monotonic() - began_s
+    write_junit(junit, "winnow.fixed", {f"{bug} is fixed": finding}, seconds)
     if bug_id is not None:
         _tell_the_farm(bug_id, finding, target)
     result = {**msgspec.structs.asdict(finding), "bug": bug_id, "seconds": round(seconds, 3)}
-    finish(text, result, as_json, _STATUSES.get(finding.verdict, Status.NOT_CERTIFIED))
+    finish(_describe(finding), result, _STATUSES.get(finding.verdict, Status.NOT_CERTIFIED))
 
 
 def with_workers(client: "Client") -> "Client":
+    """Refuses a farm that has no workers, on which replays would wait for ever."""
     if not client.farm().workers:
         raise CommandError("refused: the farm has no worker to replay on", Status.REFUSED)
     return client
 
 
 def traces_of(
-    bug: str, as_json: bool, *, with_original: bool, other_shapes: int
+    bug: str, *, with_original: bool, other_shapes: int
 ) -> tuple[list["FailingTrace"], str | None]:
-    """The smallest first; and the bug's id, if it is a farm's."""
+    """Loads the traces to replay for `bug`, which is a file or the id of a bug on the farm.
+
+    Returns them with the smallest first, and the bug's whole id if it came from the farm.
+    """
     from winnow.farm.rechecks.bug_traces import traces_of_bug
     from winnow.fixes.replaying import FailingTrace
     from winnow.minimize.certificate import CERTIFICATE
@@ -145,12 +130,12 @@ def traces_of(
         trace = FailingTrace(bug, read_trace_bytes(Path(bug)))
         name = "minimal trace" if CERTIFICATE in trace.cover.attachments else "trace"
         return [FailingTrace(name, trace.data)], None
-    with at_the_farm(as_json) as client:
-        found = client.bug(bug).bug
-        traces = traces_of_bug(
-            client, found, with_original=with_original, other_shapes=other_shapes, warn=note
-        )
-        return [*traces], found.bug
+    client = connect()
+    found = client.bug(bug).bug
+    traces = traces_of_bug(
+        client, found, with_original=with_original, other_shapes=other_shapes, warn=note
+    )
+    return [*traces], found.bug
 
 
 def replays_here(jobs: int | None) -> "ReplaySite":
@@ -162,7 +147,7 @@ def replays_here(jobs: int | None) -> "ReplaySite":
 
 
 def table_of_counts(rows: list[tuple[str, Counts]]) -> list[str]:
-    width = max(len(label) for label, _ in rows)
+    width = max((len(label) for label, _ in rows), default=0)
     return [
         f"{'':{width}}  reproduced  clean  other violation  inconclusive",
         *(
@@ -183,26 +168,38 @@ def _describe(finding: FixReport) -> str:
     return "\n".join([*table_of_counts(rows), "", f"{verdict}: {finding.reason}."])
 
 
-def _write_junit(path: Path, name: str, finding: FixReport, text: str, seconds: float) -> None:
+def write_junit(path: Path | None, suite: str, found: dict[str, FixReport], seconds: float) -> None:
+    """Writes a JUnit file with one test case for each check of a fix, named by its key
+    in `found`.
+    """
     from winnow.report.junit import Case, junit_of
 
-    case = {
-        "fixed": Case(name, "passed", "", text),
-        "still-there": Case(name, "failure", finding.reason, text),
-        "inconclusive": Case(name, "error", finding.reason, text),
-    }[finding.verdict]
-    write_file(path, junit_of("winnow.fixed", [case], seconds))
+    cases = [
+        Case(name, _JUNIT_OUTCOMES[each.verdict], each.reason, _describe(each))
+        for name, each in found.items()
+    ]
+    if path is not None:
+        write_file(path, junit_of(suite, cases, seconds))
 
 
 def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> None:
-    """The verdict stands whether or not this works, as with a token that may only read."""
-    from winnow.farm.client import Client, FarmError
+    """Records on the farm whether a build has fixed the bug. If that fails, it only warns.
+
+    It fails with a read-only token, for example.
+    """
+    from winnow.farm.client import FarmError
+    from winnow.farm.rechecks.farm_replays import FarmReplays
+    from winnow.farm.rechecks.leftovers import is_gone_by_its_own_road, sort_leftovers
     from winnow.farm.triage.records import FixCheck
     from winnow.trace.targets.build import build_of
 
     build = build_of(target)
     check = FixCheck(finding.verdict, build.label, finding.reason[:1000], build.digest)
     try:
-        Client.from_environment().note_check(bug, check)
+        client = connect()
+        checked = client.note_check(bug, check)
+        if is_gone_by_its_own_road(finding) and checked.failures > 1 and client.farm().workers:
+            note("The farm is replaying the bug's other roads and duplicates on this build.")
+            note(sort_leftovers(client, checked, target, FarmReplays(client)) or "None fails.")
     except (FarmError, BadInputError) as error:
         note(f"The farm may not have recorded the verdict: {error}")

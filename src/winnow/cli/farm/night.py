@@ -8,25 +8,18 @@ import time
 from collections import Counter
 from dataclasses import dataclass
 from datetime import date
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import msgspec
 import typer
 
-from winnow.cli.farm.bugs import describe_bug
-from winnow.cli.farm.fixes import JunitOption
-from winnow.cli.farm.jobs import at_the_farm, riding_out_failures
-from winnow.cli.local.runs import (
-    BuildOption,
-    EnvOption,
-    TargetArgument,
-    WeightOption,
-    load_target_with,
-    with_weights,
-)
-from winnow.cli.local.topology import TOPOLOGY_HELP
-from winnow.cli.output import JsonFlag, Status, example, finish, note, write_file
+from winnow.cli import options
+from winnow.cli.bug_line import describe_bug
+from winnow.cli.connection import connect, patiently
+from winnow.cli.farm.jobs import follow
+from winnow.cli.output import Status, example, finish, invocation, note, write_file
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import Bug
 from winnow.trace.targets.build import build_of
@@ -39,14 +32,18 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-LOOK_EVERY_S = 1.0
 PROGRESS_EVERY_S = 15.0
-# The fuzzing waits for the replays of the known bugs, but not for a build that hangs in them.
+# The known bugs are replayed before the fuzzing begins, but for no longer than this, in case the
+# build hangs. The bisections at the end have the same limit.
 RECHECK_WITHIN_S = 1200.0
 
 
 @dataclass(frozen=True)
 class _Night:
+    """All that `winnow night` reports at its end: the runs, the bugs, and the checks of
+    old bugs.
+    """
+
     report: "NightReport"
     bugs: list[tuple[Bug, int]]  # each with its count of this night's failures
     rechecks: list["Recheck"]
@@ -54,16 +51,12 @@ class _Night:
     alarms: set[str]  # the bugs for which the night fails
 
     @property
-    def failing(self) -> int:
-        return self.report.failing_runs
-
-    @property
-    def clean(self) -> int:
-        return max(self.report.coverage.runs - self.failing, 0)
+    def runs(self) -> int:
+        return self.report.clean_runs + self.report.failing_runs
 
     @property
     def complaints(self) -> list[str]:
-        """Why it is not the night that was asked for."""
+        """What went wrong with the fuzzing itself, so that a lack of bugs proves little."""
         job, main = self.report.job, self.report.coverage.topologies[0]
         if job.state != "done":
             return [f"The night is {job.state}: {job.reason}"]
@@ -79,54 +72,41 @@ class _Night:
     epilog=example("winnow night target.toml --topology fat-tree:400 --hours 8 --junit night.xml")
 )
 def night(
-    target_path: TargetArgument,
+    target_path: options.TargetArgument,
     topology_specs: Annotated[
-        list[str], typer.Option("--topology", "-t", help=f"{TOPOLOGY_HELP} May be repeated.")
+        list[str],
+        typer.Option("--topology", "-t", help=f"{options.TOPOLOGY_HELP} May be repeated."),
     ],
-    smaller: Annotated[
-        bool,
-        typer.Option(help="Also fuzz on smaller networks of the same family, as far as it pays."),
-    ] = True,
+    smaller: Annotated[bool, typer.Option(help="Also fuzz smaller networks of its family.")] = True,
     seed: Annotated[
-        int | None, typer.Option(metavar="N", help="Of the first campaign. Default: from the key.")
+        int | None, typer.Option(metavar="N", help="The first seed. Default: made from the key.")
     ] = None,
     count: Annotated[
         int | None, typer.Option(min=1, metavar="N", help="End sooner, after this many runs.")
     ] = None,
-    events: Annotated[
-        int, typer.Option(min=0, metavar="N", help="Stop each run after about this many events.")
-    ] = 200_000,
-    runs_per_core: Annotated[
-        int,
-        typer.Option(min=1, max=4, metavar="N", help="At most so many runs share a worker's core."),
-    ] = 4,
-    weight: WeightOption = None,
-    env: EnvOption = None,
-    build: BuildOption = None,
+    events: options.EventsOption = 200_000,
+    weight: options.WeightOption = None,
+    env: options.EnvOption = None,
+    build: options.BuildOption = None,
     fail_on: Annotated[
         Literal["any", "new"],
         typer.Option(help="Exit with 1 for any bug, or only for one that is new or has come back."),
     ] = "any",
-    hours: Annotated[
-        float,
-        typer.Option(
-            min=0,
-            metavar="H",
-            help="How long it lasts. The last tenth, or 15 minutes, is kept for minimizing.",
-        ),
-    ] = 8,
+    hours: Annotated[float, typer.Option(min=0, metavar="H", help="How long it lasts.")] = 8,
     key: Annotated[
         str | None, typer.Option(help="Names the night, and picks its seeds. Default: the date.")
     ] = None,
-    junit: JunitOption = None,
-    as_json: JsonFlag = False,
+    junit: options.JunitOption = None,
 ) -> None:
     """Keep the farm fuzzing for some hours, minimize what is new, and list the bugs.
 
-    It begins by replaying the known bugs on this build, and ends by bisecting the new ones. The
-    night runs on the farm, so it goes on if this command is stopped; `winnow cancel` ends it. Run
-    again on the same day with the same build, it takes up the same night, unless that did nothing.
-    It exits with 1 for a bug that is not muted, and otherwise with 3 if runs could not be made.
+    It begins by replaying the known bugs on this build, and ends by bisecting the new ones. Its
+    last tenth, or 15 minutes if that is less, is kept for minimizing.
+
+    The fuzzing runs on the farm, so it goes on if this command is stopped. `winnow cancel` ends it.
+    If you run the command again on the same day with the same build, it follows the same job.
+
+    It exits with 1 if it found a bug that is not muted, and otherwise with 3 if runs failed.
     """
     from winnow.farm.api.shapes import NightRequest
     from winnow.farm.rechecks.known_bugs import KnownBugs, fails_a_night
@@ -134,22 +114,21 @@ def night(
     from winnow.trace.topologies.topology_file import load_topology
 
     began_s = time.monotonic()
-    target = with_weights(load_target_with(target_path, env, build), weight)
+    target = options.with_weights(options.load_target_with(target_path, env, build), weight)
     specs = with_smaller(topology_specs) if smaller else topology_specs
     topologies = {spec[-200:]: load_topology(spec) for spec in specs}
-    name = key or date.today().isoformat()
+    name = invocation.key = key or date.today().isoformat()
     asked = (name, target, topologies, events, str(seed), count)
     digest = hashlib.sha256(msgspec.msgpack.encode(asked)).hexdigest()
     seed = random.Random(digest).randrange(10**9) if seed is None else seed
-    with at_the_farm(as_json, name) as client:
-        deadline_s = began_s + 3600 * hours
-        known = KnownBugs(client, target, f"night {digest}")
-        rechecks = known.recheck(min(began_s + 3600 * hours / 2, began_s + RECHECK_WITHIN_S))
-        left_s = max(deadline_s - time.monotonic(), 0)
-        request = NightRequest(target, topologies, left_s, seed, events, count, runs_per_core)
-        report = _follow(client, client.start_night(request, digest))
-        every, bugs = client.bugs(report.job.submitted_unix_s).bugs, report.bugs
-        origins = known.bisect([bug for bug, _ in bugs], time.monotonic() + RECHECK_WITHIN_S)
+    client = connect()
+    known = KnownBugs(client, target, f"night {digest}")
+    rechecks = known.recheck(min(began_s + 3600 * hours / 2, began_s + RECHECK_WITHIN_S))
+    left_s = max(began_s + 3600 * hours - time.monotonic(), 0)
+    request = NightRequest(target, topologies, left_s, seed, events, count)
+    report = _follow(client, client.start_night(request, digest))
+    every, bugs = client.bugs(report.job.submitted_unix_s).bugs, report.bugs
+    origins = known.bisect([bug for bug, _ in bugs], time.monotonic() + RECHECK_WITHIN_S)
     alarms = {bug.bug for bug, _ in bugs if fails_a_night(bug, every, fail_on == "new")}
     back = [bug for bug in known.back_in_this_build(every, rechecks) if bug.bug not in alarms]
     bugs = [*bugs, *((bug, 0) for bug in back)]
@@ -161,9 +140,9 @@ def night(
         _write_junit(junit, target.name, outcome, seconds)
     result = {
         "job": report.job.job,
-        "runs": report.coverage.runs,
-        "clean": outcome.clean,
-        "failing": outcome.failing,
+        "runs": outcome.runs,
+        "clean": report.clean_runs,
+        "failing": report.failing_runs,
         "unfinished": sum(times for _, times in report.setbacks),
         "unsettled": report.unsettled,
         "complaints": outcome.complaints,
@@ -176,24 +155,27 @@ def night(
         "seconds": round(seconds, 1),
     }
     status = Status.REFUSED if outcome.complaints else Status.DONE
-    finish(_describe(outcome), result, as_json, Status.VIOLATION if alarms else status)
+    finish(_describe(outcome), result, Status.VIOLATION if alarms else status)
 
 
 def _follow(client: "Client", job: Job) -> "NightReport":
-    """Until it is over, riding out failures of the farm. A log gets fewer lines than a terminal."""
+    """Waits for the overnight fuzzing job to end, and returns its report.
+
+    It prints progress meanwhile, less often into a log than on a terminal.
+    """
     every_s = PROGRESS_EVERY_S if sys.stderr.isatty() else 20 * PROGRESS_EVERY_S
     if job.is_open:
         note(f"The night is job {job.job}: {_address()}/jobs/{job.job}")
-    told_s = time.monotonic()
-    while True:
-        with riding_out_failures():
-            job = client.status(job.job)
-            if not job.is_open:
-                return client.night(job.job)
-            if time.monotonic() - told_s >= every_s:
-                note(_progress_of(client.night(job.job)))
-                told_s = time.monotonic()
-            time.sleep(LOOK_EVERY_S)
+    report, told_s = partial(client.night, job.job), time.monotonic()
+
+    def tell(_job: Job) -> None:
+        nonlocal told_s
+        if time.monotonic() - told_s >= every_s:
+            note(_progress_of(patiently(report)))
+            told_s = time.monotonic()
+
+    follow(client, job, tell)
+    return patiently(report)
 
 
 def _progress_of(report: "NightReport") -> str:
@@ -220,15 +202,15 @@ def _page_of(bug: Bug) -> str:
 def _describe(outcome: _Night) -> str:
     bugs = [bug for bug, _ in outcome.bugs if bug.state != "unsorted"]
     states = Counter(bug.state for bug in bugs)
-    # Whatever can fail the night is in its first line.
+    # The first line names everything for which the command may exit with 1.
     news = f"{states['new']:,} new"
     news += f" and {states['came-back']:,} back after a fix" if states["came-back"] else ""
     unsorted = [(bug, times) for bug, times in outcome.bugs if bug.state == "unsorted"]
     if unknown := sum(times for bug, times in unsorted if bug.bug in outcome.alarms):
         news += f"; and {counted(unknown, 'failure')} with no result yet, which may be new"
     lines = [
-        f"{counted(outcome.report.coverage.runs, 'run')}: {outcome.clean:,} clean, "
-        f"{outcome.failing:,} failing. {counted(len(bugs), 'bug')}, of which {news}.",
+        f"{counted(outcome.runs, 'run')}: {outcome.report.clean_runs:,} clean, "
+        f"{outcome.report.failing_runs:,} failing. {counted(len(bugs), 'bug')}, of which {news}.",
         *outcome.report.coverage.in_words(),
         f"What it covered: {_address()}/jobs/{outcome.report.job.job}",
     ]
@@ -260,13 +242,9 @@ def _write_junit(path: Path, target: str, outcome: _Night, seconds: float) -> No
         )
         for bug, times in outcome.bugs
     ]
-    complaints = outcome.complaints
-    message = (
-        complaints[0]
-        if complaints
-        else f"{outcome.clean:,} of {outcome.report.coverage.runs:,} were clean"
-    )
-    cases.append(
-        Case("every run ends", "error" if complaints else "passed", message, "\n".join(complaints))
-    )
+    clean = f"{outcome.report.clean_runs:,} of {outcome.runs:,} were clean"
+    if complaints := outcome.complaints:
+        cases.append(Case("every run ends", "error", complaints[0], "\n".join(complaints)))
+    else:
+        cases.append(Case("every run ends", "passed", clean))
     write_file(path, junit_of(f"winnow.night.{target}", cases, seconds))

@@ -1,30 +1,19 @@
-"""`winnow regress`: the check for a pull request."""
+"""`winnow regress`, which checks that a build, such as a pull request, brings no fixed bug back."""
 
 import time
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
-from winnow.cli.farm.fixes import (
-    ConfidenceOption,
-    JobsOption,
-    JunitOption,
-    TimesOption,
-    replays_here,
-)
-from winnow.cli.farm.jobs import at_the_farm
-from winnow.cli.local.runs import (
-    BuildOption,
-    EnvOption,
-    TargetArgument,
-    install_aloud,
-    load_target_with,
-)
-from winnow.cli.output import JsonFlag, Status, example, finish, note, write_file
+from winnow.cli import options
+from winnow.cli.connection import connect
+from winnow.cli.farm import fixes
+from winnow.cli.output import Status, example, finish, note
 from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
 from winnow.trace.words import counted
 
@@ -38,13 +27,8 @@ app = typer.Typer()
 # Replays on a farm that have not ended so long after the budget are given up.
 _OVERRUN_S = 300
 
-# The verdicts of a check, as they are called here, where the bug had been fixed before.
+# What this command calls the verdicts of `winnow fixed`, since here each bug was fixed before.
 _VERDICTS = {"fixed": "clean", "still-there": "back", "inconclusive": "inconclusive"}
-_JUNIT_OUTCOMES: dict[str, Literal["passed", "failure", "error"]] = {
-    "fixed": "passed",
-    "still-there": "failure",
-    "inconclusive": "error",
-}
 
 
 @app.command(
@@ -54,64 +38,46 @@ _JUNIT_OUTCOMES: dict[str, Literal["passed", "failure", "error"]] = {
     )
 )
 def regress(
-    target_path: TargetArgument,
+    target_path: options.TargetArgument,
     results: Annotated[
-        list[Path] | None,
-        typer.Argument(
-            metavar="[RESULTS]...", help="Results, or folders of them, in place of a farm's bugs."
-        ),
+        list[Path] | None, typer.Argument(metavar="[RESULTS]...", help="Default: the farm's bugs.")
     ] = None,
-    confidence: ConfidenceOption = DEFAULT_CONFIDENCE,
-    times: TimesOption = 1,
+    confidence: fixes.ConfidenceOption = DEFAULT_CONFIDENCE,
+    times: fixes.TimesOption = 1,
     seconds: Annotated[
-        float,
-        typer.Option(
-            min=0,
-            metavar="S",
-            help="Begin no more replays after this long. A bug that needs more is inconclusive.",
-        ),
+        float, typer.Option(min=0, metavar="S", help="Begin no more replays after this long.")
     ] = 1800,
     on_farm: Annotated[
         bool | None,
-        typer.Option(
-            "--on-farm/--here",
-            help="Where the replays run. Default: a farm's bugs on its workers, if it has any.",
-        ),
+        typer.Option("--on-farm/--here", help="Default: the farm's workers for a farm's bugs."),
     ] = None,
-    env: EnvOption = None,
-    build: BuildOption = None,
-    jobs: JobsOption = None,
-    junit: JunitOption = None,
-    as_json: JsonFlag = False,
+    env: options.EnvOption = None,
+    build: options.BuildOption = None,
+    jobs: fixes.JobsOption = None,
+    junit: options.JunitOption = None,
 ) -> None:
     """Replay the bugs that were fixed against a build, and see that none is back.
 
-    Each is judged as by `winnow fixed`. It exits with 1 if one is back, and otherwise with 4 if one
-    could not be judged. It changes no bug's state, since the build may never be merged.
+    RESULTS are result files, or folders of them. Each bug is judged as by `winnow fixed`, and one
+    that would need more time than --seconds is inconclusive. No bug's state is changed, since the
+    build may never be merged.
+
+    It exits with 1 if a bug is back, and otherwise with 4 if one could not be judged.
     """
     from winnow.fixes.clearing import check_bugs
 
     began_s = time.monotonic()
-    target = load_target_with(target_path, env, build)
-    deadline_s = began_s + seconds + _OVERRUN_S
-
-    def look(traces: dict[str, list["FailingTrace"]], site: "ReplaySite | None") -> None:
-        if site is None and traces:
-            install_aloud(target)
-        budget_s = began_s + seconds - time.monotonic()
-        site, assurance = site or replays_here(jobs), Assurance(confidence, times)
-        found.update(check_bugs(traces, target, site, assurance, budget_s))
-
-    found: dict[str, FixReport] = {}
-    bugs: dict[str, Bug] = {}
-    if results and not on_farm:
-        look(_traces_in(results), None)
-    else:
-        with at_the_farm(as_json) as client:
-            bugs = {} if results else _fixed_bugs(client)
-            traces = _traces_in(results) if results else _traces_of(client, bugs, target)
-            look(traces, _farm_site(client, target, on_farm, deadline_s) if traces else None)
-    _report(target, found, bugs, time.monotonic() - began_s, junit, as_json)
+    target = options.load_target_with(target_path, env, build)
+    bugs = {} if results else _fixed_bugs(connect())
+    traces = _traces_in(results) if results else _traces_of(connect(), bugs, target)
+    site = None
+    if traces and (on_farm or (on_farm is None and not results)):
+        site = _farm_site(connect(), target, bool(on_farm), began_s + seconds + _OVERRUN_S)
+    if traces and site is None:
+        options.install_aloud(target)
+    site, assurance = site or fixes.replays_here(jobs), Assurance(confidence, times)
+    found = check_bugs(traces, target, site, assurance, began_s + seconds - time.monotonic())
+    _report(target, found, bugs, time.monotonic() - began_s, junit)
 
 
 def _traces_in(paths: list[Path]) -> dict[str, list["FailingTrace"]]:
@@ -120,7 +86,7 @@ def _traces_in(paths: list[Path]) -> dict[str, list["FailingTrace"]]:
 
     files = []
     for path in paths:
-        # One that has only the name of a trace, such as a pointer of Git LFS, must not be skipped.
+        # A file that is only named like a trace, such as a Git LFS pointer, must cause an error.
         traces = (
             each for each in path.rglob("*") if each.suffix == ".trace" or is_trace_file(each)
         )
@@ -132,14 +98,17 @@ def _traces_in(paths: list[Path]) -> dict[str, list["FailingTrace"]]:
 
 
 def _fixed_bugs(client: "Client") -> dict[str, "Bug"]:
-    """With those that have come back since."""
+    """The bugs that were fixed at some time and are not muted, even if they have come back."""
     return {bug.bug: bug for bug in client.bugs().bugs if bug.fixed_build and not bug.muted}
 
 
 def _traces_of(
     client: "Client", bugs: dict[str, "Bug"], target: Target
 ) -> dict[str, list["FailingTrace"]]:
-    """Of this controller's bugs. Its name may have changed, as "faucet-1.9" to "faucet-1.10"."""
+    """Fetches the traces of those bugs that belong to this target's controller.
+
+    The target's name may have changed since, as from "faucet-1.9" to "faucet-1.10".
+    """
     from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
     from winnow.fixes.comparable import is_one_controller
     from winnow.fixes.replaying import FailingTrace
@@ -147,7 +116,7 @@ def _traces_of(
     own, others = {}, set()
     for name, bug in bugs.items():
         traces = [*traces_of_bug(client, bug, with_original=False, other_shapes=MOST_OTHER_SHAPES)]
-        # A build of it that cannot be compared is not left out: that bug is inconclusive.
+        # A bug of the same name stays in even if its build cannot be compared: it is inconclusive.
         if bug.target == target.name or is_one_controller(traces[0].cover.header.target, target):
             own[name] = [
                 FailingTrace(f"{each.name} of {name}", each.data, each.blob) for each in traces
@@ -160,18 +129,21 @@ def _traces_of(
 
 
 def _farm_site(
-    client: "Client", target: Target, on_farm: bool | None, deadline_s: float
+    client: "Client", target: Target, is_required: bool, deadline_s: float
 ) -> "ReplaySite | None":
-    """None if the replays are to run here."""
+    """Prepares to run the replays on the farm's workers.
+
+    Gives None if the farm has no workers or refuses, unless `--on-farm` has required it.
+    """
     from winnow.farm.client import RefusedError
     from winnow.farm.rechecks.farm_replays import FarmReplays
 
-    if on_farm is False or (on_farm is None and not client.farm().workers):
+    if not is_required and not client.farm().workers:
         return None
     try:
         stored = client.store_build(target, "replays")
     except RefusedError as error:
-        if on_farm:
+        if is_required:
             raise
         # A pull request's CI is often given a token that may only read.
         note(f"Replaying here, since the farm will not: {error}.")
@@ -185,11 +157,7 @@ def _report(
     bugs: dict[str, "Bug"],
     seconds: float,
     junit: Path | None,
-    as_json: bool,
 ) -> None:
-    from winnow.report.junit import Case, junit_of
-    from winnow.trace.targets.build import build_of
-
     verdicts = [each.verdict for each in found.values()]
     back, doubtful = verdicts.count("still-there"), verdicts.count("inconclusive")
     titles = {name: f"{name} {bugs[name].name}" if name in bugs else name for name in found}
@@ -201,12 +169,8 @@ def _report(
         f"{counted(len(found), 'fixed bug')} of {target.name} in {seconds:.0f} s: {back} back"
         + (f", {doubtful} inconclusive." if doubtful else ".")
     )
-    if junit is not None:
-        cases = [
-            Case(titles[name], _JUNIT_OUTCOMES[each.verdict], each.reason)
-            for name, each in found.items()
-        ]
-        write_file(junit, junit_of(f"winnow.regress.{target.name}", cases, seconds))
+    cases = {titles[name]: each for name, each in found.items()}
+    fixes.write_junit(junit, f"winnow.regress.{target.name}", cases, seconds)
     rows = [
         (msgspec.structs.asdict(bugs[name]) if name in bugs else {"bug": name})
         | msgspec.structs.asdict(each)
@@ -215,4 +179,4 @@ def _report(
     ]
     result = {"bugs": rows, "back": back, "build": build_of(target), "seconds": round(seconds, 3)}
     status = Status.VIOLATION if back else Status.NOT_CERTIFIED if doubtful else Status.DONE
-    finish("\n".join(lines), result, as_json, status)
+    finish("\n".join(lines), result, status)

@@ -1,1 +1,1 @@
-"""The commands that need no farm, and what they print."""
+"""The commands that run on this machine alone, and need no farm."""

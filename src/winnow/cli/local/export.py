@@ -1,4 +1,4 @@
-"""`winnow export` and `winnow report`."""
+"""The commands `winnow export` and `winnow report`, which turn a trace into other kinds of file."""
 
 import json
 import sys
@@ -8,15 +8,17 @@ from typing import Annotated, Literal
 
 import typer
 
-from winnow.cli.output import JsonFlag, example, finish, write_file
+from winnow.cli.options import output_option
+from winnow.cli.output import example, finish, invocation, write_file
 from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
+from winnow.trace.file import parse_cover, parse_trace, read_trace, read_trace_bytes
+from winnow.trace.scenarios.scenario import format_line
+from winnow.trace.standalone import write_standalone
+from winnow.trace.topologies.topology_file import format_topology
 
 app = typer.Typer()
-
-Rendering = Literal["scenario", "topology", "pcapng", "perfetto"]
-Format = Literal[Rendering, "standalone"]
 
 
 @app.command(
@@ -28,98 +30,72 @@ Format = Literal[Rendering, "standalone"]
 def export(
     trace_path: TraceArgument,
     kind: Annotated[
-        Format,
+        Literal["scenario", "topology", "pcapng", "perfetto", "standalone"],
         typer.Option(
             "--format",
-            help="Its inputs as a scenario, the network that they need, a capture for Wireshark, "
-            "a timeline for Perfetto, or the trace with its large build in one file.",
+            help="scenario: its inputs. topology: its network. pcapng: a capture for Wireshark. "
+            "perfetto: a timeline. standalone: the trace and its large build in one file.",
         ),
     ] = "scenario",
-    out: Annotated[
-        Path | None, typer.Option("--output", "-o", metavar="PATH", help="Instead of stdout.")
-    ] = None,
+    out: Annotated[Path | None, output_option("PATH", "Write to this file, not to stdout.")] = None,
     numbered: Annotated[
-        bool, typer.Option("--numbered", help="Name replicas by number, not by their part.")
+        bool, typer.Option("--numbered", help='Name replicas by number, not as "master" or so.')
     ] = False,
-    as_json: JsonFlag = False,
 ) -> None:
     """Write a trace in a form that other commands and tools can read."""
-    from winnow.trace.file import read_trace
-
-    if kind == "standalone":
-        _export_standalone(trace_path, out)
-        finish("", {"path": str(out)}, as_json)
-        return
-    if out is None and kind == "pcapng" and (as_json or sys.stdout.isatty()):
-        raise BadInputError("name a file for it with -o")
-    pieces = _exported(read_trace(trace_path), kind, numbered)
-    if out is None and as_json and kind == "scenario":
-        finish("", {"lines": [json.loads(piece) for piece in pieces]}, as_json)
-        return
-    if out is None:
-        sys.stdout.buffer.writelines(pieces)
-        sys.stdout.flush()
-        return
-    write_file(out, b"".join(pieces))
-    finish("", {"path": str(out)}, as_json)
-
-
-def _export_standalone(trace_path: Path, out: Path | None) -> None:
-    from winnow.trace.file import parse_cover, read_trace_bytes
-    from winnow.trace.standalone import write_standalone
-
-    if out is None:
+    is_binary = kind == "standalone" or (
+        kind == "pcapng" and (invocation.wants_json or sys.stdout.isatty())
+    )
+    if out is None and is_binary:
         raise BadInputError("name a file for it with -o")
     data = read_trace_bytes(trace_path)
-    try:
-        write_standalone(data, parse_cover(data, str(trace_path)).header.target.bundle, out)
-    except OSError as error:
-        raise BadInputError(f"{out}: cannot write it: {error.strerror}") from error
+    if out is not None and kind == "standalone":
+        try:
+            write_standalone(data, parse_cover(data, str(trace_path)).header.target.bundle, out)
+        except OSError as error:
+            raise BadInputError(f"{out}: cannot write it: {error.strerror}") from error
+        finish("", {"path": str(out)})
+    pieces = _exported(parse_trace(data, str(trace_path)), kind, numbered)
+    if out is not None:
+        write_file(out, b"".join(pieces))
+        finish("", {"path": str(out)})
+    if invocation.wants_json and kind == "scenario":
+        finish("", {"lines": [json.loads(piece) for piece in pieces]})
+    sys.stdout.buffer.writelines(pieces)
+    sys.stdout.flush()
 
 
-def _exported(trace: Trace, kind: Rendering, numbered: bool) -> Iterable[bytes]:
+def _exported(trace: Trace, kind: str, numbered: bool) -> Iterable[bytes]:
     from winnow.report.pcapng import pcapng_of
     from winnow.report.perfetto import perfetto_of
     from winnow.report.scenario import scenario_of
-    from winnow.trace.scenarios.scenario import format_line
-    from winnow.trace.topologies.topology_file import format_topology
 
-    match kind:
-        case "scenario":
-            return [f"{format_line(line)}\n".encode() for line in scenario_of(trace, numbered)]
-        case "topology":
-            return [f"{format_topology(trace.header.topology).rstrip()}\n".encode()]
-        case "pcapng":
-            return pcapng_of(trace)
-        case "perfetto":
-            return [perfetto_of(trace)]
+    if kind == "scenario":
+        return [f"{format_line(line)}\n".encode() for line in scenario_of(trace, numbered)]
+    if kind == "topology":
+        return [f"{format_topology(trace.header.topology).rstrip()}\n".encode()]
+    return pcapng_of(trace) if kind == "pcapng" else [perfetto_of(trace)]
 
 
 @app.command(epilog=example("winnow report minimal.trace -o bug.html"))
 def report(
     trace_path: TraceArgument,
-    out: Annotated[
-        Path | None,
-        typer.Option("--output", "-o", metavar="PATH", help="By default TRACE, ending in .html."),
-    ] = None,
+    out: Annotated[Path | None, output_option("PATH", "Default: TRACE, ending in .html.")] = None,
     beside: Annotated[
         Path | None,
-        typer.Option(
-            metavar="TRACE", help="A run that passes, to compare with, as from `replay --logs`."
-        ),
+        typer.Option(metavar="TRACE", help="A passing run to compare with, from `replay --logs`."),
     ] = None,
-    as_json: JsonFlag = False,
 ) -> None:
     """Explain a bug on one HTML page, which needs no farm and loads nothing.
 
-    It has the story, the network with its broken path, where the run parts from one that passes,
-    who wrote the entry at fault, a space-time diagram with the race marked, and the five replays.
-    Of a trace that has not been minimized, it shows the end.
+    The page lists the inputs, and draws the network with the broken path. It shows where the run
+    first differs from one that passes, which replica wrote the faulty flow entry, a space-time
+    diagram with the race marked, and the five replays that certified the result. For a trace that
+    has not been minimized, it shows only the end of the run.
     """
     from winnow.minimize.certificate import CertificateError
     from winnow.report.page.explanation import explain
     from winnow.report.page.render import page_of
-    from winnow.trace.file import read_trace
 
     passing = read_trace(beside) if beside else None
     if passing and passing.summary.violation:
@@ -132,4 +108,4 @@ def report(
     if out.exists() and out.samefile(trace_path):
         raise BadInputError(f"{out} is the trace itself (name another file with -o)")
     write_file(out, page_of(explanation, trace_path.name).encode(errors="replace"))
-    finish(f"Wrote {out}.", {"path": str(out)}, as_json)
+    finish(f"Wrote {out}.", {"path": str(out)})

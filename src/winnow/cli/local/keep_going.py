@@ -1,26 +1,31 @@
-"""`winnow fuzz --keep-going`: a night on this machine."""
+"""`winnow fuzz --keep-going`, which fuzzes on this machine as a farm does overnight: it goes on
+after each failure, and minimizes the new ones.
+"""
 
-import math
+import asyncio
 import os
 import time
+from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 
-from winnow.cli.farm.bugs import describe_bug
+from winnow.cli.bug_line import describe_bug
 from winnow.cli.output import Status, finish, note
+from winnow.farm.api.shapes import LONGEST_NIGHT_S, NightRequest
 from winnow.farm.jobs import Job
-from winnow.farm.solo_night import SoloNight, SoloPlan
-from winnow.fuzz.drawing import usable_weights
-from winnow.night.coverage import count_faults, coverage_of
+from winnow.farm.operate.one_process import OneProcessNight
+from winnow.fuzz.campaign import fuzz
 from winnow.night.topologies import with_smaller
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
 from winnow.trace.words import counted
 
 _PROGRESS_EVERY_S = 60.0
+_MOST_ALIKE_TOLD = 3
 
 
 def keep_going(
@@ -32,57 +37,40 @@ def keep_going(
     folder: Path,
     cores: int | None,
     is_interrupted: Callable[[], bool],
-    as_json: bool,
 ) -> NoReturn:
+    """Fuzzes until `seconds` are over or `is_interrupted`, and ends with the list of bugs."""
     topologies = {spec: load_topology(spec) for spec in with_smaller([topology_spec])}
-    kinds = usable_weights(target, topologies[topology_spec])
     cores = cores or max(len(os.sched_getaffinity(0)) // 2, 1)
-    told_s = time.monotonic()
+    began_s = told_s = time.monotonic()
 
-    def tell(job: Job) -> None:
-        if job.is_open:
-            note(f"Failure {job.job[:8]}: {job.symptom}")
-        elif job.duplicate_of:
-            note(f"Failure {job.job[:8]} is a duplicate of {job.duplicate_of[:8]}.")
-        else:
-            note(f"Failure {job.job[:8]} is {job.state}: {job.shape or job.reason or 'no result'}.")
-
-    def should_stop() -> bool:
+    def should_stop(job: Job) -> bool:
         nonlocal told_s
-        if time.monotonic() - told_s > _PROGRESS_EVERY_S:
-            told_s, book = time.monotonic(), night.book
-            faults = counted(count_faults(book), "fault")
-            note(
-                f"{counted(book.runs, 'run')}, {faults}, {counted(len(book.reached), 'situation')}."
-            )
+        if job.night and time.monotonic() - told_s > _PROGRESS_EVERY_S:
+            told_s = time.monotonic()
+            failures = counted(len(night.failures), "failure")
+            note(f"So far: {counted(job.night.faults, 'fault')}, and {failures}.")
         return is_interrupted()
 
-    night = SoloNight(SoloPlan(target, topologies, seed, events, folder), tell)
+    night = OneProcessNight(folder, partial(_tell_of, Counter()))
     note(
         f"Fuzzing {target.name} on {', '.join(topologies)}, "
         f"with {counted(cores, 'core')}. Ctrl-C ends it."
     )
-    night.run(math.inf if seconds is None else seconds, cores, should_stop)
+    # One run with no inputs. Workers would try for minutes to start a controller that is broken.
+    fuzz(target, min(topologies.values(), key=lambda each: len(each.switches)), seed, 0, None)
+    left_s = LONGEST_NIGHT_S if seconds is None else seconds - (time.monotonic() - began_s)
+    request = NightRequest(target, topologies, max(left_s, 0), seed, events)
+    report = asyncio.run(night.run(request, cores, should_stop))
 
-    coverage, bugs = (
-        coverage_of(night.book, kinds, [each.name for each in target.states]),
-        night.bugs(),
-    )
-    traces = {
-        bug.bug: night.result_of(bug.job) if bug.shape else night.trace_of(bug.job) for bug in bugs
-    }
-    unsettled = sum(job.is_open for job in night.jobs.values())
-    lines = [
-        *coverage.in_words(),
-        *(f"A shift came to nothing: {each}" for each in night.complaints[-1:]),
-    ]
+    coverage, bugs = report.coverage, night.bugs(report.job.submitted_unix_s)
+    traces = {bug.bug: night.file_of(bug.job) for bug in bugs}
+    unsettled = sum(job.is_open for job in night.failures.values())
+    lines = coverage.in_words()
+    lines += [f"{counted(times, 'campaign')} failed: {why}" for why, times in report.setbacks]
     for bug in bugs:
         lines += ["", describe_bug(bug), f"  {bug.recent_failures:,} tonight. {traces[bug.bug]}"]
     if unsettled:
-        lines += [
-            "",
-            f"{counted(unsettled, 'failure')} not yet settled: the same command carries on.",
-        ]
+        lines += ["", f"{counted(unsettled, 'failure')} left: the same command carries on."]
     result = {
         "bugs": [msgspec.structs.asdict(bug) | {"trace": str(traces[bug.bug])} for bug in bugs],
         "unsettled": unsettled,
@@ -90,9 +78,26 @@ def keep_going(
         "events": coverage.events,
         "inputs": sum(coverage.faults.values()),
         "violation": {"invariant": bugs[0].invariant} if bugs else None,
-        "seconds": round(time.time() - night.began_unix_s, 1),
+        "seconds": round(time.monotonic() - began_s, 1),
         "seed": seed,
         "folder": str(folder),
     }
     status = Status.DONE if coverage.is_telling else Status.NOT_CERTIFIED
-    finish("\n".join(lines), result, as_json, Status.VIOLATION if bugs else status)
+    finish("\n".join(lines), result, Status.VIOLATION if bugs else status)
+
+
+def _tell_of(told: Counter[object], failure: Job) -> None:
+    """Prints a line when a failure is found or its job ends, but only for the first few that are
+    alike.
+    """
+    kind = failure.group, failure.state, failure.duplicate_of, failure.result
+    told[kind] += 1
+    if told[kind] > _MOST_ALIKE_TOLD:
+        return
+    name = f"Failure {failure.job[:8]}"
+    if failure.is_open:
+        note(f"{name}: {failure.symptom}")
+    elif failure.duplicate_of:
+        note(f"{name} is a duplicate of {failure.duplicate_of[:8]}.")
+    else:
+        note(f"{name} is {failure.state}: {failure.shape or failure.reason or 'no result'}.")

@@ -1,4 +1,6 @@
-"""`winnow minimize` and `winnow verify`."""
+"""The commands `winnow minimize`, which shrinks a failing trace, and `winnow verify`, which checks
+the certificate of a result.
+"""
 
 import os
 import time
@@ -9,16 +11,18 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 import typer
 from msgspec.structs import replace
 
-from winnow.cli.local.runs import RealTimeFlag, install_aloud
-from winnow.cli.output import CommandError, JsonFlag, Status, example, finish, note
+from winnow.cli.options import RealTimeFlag, install_aloud, jobs_option, output_option
+from winnow.cli.output import CommandError, Status, example, finish, made_folder, note, write_file
 from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
+from winnow.trace.events import Trace
+from winnow.trace.file import read_trace
+from winnow.trace.sameness import causes_of
 from winnow.trace.words import counted, describe_speed, describe_violation
 
 if TYPE_CHECKING:
     from winnow.minimize.entries import Certificate
     from winnow.minimize.ledger import SearchLedger
-    from winnow.trace.events import Trace
 
 app = typer.Typer()
 
@@ -35,15 +39,8 @@ _CAUSES_SHOWN = 5
 )
 def minimize(
     trace_path: Annotated[Path, typer.Argument(metavar="TRACE", help="A trace with a violation.")],
-    out: Annotated[
-        Path, typer.Option("--output", "-o", metavar="RESULT", help="Where to write the result.")
-    ],
-    jobs: Annotated[
-        int | None,
-        typer.Option(
-            "--jobs", "-j", min=1, metavar="N", help="Replays at a time. Default: half the cores."
-        ),
-    ] = None,
+    out: Annotated[Path, output_option("RESULT", "Where to write the result.")],
+    jobs: Annotated[int | None, jobs_option("Replays at a time. Default: half the cores.")] = None,
     max_replays: Annotated[
         int, typer.Option(min=12, metavar="N", help="Start no more replays than this in all.")
     ] = 5000,
@@ -52,10 +49,11 @@ def minimize(
         typer.Option(min=0, metavar="S", help="End within this long, with the best result."),
     ] = None,
     topology: Annotated[
-        bool, typer.Option(help="Whether the result may be on fewer switches.")
+        bool, typer.Option(help="Whether to leave out the switches that the bug does not need.")
     ] = True,
     cause: Annotated[
-        int, typer.Option(min=1, metavar="N", help="Which cause to follow, if it has several.")
+        int,
+        typer.Option(min=1, metavar="N", help="Which cause to keep, if the violation has several."),
     ] = 1,
     work: Annotated[
         Path | None,
@@ -64,10 +62,19 @@ def minimize(
             help="Keep the log of the search here. By default it is in RESULT.work until the end.",
         ),
     ] = None,
+    learn_from: Annotated[
+        list[Path] | None,
+        typer.Option(
+            metavar="RESULT",
+            help="An earlier result of this controller. Inputs like its own are tried first.",
+        ),
+    ] = None,
     real_time: RealTimeFlag = False,
-    as_json: JsonFlag = False,
 ) -> None:
     """Shrink a failing trace to the few inputs and orderings that matter, and certify the result.
+
+    An ordering is a rule that one event waits for another. A result is certified if at least three
+    of five fresh replays reproduce the violation.
 
     RESULT is written again each time that a smaller one is certified. If the search is stopped in
     any way, the same command carries on with it. If nothing could be certified, it exits with 4,
@@ -75,12 +82,12 @@ def minimize(
     """
     began_s = time.monotonic()
     from winnow.cli.local.search_display import SearchDisplay
+    from winnow.minimize.certificate import read_certificate
     from winnow.minimize.local.driver import Driver
     from winnow.minimize.local.work_folder import WorkFolder
     from winnow.minimize.outline import outline_of
     from winnow.minimize.search import Limits, Search
     from winnow.replay.driver import Replayer
-    from winnow.trace.file import read_trace
 
     trace = read_trace(trace_path)
     if trace.summary.violation is None:
@@ -89,7 +96,9 @@ def minimize(
         raise BadInputError(f"-o {out}: name a file, and another one than the trace itself")
     trace = _following(trace, cause)
     install_aloud(trace.header.target)
-    search = Search(outline_of(trace), Limits(max_replays, topology))
+    earlier = (read_certificate(read_trace(path).attachments) for path in learn_from or ())
+    needed_kinds = tuple(kind for each in earlier if each for kind in each.kinds)
+    search = Search(outline_of(trace), Limits(max_replays, topology, needed_kinds))
     ledger = search.ledger
     heading = trace.header.run_id if cause == 1 else f"{trace.header.run_id}, cause {cause}"
     folder = WorkFolder(work or out.with_name(f"{out.name}.work"), heading)
@@ -97,14 +106,14 @@ def minimize(
     if folder.entries:
         note(f"Carrying on from {folder.path}.")
     left_s = None if max_seconds is None else max_seconds - (time.monotonic() - began_s)
-    with closing(folder), SearchDisplay(search, out, began_s) as display:
+    with closing(folder), closing(SearchDisplay(search, out, began_s)) as display:
         try:
             driver.run(jobs or _default_jobs(), left_s, display.update)
         except KeyboardInterrupt:
             raise CommandError(_when_interrupted(ledger, out), Status.INTERRUPTED) from None
         if driver.ran_to_its_end and work is None:
             folder.remove()
-    _finish_search(ledger, out, time.monotonic() - began_s, driver.ran_to_its_end, as_json)
+    _finish_search(ledger, out, time.monotonic() - began_s, driver.ran_to_its_end)
 
 
 @app.command(epilog=example("winnow verify minimal.trace"))
@@ -113,15 +122,15 @@ def verify(
     logs: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Also unpack its logs into this folder.")
     ] = None,
-    as_json: JsonFlag = False,
 ) -> None:
     """Check a result's certificate against the five logs that it holds. Nothing is run.
 
-    It exits with 2 if they do not bear it out. It cannot tell logs that were forged with care from
-    true ones: `winnow replay` can.
+    A minimized trace holds the logs of five fresh replays, and a certificate that says what they
+    showed. It exits with 2 if the logs do not show what the certificate claims. It cannot detect
+    logs that were forged with care. To be sure of a result from someone else, run `winnow replay`
+    on it.
     """
     from winnow.minimize.certificate import CertificateError, log_name, verify_trace
-    from winnow.trace.file import read_trace
 
     result = read_trace(path)
     try:
@@ -136,25 +145,15 @@ def verify(
         lines.append(f"  attempt {each.number}: {attempt.outcome}, {attempt.seconds:.1f} s{reason}")
         log = result.attachments.get(log_name(each.number))
         if logs is not None and log is not None:
-            _unpack(log, logs / f"attempt-{each.number}.trace")
-    finish("\n".join(lines), {"ok": True, **_fields_of(certificate)}, as_json)
-
-
-def _unpack(log: bytes, path: Path) -> None:
-    try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(log)
-    except OSError as error:
-        raise BadInputError(f"--logs: cannot write {path}: {error.strerror}") from error
+            write_file(made_folder(logs) / f"attempt-{each.number}.trace", log)
+    finish("\n".join(lines), {"ok": True, **_fields_of(certificate)})
 
 
 def _default_jobs() -> int:
     return max(1, min(_MOST_JOBS_BY_DEFAULT, len(os.sched_getaffinity(0)) // 2))
 
 
-def _following(trace: "Trace", cause: int) -> "Trace":
-    from winnow.trace.sameness import causes_of
-
+def _following(trace: Trace, cause: int) -> Trace:
     assert trace.summary.violation is not None
     causes = causes_of(trace.summary.violation)
     if cause > len(causes):
@@ -167,12 +166,11 @@ def _following(trace: "Trace", cause: int) -> "Trace":
 
 
 def _finish_search(
-    ledger: "SearchLedger", out: Path, seconds: float, is_complete: bool, as_json: bool
+    ledger: "SearchLedger", out: Path, seconds: float, is_complete: bool
 ) -> NoReturn:
+    from winnow.diagnosis.road import road_of
     from winnow.minimize.local.driver import finding_path, uncertified_path
-    from winnow.report.shape import shape_of
     from winnow.report.story import story_of
-    from winnow.trace.file import read_trace
 
     finished, best = ledger.finished, ledger.best
     assert finished is not None
@@ -192,7 +190,7 @@ def _finish_search(
         result = read_trace(out)
         lines = [f"Certified, {spent}", "", *story_of(result, best, str(out))]
         fields["switches"] = len(result.header.topology.switches)
-        fields["shape"] = shape_of(result)
+        fields["shape"] = road_of(result)
     if (trace := finished.uncertified) is not None:
         path = uncertified_path(out)
         lines.append(
@@ -208,7 +206,7 @@ def _finish_search(
     if not is_complete:
         lines.append("The same command, with a larger budget, carries on from here.")
     status = Status.DONE if best is not None else Status.NOT_CERTIFIED
-    finish("\n".join(lines), fields | {"findings": findings}, as_json, status)
+    finish("\n".join(lines), fields | {"findings": findings}, status)
 
 
 def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
@@ -218,6 +216,7 @@ def _fields_of(certificate: "Certificate | None") -> dict[str, object]:
         "inputs": certificate.inputs,
         "orderings": certificate.orderings,
         "rate": certificate.rate,
+        "skipping_rate": certificate.skipping_rate,
         "is_random": certificate.is_random,
         "mistake": certificate.mistake,
         "diagnosis": certificate.diagnosis,

@@ -1,31 +1,31 @@
-"""`winnow replay`."""
+"""The command `winnow replay`, which runs a trace again and says whether its violation came
+back.
+"""
 
 import os
 import shutil
 import tempfile
 import time
-from collections import Counter, deque
-from collections.abc import Iterator
-from contextlib import closing
+from collections import Counter
+from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
-from winnow.cli.local.runs import RealTimeFlag, install_aloud
-from winnow.cli.output import JsonFlag, Status, example, finish, note
+from winnow.cli.options import RealTimeFlag, install_aloud, jobs_option
+from winnow.cli.output import Status, example, finish, made_folder, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.fixes.comparable import comparable_build
-from winnow.replay.attempt import Attempt, Subsequence
+from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
+from winnow.trace.file import read_trace
+from winnow.trace.targets.target_file import load_target
 from winnow.trace.words import counted, describe_doubt, describe_violation
-
-if TYPE_CHECKING:
-    from winnow.replay.driver import Replayer
 
 app = typer.Typer()
 
-# A replay that takes this much longer than ten times the recording is taken to hang.
+# A replay is taken to hang once it has lasted this long, plus ten times as long as the recording.
 _LEAST_LIMIT_S = 180.0
 
 
@@ -40,14 +40,7 @@ def replay(
     trace_path: TraceArgument,
     times: Annotated[int, typer.Option(min=1, metavar="N", help="How often to replay it.")] = 1,
     jobs: Annotated[
-        int | None,
-        typer.Option(
-            "--jobs",
-            "-j",
-            min=1,
-            metavar="N",
-            help="Replays at a time. Default: half the idle cores.",
-        ),
+        int | None, jobs_option("Replays at once. Default: half the idle cores.")
     ] = None,
     target_path: Annotated[
         Path | None,
@@ -66,19 +59,17 @@ def replay(
         bool,
         typer.Option("--step", help="Stop before each input, to read tables or attach a debugger."),
     ] = False,
-    as_json: JsonFlag = False,
 ) -> None:
     """Replay a trace on a fresh controller, and see whether its violation comes back.
 
-    Each replay is reproduced, missed or inconclusive. It exits with 1 if any saw a violation, and
-    with 4 if all were inconclusive.
-    A trace carries its controller, so replaying one runs its author's code.
+    Each replay reproduces the violation, misses it, or is inconclusive, as when the machine is
+    short of CPU. The command exits with 1 if any replay saw a violation, and with 4 if all were
+    inconclusive. A trace carries its controller, so replaying one runs its author's code.
     """
     from winnow.cli.local.step_prompt import StepPrompt
+    from winnow.fixes.replaying import side_by_side
     from winnow.replay.driver import Replayer
     from winnow.replay.stepping import SteppingReplayer
-    from winnow.trace.file import read_trace
-    from winnow.trace.targets.target_file import load_target
 
     began_s = time.monotonic()
     trace = read_trace(trace_path)
@@ -96,18 +87,21 @@ def replay(
 
     attempts: list[Attempt] = []
     findings: list[dict[str, object]] = []
-    with _Logs(logs, trace_path) as log_folder:
-        paths = {number: log_folder.path_for(number) for number in range(1, times + 1)}
+    with tempfile.TemporaryDirectory(prefix="winnow-replay-") as scratch:
+        folder = made_folder(logs or Path(scratch))
+        paths = [folder / f"replay-{number}.trace" for number in range(1, times + 1)]
         at_once = 1 if step else min(times, jobs or _default_jobs())
         limit_s = _LEAST_LIMIT_S + 10 * trace.summary.seconds
-        for number, attempt in _replays(replayer, paths, at_once, limit_s):
-            log = paths[number]
+        replays = [(partial(replayer.attempt, None, path), limit_s) for path in paths]
+        in_this_process = enumerate(replay() for replay, _ in replays)
+        for index, attempt in side_by_side(replays, at_once) if at_once > 1 else in_this_process:
+            log = paths[index]
             attempts.append(attempt)
-            note(f"Replay {number} of {times}: {_describe(attempt)}")
+            note(f"Replay {index + 1} of {times}: {_describe(attempt)}")
             if attempt.violation and attempt.outcome != "reproduced":
-                findings.append(
-                    {"violation": attempt.violation, "log": log_folder.keep(log, attempt)}
-                )
+                if kept := log if logs else _keep_beside(log, trace_path, attempt):
+                    note(f"  That is a finding of its own: {kept}")
+                findings.append({"violation": attempt.violation, "log": kept and str(kept)})
             if logs is None:
                 log.unlink(missing_ok=True)
     if not any(each.has_run for each in attempts):
@@ -116,9 +110,7 @@ def replay(
     outcomes = Counter(attempt.outcome for attempt in attempts)
     result = {
         "replays": times,
-        "reproduced": outcomes["reproduced"],
-        "missed": outcomes["missed"],
-        "inconclusive": outcomes["inconclusive"],
+        **{name: outcomes[name] for name in ("reproduced", "missed", "inconclusive")},
         "seconds": round(time.monotonic() - began_s, 3),
         "attempts": [_fields(attempt) for attempt in attempts],
         "findings": findings,
@@ -127,34 +119,16 @@ def replay(
     text += f"; {outcomes['inconclusive']} inconclusive." if outcomes["inconclusive"] else "."
     saw_violation = any(attempt.violation for attempt in attempts)
     status = Status.NOT_CERTIFIED if outcomes["inconclusive"] == times else Status.DONE
-    finish(text, result, as_json, Status.VIOLATION if saw_violation else status)
+    finish(text, result, Status.VIOLATION if saw_violation else status)
 
 
 def _default_jobs() -> int:
-    """A starved replay is inconclusive, so on a busy machine they go one at a time."""
+    """Half the idle cores. A replay that is short of CPU proves nothing, so on a busy machine
+    replays run one at a time.
+    """
     cores = len(os.sched_getaffinity(0))
     idle = min(cores, (os.cpu_count() or cores) - os.getloadavg()[0])
     return max(1, int(idle) // 2)
-
-
-def _replays(
-    replayer: "Replayer", logs: dict[int, Path], at_once: int, limit_s: float
-) -> Iterator[tuple[int, Attempt]]:
-    """Each with its number, as it ends."""
-    from winnow.minimize.local.pool import Pool
-
-    if at_once == 1:
-        yield from ((number, replayer.attempt(None, log)) for number, log in logs.items())
-        return
-    waiting, running = deque(logs), 0
-    with closing(Pool(lambda _, log, _real_time: replayer.attempt(None, log))) as pool:
-        while waiting or running:
-            while waiting and running < at_once:
-                number, running = waiting.popleft(), running + 1
-                pool.start(number, Subsequence(()), logs[number], limit_s)
-            ended = pool.collect(timeout_s=1.0)
-            running -= len(ended)
-            yield from ended.items()
 
 
 def _describe(attempt: Attempt) -> str:
@@ -171,37 +145,11 @@ def _fields(attempt: Attempt) -> dict[str, object]:
     return {name: getattr(attempt, name) for name in names}
 
 
-class _Logs:
-    """Where each replay writes its log: the user's folder, or one that does not outlast us."""
-
-    def __init__(self, folder: Path | None, trace_path: Path) -> None:
-        self._folder = folder
-        self._trace_path = trace_path
-        self._scratch = tempfile.TemporaryDirectory(prefix="winnow-replay-")
-
-    def __enter__(self) -> "_Logs":
-        if self._folder:
-            try:
-                self._folder.mkdir(parents=True, exist_ok=True)
-            except OSError as error:
-                raise BadInputError(f"{self._folder}: cannot be made: {error.strerror}") from error
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._scratch.cleanup()
-
-    def path_for(self, number: int) -> Path:
-        if self._folder:
-            return self._folder / f"replay-{number}.trace"
-        return Path(self._scratch.name) / f"replay-{number}.trace"
-
-    def keep(self, log: Path, attempt: Attempt) -> str | None:
-        if not self._folder:
-            name = f"{self._trace_path.stem}.finding-{attempt.run_id[:8]}.trace"
-            try:
-                log = Path(shutil.move(log, self._trace_path.with_name(name)))
-            except OSError as error:
-                note(f"  Its log could not be kept ({error.strerror}); name a folder with --logs.")
-                return None
-        note(f"  That is a finding of its own: {log}")
-        return str(log)
+def _keep_beside(log: Path, trace_path: Path, attempt: Attempt) -> Path | None:
+    """Moves the log of a replay that found another violation out of the temporary folder."""
+    name = f"{trace_path.stem}.finding-{attempt.run_id[:8]}.trace"
+    try:
+        return Path(shutil.move(log, trace_path.with_name(name)))
+    except OSError as error:
+        note(f"  Its log could not be kept ({error.strerror}); name a folder with --logs.")
+        return None

@@ -1,20 +1,20 @@
-"""`winnow show`."""
+"""The command `winnow show`, which prints a summary of a trace or lists its records."""
 
 import itertools
 import math
 from collections import Counter
 from datetime import UTC, datetime
-from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from winnow.cli.local.summary import doubt_lines, summary_fields, verdict_lines, warning_lines
-from winnow.cli.output import JsonFlag, example, finish, say
+from winnow.cli.output import example, finish, invocation, printable
 from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, StateChange, Trace
+from winnow.trace.file import read_trace
 from winnow.trace.flaws import listing, suggestion
 from winnow.trace.scenarios.lines import ACTIONS
 from winnow.trace.scenarios.openflow_types import TYPE_NAMES
@@ -27,17 +27,9 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
+_KINDS = ("input", "settle", "openflow", "peer", "state", "connection")
 _INPUTS_IN_SUMMARY = 20
 _TYPES_IN_SUMMARY = 6
-
-
-class RecordKind(StrEnum):
-    INPUT = "input"
-    SETTLE = "settle"
-    OPENFLOW = "openflow"
-    PEER = "peer"
-    STATE = "state"
-    CONNECTION = "connection"
 
 
 @app.command(
@@ -50,9 +42,11 @@ class RecordKind(StrEnum):
 def show(
     path: TraceArgument,
     everything: Annotated[bool, typer.Option("--all", help="List every record.")] = False,
-    switch: Annotated[list[int] | None, typer.Option(help="Only what concerns it.")] = None,
-    replica: Annotated[list[int] | None, typer.Option(help="Only what concerns it.")] = None,
-    kind: Annotated[list[RecordKind] | None, typer.Option(help="Only this kind.")] = None,
+    switch: Annotated[list[int] | None, typer.Option(help="Only records of this switch.")] = None,
+    replica: Annotated[list[int] | None, typer.Option(help="Only records of this replica.")] = None,
+    kind: Annotated[
+        list[str] | None, typer.Option(help=f"Only this kind: {listing(_KINDS, 'or')}.")
+    ] = None,
     types: Annotated[
         list[str] | None,
         typer.Option("--type", help="Only this OpenFlow type, kind of input or state name."),
@@ -66,15 +60,13 @@ def show(
     ] = "",
     limit: Annotated[int | None, typer.Option(min=0, help="List at most this many.")] = None,
     logs: Annotated[bool, typer.Option("--logs", help="Show how each log ends.")] = False,
-    as_json: JsonFlag = False,
 ) -> None:
     """Summarize a trace, or list its records.
 
-    Any filter turns the summary into a list. Repeat a filter to allow several values, and leave
-    either end of a range open.
+    With any filter, it lists the records that pass all of them. Repeat a filter to allow several
+    values. Either end of a range may be left out, as in --inputs 120-.
     """
     from winnow.report.listing import Filter, rows_of
-    from winnow.trace.file import read_trace
 
     wanted = Filter(
         switches=frozenset(switch or ()),
@@ -90,10 +82,10 @@ def show(
     result = _fields_of(trace)
     if everything or limit is not None or wanted != Filter():
         rows = itertools.islice(rows_of(trace, wanted), limit)
-        if as_json:
+        if invocation.wants_json:
             result["records"] = list(rows)
         for row in rows:
-            say(_format_row(row))
+            print(printable(_format_row(row)))
         lines = []
     else:
         lines = _summary_lines(trace, path)
@@ -101,7 +93,7 @@ def show(
         result["logs"] = trace.summary.log_tails
         for number, tail in enumerate(trace.summary.log_tails):
             lines += ["", f"The end of replica {number}'s log:", tail or "(empty)"]
-    finish("\n".join(lines), result, as_json)
+    finish("\n".join(lines), result)
 
 
 def _parse_range(text: str, option: str) -> tuple[float, float]:
@@ -109,20 +101,22 @@ def _parse_range(text: str, option: str) -> tuple[float, float]:
     try:
         return float(first or -math.inf), float((last if dash else first) or math.inf)
     except ValueError as error:
-        raise BadInputError(
-            f'{option}: "{text}" is no range (write 10-20, 10-, -20 or 10)'
-        ) from error
+        remedy = "write 10-20, 10-, -20 or 10"
+        raise BadInputError(f'{option}: "{text}" is no range ({remedy})') from error
 
 
 def _check_names(wanted: "Filter", types: list[str], trace: Trace) -> None:
-    target, switches = trace.header.target, trace.header.topology.switches
-    for switch in wanted.switches.difference(switches):
-        raise BadInputError(f"--switch: there is no switch {switch} (it has {listing(switches)})")
-    replicas = range(machine_count(target))
-    for replica in wanted.replicas.difference(replicas):
-        raise BadInputError(
-            f"--replica: there is no replica {replica} (it has {listing(replicas)})"
-        )
+    """Refuses a filter that names something which the trace cannot have, as it is a typing
+    error.
+    """
+    target = trace.header.target
+    for what, named, there in (
+        ("switch", wanted.switches, trace.header.topology.switches),
+        ("replica", wanted.replicas, range(machine_count(target))),
+        ("kind", wanted.kinds, _KINDS),
+    ):
+        for name in named.difference(there):
+            raise BadInputError(f"--{what}: there is no {what} {name} (it has {listing(there)})")
     known = [*TYPE_NAMES, *ACTIONS, *(state.name for state in target.states)]
     for name in types:
         if name.lower() not in map(str.lower, known):

@@ -1,4 +1,6 @@
-"""The prompt of `winnow replay --step`."""
+"""The interactive prompt of `winnow replay --step`, at which the user can inspect the network
+before each input.
+"""
 
 import os
 import select
@@ -25,7 +27,9 @@ _HELP = """\
 
 
 class StepPrompt:
-    """It never waits for the keyboard, since the replay must go on moving messages."""
+    """The prompt of `winnow replay --step`, which answers the user's commands while the replay is
+    stopped. It is called again and again until the user says to go on.
+    """
 
     def __init__(self) -> None:
         self._stop: Stop | None = None

@@ -1,7 +1,6 @@
-"""How a run ended, in words and as JSON."""
+"""Describes how a run ended, in words and as JSON, for `record`, `fuzz` and `show`."""
 
 from winnow.trace.events import Summary
-from winnow.trace.violation import Violation
 from winnow.trace.words import describe_doubt, describe_evidence, describe_violation
 
 _WITNESSES_SHOWN = 3
@@ -34,18 +33,11 @@ def summary_fields(summary: Summary) -> dict[str, object]:
 def verdict_lines(summary: Summary) -> list[str]:
     if summary.violation is None:
         return [f"No verdict: {summary.unjudged}." if summary.unjudged else "No violation."]
-    earlier = [f"Before that, {summary.unjudged}."] if summary.unjudged else []
-    return violation_lines(summary.violation) + earlier
-
-
-def violation_lines(violation: Violation) -> list[str]:
-    first, *others = violation.witnesses
-    lines = [f"Violation: {describe_violation(violation)}"]
-    lines += [f"  {part}" for part in describe_evidence(first)]
-    lines += [f"  also: {witness.text}" for witness in others[:_WITNESSES_SHOWN]]
-    if len(others) > _WITNESSES_SHOWN:
-        lines.append(f"  and {len(others) - _WITNESSES_SHOWN} more (--json has them all)")
-    return lines
+    first, *others = summary.violation.witnesses
+    details = _at_most(_WITNESSES_SHOWN, [f"also: {each.text}" for each in others])
+    lines = [f"Violation: {describe_violation(summary.violation)}"]
+    lines += [f"  {part}" for part in (*describe_evidence(first), *details)]
+    return [*lines, f"Before that, {summary.unjudged}."] if summary.unjudged else lines
 
 
 def doubt_lines(summary: Summary) -> list[str]:
@@ -58,7 +50,9 @@ def doubt_lines(summary: Summary) -> list[str]:
 
 
 def warning_lines(summary: Summary) -> list[str]:
-    lines = [f"Warning: {warning}" for warning in summary.warnings[:_WARNINGS_SHOWN]]
-    if len(summary.warnings) > _WARNINGS_SHOWN:
-        lines.append(f"and {len(summary.warnings) - _WARNINGS_SHOWN} more (--json has them all)")
-    return lines
+    return _at_most(_WARNINGS_SHOWN, [f"Warning: {warning}" for warning in summary.warnings])
+
+
+def _at_most(count: int, lines: list[str]) -> list[str]:
+    more = f"and {len(lines) - count} more (--json has them all)"
+    return [*lines[:count], more] if len(lines) > count else lines

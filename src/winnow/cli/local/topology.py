@@ -1,25 +1,19 @@
-"""`winnow topology`."""
+"""The command `winnow topology`, which prints a generated topology as a file."""
 
 from typing import Annotated
 
 import typer
 
-from winnow.cli.output import JsonFlag, example, note
+from winnow.cli.options import TOPOLOGY_HELP
+from winnow.cli.output import example, note
 from winnow.trace.words import counted
 
 app = typer.Typer()
-
-TOPOLOGY_HELP = (
-    "A topology file, or fat-tree:N, leaf-spine:N, tree:N, ring:N or mesh:N for N switches. "
-    'Add ",hosts=H" to choose the count of hosts. '
-    '"none" is for a target that brings its own switches.'
-)
 
 
 @app.command(epilog=example("winnow topology fat-tree:20,hosts=16 > topology.json"))
 def topology(
     spec: Annotated[str, typer.Argument(metavar="TOPOLOGY", help=TOPOLOGY_HELP)],
-    as_json: JsonFlag = False,
 ) -> None:
     """Print a topology as a file, to read or edit."""
     from winnow.trace.topologies.topology_file import format_topology, load_topology

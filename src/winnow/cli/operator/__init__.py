@@ -1,1 +1,1 @@
-"""The commands of those who set up and run a farm."""
+"""The commands for those who set up and run a farm."""

@@ -1,4 +1,4 @@
-"""`winnow coordinator` and `winnow worker`."""
+"""`winnow store`, `coordinator` and `worker`, each of which runs one node of a farm."""
 
 import socket
 from pathlib import Path
@@ -11,22 +11,27 @@ from winnow.cli.output import example
 app = typer.Typer()
 
 ConfigOption = Annotated[
-    Path, typer.Option("--config", metavar="FILE", help="As made by `winnow configure`.")
+    Path, typer.Option("--config", metavar="FILE", help="This role's file from `winnow configure`.")
 ]
 FolderOption = Annotated[Path, typer.Option("--dir", metavar="DIR", help="This node's own folder.")]
+NameOption = Annotated[
+    str, typer.Option("--name", help="This node's, as the configuration has it.")
+]
+
+
+@app.command(epilog=example("winnow store --config store.json --name store1 --dir /var/lib/winnow"))
+def store(config: ConfigOption, name: NameOption, folder: FolderOption) -> None:
+    """Run one store, which keeps the farm's data, until it is stopped."""
+    from winnow.farm.launcher.store import run_store
+
+    run_store(config, name, folder)
 
 
 @app.command(
-    epilog=example(
-        "winnow coordinator --config coordinator.json --name coordinator-0 --dir /var/lib/winnow"
-    )
+    epilog=example("winnow coordinator --config coordinator.json --name coordinator1 --dir data")
 )
-def coordinator(
-    config: ConfigOption,
-    name: Annotated[str, typer.Option(help="One of the coordinators in the configuration.")],
-    folder: FolderOption,
-) -> None:
-    """Run one coordinator, until it is stopped."""
+def coordinator(config: ConfigOption, name: NameOption, folder: FolderOption) -> None:
+    """Run one coordinator, which gives workers their tasks, until it is stopped."""
     from winnow.farm.coordinator.__main__ import serve
     from winnow.farm.service import run_node
 
@@ -45,7 +50,7 @@ def worker(
 ) -> None:
     """Run one worker, until it is stopped. It does one replay at a time.
 
-    A worker runs the code of whoever submits a trace or a campaign.
+    A worker runs the code of whoever submits a trace or a controller to fuzz.
     """
     from winnow.farm.service import run_node
 

@@ -1,1 +1,1 @@
-"""Judges the invariants, by following frames through the tables. Start at invariants.py."""
+"""Checks the invariants by following frames through the flow tables. Start at invariants.py."""

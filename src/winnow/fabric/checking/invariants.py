@@ -1,4 +1,6 @@
-"""Judges the network as it is now. When to ask, and how long to wait, is the testbed's affair."""
+"""Checks the invariants against the network as it is at this moment. The testbed decides when to
+check, and how long a violation must last before it counts.
+"""
 
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -43,86 +45,73 @@ class Checker:
         self, network: Network, names: Sequence[str], custom: Mapping[str, CustomInvariant]
     ) -> None:
         self._network = network
-        built_in: dict[str, Callable[[], tuple[Witness, ...]]] = {
-            "one-master": self._masterless_switches,
-            "loop": self._loops,
-            "isolation": self._leaks,
-            "blackhole": self._blackholes,
-        }
-        self._built_in = {
-            name: built_in[name] for name in INVARIANTS if name in names and name in built_in
-        }
+        self._names = [*(name for name in INVARIANTS if name in names), *custom]
         self._custom = custom
         self._judged_revision = -1
         self._violation: Violation | None = None
 
     def check(self) -> Violation | None:
-        """The first violated invariant: the built-in ones in their order, then the user's."""
+        """Returns the first violated invariant, or None. Built-in ones come before the user's."""
         if self._judged_revision != self._network.revision:
             self._violation = self._judge()
             self._judged_revision = self._network.revision
         return self._violation
 
     def keep_only(self, name: str) -> None:
-        """From now on no other invariant is judged, and so none can stand in front of this one."""
-        self._built_in = {each: self._built_in[each] for each in self._built_in.keys() & {name}}
-        self._custom = {each: self._custom[each] for each in self._custom.keys() & {name}}
+        """Stops checking all invariants but this one, so that no other violation can hide it."""
+        self._names = [each for each in self._names if each == name]
         self._judged_revision = -1
 
     def _judge(self) -> Violation | None:
-        for name, find_witnesses in self._built_in.items():
-            if witnesses := find_witnesses():
+        for name in self._names:
+            if witnesses := self._witnesses_against(name):
                 return Violation(name, witnesses)
-        for name, invariant in self._custom.items():
-            if complaint := _ask(name, invariant, NetworkView(self._network)):
-                # Another run may well meet the same fault at other hosts and switches.
-                place = re.sub(r"\d+", "#", complaint)
-                return Violation(name, (Witness("custom", place, complaint),))
         return None
 
-    def _masterless_switches(self) -> tuple[Witness, ...]:
-        return tuple(
-            Witness("no-master", f"switch {switch}", f"Switch {switch} is up and has no master.")
-            for switch in sorted(self._network.masterless)[:MAX_WITNESSES]
-        )
-
-    def _loops(self) -> tuple[Witness, ...]:
-        return _witnesses(self._network.paths.loops())
-
-    def _leaks(self) -> tuple[Witness, ...]:
-        return _witnesses(self._network.paths.leaks())
-
-    def _blackholes(self) -> tuple[Witness, ...]:
-        return _witnesses(filter(self._is_avoidable, self._network.paths.losses()))
-
-    def _is_avoidable(self, loss: Misdelivery) -> bool:
-        wiring = self._network.wiring
-        return wiring.joined_hosts(wiring.hosts[loss.sender], wiring.hosts[loss.addressee])
+    def _witnesses_against(self, name: str) -> tuple[Witness, ...]:
+        network = self._network
+        match name:
+            case "crash":  # the testbed notices that, since it watches the processes
+                return ()
+            case "one-master":
+                return tuple(
+                    Witness(
+                        "no-master", f"switch {each}", f"Switch {each} is up and has no master."
+                    )
+                    for each in network.masterless_switches()[:MAX_WITNESSES]
+                )
+            case "loop":
+                return _witnesses(network.paths.loops())
+            case "isolation":
+                return _witnesses(network.paths.leaks())
+            case "blackhole":  # the controller is not to blame if no live path joins the two hosts
+                losses, joined = network.paths.losses(), network.wiring.joined_hosts
+                return _witnesses(each for each in losses if joined(each.sender, each.addressee))
+        complaint = _ask(name, self._custom[name], NetworkView(network))
+        # The numbers are masked, because a replay may meet the same fault at other switches.
+        return (Witness("custom", re.sub(r"\d+", "#", complaint), complaint),) if complaint else ()
 
 
 def _ask(name: str, invariant: CustomInvariant, view: NetworkView) -> str | None:
+    remedy = "(it should return None, or a sentence saying what is wrong)"
     try:
         complaint = invariant(view)
     except Exception as error:
-        raise BadInputError(
-            f"{name}: the invariant raised {type(error).__name__}: {error} "
-            "(it should return None, or a sentence saying what is wrong)"
-        ) from error
+        raised = f"{type(error).__name__}: {error}"
+        raise BadInputError(f"{name}: the invariant raised {raised} {remedy}") from error
     if complaint is not None and not isinstance(complaint, str):
-        raise BadInputError(
-            f"{name}: the invariant returned {complaint!r} "
-            "(it should return None, or a sentence saying what is wrong)"
-        )
+        raise BadInputError(f"{name}: the invariant returned {complaint!r} {remedy}")
     return complaint
 
 
 def _witnesses(misdeliveries: Iterable[Misdelivery]) -> tuple[Witness, ...]:
-    """One for each kind and place, the commonest first."""
+    """Turns the frames that went wrong into the evidence for a violation.
+
+    There is one item for each kind of failure at each place, with the commonest first.
+    """
     by_fault: dict[tuple[str, str], list[Misdelivery]] = {}
-    for misdelivery in misdeliveries:
-        by_fault.setdefault((misdelivery.ending.kind, misdelivery.ending.place), []).append(
-            misdelivery
-        )
+    for each in misdeliveries:
+        by_fault.setdefault((each.ending.kind, each.ending.place), []).append(each)
     commonest = sorted(by_fault, key=lambda fault: (-len(by_fault[fault]), fault))
     return tuple(_witness(by_fault[fault]) for fault in commonest[:MAX_WITNESSES])
 

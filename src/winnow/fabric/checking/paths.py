@@ -1,55 +1,62 @@
-"""Keeps the walk between every two hosts up to date, redoing as little as it can.
+"""Keeps track of where the frames between every two hosts would go, and after a change to the
+network redoes as little of that work as it can.
 
-Each step of a walk is remembered at its switch, with the table lookups that it made. An edit
-voids only the steps that it could alter: a rule must match one of those lookups, and a port must
-be one that the step leaves by. A walk with a void step is made again, reusing its other steps.
+A *journey* is one kind of frame from one host to another. Following it through the switches is a
+*walk*, and each switch that it enters is a *step*. Each step is remembered at its switch, with the
+table lookups that it made. A change discards only the steps that it could alter: a new or removed
+entry must match one of those lookups, and a changed port must be one that the step leaves by. A
+journey that has lost a step is walked again, and reuses its other steps.
 
-A flooded frame takes hundreds of steps, and mostly the same ones whomever it is for. So a long
-walk asks each switch which other addressees would hit the same entries there, and *leads* those
-for which all of them say so: they take its result, and have no steps of their own.
+A flooded frame takes hundreds of steps, and mostly the same ones whichever host it is for. So after
+a long walk, each switch is asked which other destinations would match the same entries there. The
+journeys to destinations that are alike at every switch share that walk: they *follow* its *lead*,
+and have no steps of their own.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from msgspec import Struct
 
 from winnow.fabric.checking.reachability import Reachability
 from winnow.fabric.checking.walk import Arrival, Ending, Walk, ending_at, walk
-from winnow.fabric.frame import Frame
 from winnow.fabric.openflow.fields import DESTINATION_MASK
 from winnow.fabric.switches.pipeline import Forwarding
-from winnow.fabric.switches.switch import SwitchLike
+from winnow.fabric.switches.switch import Switch
 from winnow.fabric.switches.tables import Rule
-from winnow.fabric.wiring import LinkEnds, Wiring
+from winnow.fabric.wiring import Wiring
 from winnow.trace.targets.reach import BROADCAST
 
-# Past this many edits to one switch, sorting them out costs more than it saves.
+# After this many edits to one switch, it is cheaper to redo all steps there than to test each edit.
 _MAX_EDITS = 1024
 # A walk with fewer steps is cheaper to repeat for each addressee than to share.
 _MIN_STEPS_TO_LEAD = 12
 
 
 class Misdelivery(Struct, frozen=True, gc=False):
-    """A frame that did not fare as it should."""
+    """A frame that was lost, went round a loop, or reached a host that it must not reach."""
 
     sender: str
-    addressee: str  # of a broadcast: the host that it reached or missed, or else any
+    addressee: str  # for a broadcast, the host that it wrongly reached or missed
     traffic: str
     ending: Ending
 
 
 class _Source(Struct, eq=False):
-    """Frames that differ only in their destination, so that one may lead the others."""
+    """One host's frames of one kind, to all their destinations.
+
+    They differ only in their destination addresses, so a path that was worked out for one of them
+    may serve for others.
+    """
 
     sender: str
     traffic: str
-    is_routed: bool
     journeys: "list[_Journey]" = []
     leads: "dict[_Journey, _Lead]" = {}
 
 
 class _Edits(Struct):
-    """What has happened to one switch since the last refresh."""
+    """The changes to one switch since the paths of frames through it were last worked out."""
 
     rules: list[Rule] = []
     ports: set[int] = set()
@@ -58,25 +65,27 @@ class _Edits(Struct):
 
 class _Journey(Struct, eq=False):
     source: _Source
-    addressee: str  # of a broadcast, any
-    frame: Frame
+    addressee: str  # for a broadcast, any other host
     destination: int  # the frame's headers under DESTINATION_MASK
     must_reach: tuple[str, ...]
-    must_miss: tuple[str, ...]  # of the sender's own tenant; the walk itself notes the others
+    must_miss: tuple[str, ...]  # only hosts of the sender's tenant: a walk itself notes all others
     steps: "dict[Arrival, _Step]" = {}
-    links: list[LinkEnds] = []
+    walk: Walk | None = None  # the latest
 
 
 class _Step(Struct, eq=False):
     journey: _Journey
     arrival: Arrival
     forwarding: Forwarding
-    # The destinations for which this step would go otherwise, once the switch has been asked.
+    # The destinations whose frames would match other entries here. None until that is needed.
     unlike: set[int] | None = None
 
 
 class _Lead(Struct, frozen=True):
-    """A long walk that holds for the sender's frames to other destinations too."""
+    """The long path of one frame, as of a flooded one, and the other destinations for which the
+    same sender's frames would take exactly that path. They share it, which saves working it out
+    again.
+    """
 
     walk: Walk
     destinations: set[int]
@@ -85,50 +94,50 @@ class _Lead(Struct, frozen=True):
 
 class Paths:
     def __init__(
-        self, wiring: Wiring, switches: Mapping[int, SwitchLike], reachability: Reachability
+        self, wiring: Wiring, switches: Mapping[int, Switch], reachability: Reachability
     ) -> None:
         self._reachability = reachability
         self._wiring = wiring
         self._switches = switches
         self._journeys: dict[str, list[_Journey]] = {}  # by sender; made at the first refresh
         self._steps_at: dict[int, set[_Step]] = {switch: set() for switch in switches}
-        self._edits: dict[int, _Edits] = {}
+        self._edits: defaultdict[int, _Edits] = defaultdict(_Edits)
         self._restarted_hosts = set(wiring.hosts)
-        self._cut_short: set[_Journey] = set()  # at a loop
-        # Only the walks that may have gone wrong are kept.
-        self._looping: dict[_Journey, Walk] = {}
-        self._leaking: dict[_Journey, Walk] = {}
-        self._lost: dict[_Journey, Walk] = {}
+        self._cut_short: set[_Journey] = set()  # whose latest walk stopped at a loop
+        self._suspects: dict[_Journey, Walk] = {}  # the walks that may have gone wrong
 
     def note_rules(self, switch: int, rules: list[Rule]) -> None:
+        """Notes that these flow entries were added to the switch, removed or modified, so that the
+        paths which they may affect are worked out again.
+        """
         if self._steps_at[switch]:
-            edits = self._edits_of(switch)
+            edits = self._edits[switch]
             if len(edits.rules) < _MAX_EDITS:
                 edits.rules += rules
             else:
                 edits.everything = True
 
     def note_port(self, switch: int, port: int) -> None:
-        """The port's state, or what lies beyond it, has changed."""
-        self._edits_of(switch).ports.add(port)
+        """Notes that a port went up or down, or that a host was plugged in or unplugged there."""
+        self._edits[switch].ports.add(port)
 
     def note_switch(self, switch: int) -> None:
-        self._edits_of(switch).everything = True
+        self._edits[switch].everything = True
 
     def note_host(self, host: str) -> None:
-        """The host's frames now start elsewhere, or its switch went down or came up."""
+        """Notes that a host has moved, or that its port or switch went down or came up."""
         self._restarted_hosts.add(host)
 
     def loops(self) -> Iterator[Misdelivery]:
         self.refresh(past_loops=False)
-        for journey, result in self._looping.items():
+        for journey, result in self._suspects.items():
             if result.loop:
                 yield _misdelivery(journey, journey.addressee, result.loop)
 
     def leaks(self) -> Iterator[Misdelivery]:
-        """The frames that reach a host that they must not."""
+        """Yields the frames that reach a host which they must not reach."""
         self.refresh(past_loops=True)
-        for journey, result in self._leaking.items():
+        for journey, result in self._suspects.items():
             sender, traffic = journey.source.sender, journey.source.traffic
             for leak in result.leaks:
                 addressee = leak.host if traffic == BROADCAST else journey.addressee
@@ -140,15 +149,20 @@ class Paths:
                     yield _misdelivery(journey, name, ending)
 
     def losses(self) -> Iterator[Misdelivery]:
-        """The frames that reach neither a host that they must, nor a controller."""
+        """Yields the frames that must reach a host, but reach neither it nor a controller."""
         self.refresh(past_loops=True)
-        for journey, result in self._lost.items():
+        for journey, result in self._suspects.items():
             for name in journey.must_reach:
                 if result.loss and name not in result.reached:
                     yield _misdelivery(journey, name, result.refused.get(name, result.loss))
 
     def refresh(self, *, past_loops: bool) -> None:
-        """Without `past_loops`, only `_looping` is to be trusted, unless it is empty."""
+        """Works out again the path of each frame that the recent changes to the network may have
+        altered.
+
+        Unless `past_loops` is set, a frame is followed only to its first loop, and a later call
+        with it set follows the frame to the end.
+        """
         stale = self._void_altered_steps()
         for sender in self._restarted_hosts:
             stale.update(self._journeys_from(sender))
@@ -158,21 +172,9 @@ class Paths:
         leaders = [journey for journey in stale if journey in journey.source.leads]
         for leader in leaders:
             stale.update(leader.source.leads.pop(leader).followers)
-        # Those that led go first: they have the steps that can be reused.
+        # Walks that were shared are redone first, since only they have steps that can be reused.
         for journey in (*leaders, *stale.difference(leaders)):
             self._renew(journey, past_loops)
-
-    def links_in_use(self) -> list[LinkEnds]:
-        # Followers hold the very list of their leader, which need be read only once.
-        lists = {id(each.links): each.links for sent in self._journeys.values() for each in sent}
-        used: set[LinkEnds] = set()
-        return sorted(used.union(*lists.values()))
-
-    def _edits_of(self, switch: int) -> _Edits:
-        edits = self._edits.get(switch)
-        if edits is None:
-            edits = self._edits[switch] = _Edits()
-        return edits
 
     def _journeys_from(self, sender: str) -> list[_Journey]:
         if sender not in self._journeys:
@@ -187,16 +189,15 @@ class Paths:
         hosts = self._wiring.hosts
         others = [name for name in hosts if name != sender]
         expected = {name: self._reachability.expected(sender, name, traffic) for name in others}
-        sources = {is_routed: _Source(sender, traffic, is_routed) for is_routed in (False, True)}
+        sources = {is_routed: _Source(sender, traffic) for is_routed in (False, True)}
         for addressee in others[:1] if traffic == BROADCAST else others:
             audience = others if traffic == BROADCAST else [addressee]
             fellows = [name for name in audience if hosts[name].tenant == hosts[sender].tenant]
-            source = sources[traffic != BROADCAST and self._wiring.is_routed(sender, addressee)]
+            source = sources[self._wiring.is_routed(sender, addressee, traffic)]
             frame = self._wiring.frame_between(sender, addressee, traffic)
             journey = _Journey(
                 source,
                 addressee,
-                frame,
                 destination=frame.headers & DESTINATION_MASK,
                 must_reach=tuple(name for name in audience if expected[name] == "reach"),
                 must_miss=tuple(name for name in fellows if expected[name] == "block"),
@@ -227,19 +228,23 @@ class Paths:
             result = self._retrace(journey, old_steps, past_loops)
         for (switch, _, _), step in old_steps.items():
             self._steps_at[switch].remove(step)
-        if journey.must_reach and journey.source.traffic != BROADCAST:
-            journey.links = result.links
+        journey.walk = result
         has_reached = result.reached.__contains__
         is_lost = result.loss is not None and not all(map(has_reached, journey.must_reach))
         may_leak = bool(result.leaks) or any(map(has_reached, journey.must_miss))
-        _keep_if(result.loop is not None, self._looping, journey, result)
-        _keep_if(may_leak, self._leaking, journey, result)
-        _keep_if(is_lost, self._lost, journey, result)
+        if result.loop or may_leak or is_lost:
+            self._suspects[journey] = result
+        else:
+            self._suspects.pop(journey, None)
 
     def _retrace(
         self, journey: _Journey, old_steps: dict[Arrival, _Step], past_loops: bool
     ) -> Walk:
-        """The steps that it reuses are taken out of `old_steps`."""
+        """Follows one host's frame to another through the switches again.
+
+        `old_steps` holds what each switch did with it last time, where that is still valid, and
+        those answers are reused.
+        """
 
         def probe(arrival: Arrival) -> Forwarding:
             step = old_steps.pop(arrival, None)
@@ -251,14 +256,8 @@ class Paths:
             return step.forwarding
 
         source = journey.source
-        result = walk(
-            self._wiring,
-            self._wiring.hosts[source.sender],
-            journey.frame,
-            probe,
-            is_routed=source.is_routed,
-            past_loops=past_loops,
-        )
+        sender, addressee = source.sender, journey.addressee
+        result = walk(self._wiring, sender, addressee, source.traffic, probe, past_loops)
         if result.loop is not None and not past_loops:
             self._cut_short.add(journey)
         if len(journey.steps) >= _MIN_STEPS_TO_LEAD and (alike := self._alike(journey)):
@@ -266,7 +265,9 @@ class Paths:
         return result
 
     def _alike(self, journey: _Journey) -> set[int]:
-        """The sender's other destinations whose frames would take every step as this one does."""
+        """The other destinations for which this sender's frames would match the same entries at
+        every switch as this frame did, and so take the same path.
+        """
         steps = journey.steps.values()
         if any(step.forwarding.hashes_or_readdresses for step in steps):
             return set()
@@ -278,7 +279,7 @@ class Paths:
                 step.unlike = switch.tell_apart(step.forwarding.lookups, destinations)
             alike -= step.unlike
             if not alike:
-                break  # as it soon is on a long path to one host
+                break  # this happens soon on a long path to a single host
         return alike
 
 
@@ -286,15 +287,10 @@ def _misdelivery(journey: _Journey, addressee: str, ending: Ending) -> Misdelive
     return Misdelivery(journey.source.sender, addressee, journey.source.traffic, ending)
 
 
-def _keep_if(wanted: bool, walks: dict[_Journey, Walk], journey: _Journey, result: Walk) -> None:
-    if wanted:
-        walks[journey] = result
-    else:
-        walks.pop(journey, None)
-
-
 def _altered(steps: set[_Step], edits: _Edits) -> set[_Step]:
-    """The steps that these edits could have changed."""
+    """Of the remembered decisions that one switch made about frames, finds those which these
+    changes to the switch could have altered.
+    """
     if edits.everything:
         return set(steps)
     altered = _matched(steps, edits.rules, ignoring=0)
@@ -309,7 +305,9 @@ def _altered(steps: set[_Step], edits: _Edits) -> set[_Step]:
 
 
 def _matched(steps: Collection[_Step], rules: Iterable[Rule], ignoring: int) -> set[_Step]:
-    """The steps with a lookup that one of the rules matches."""
+    """Of the remembered decisions that a switch made about frames, finds those in which one of
+    these flow entries would have matched. The header bits in `ignoring` are not compared.
+    """
     values_by_mask: dict[tuple[int, int], set[int]] = {}
     for rule in rules:
         mask = rule.match.mask & ~ignoring

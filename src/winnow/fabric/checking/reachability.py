@@ -1,4 +1,4 @@
-"""What is expected of each frame: that it reaches its addressee, that it does not, or neither.
+"""Says what is expected of each frame: that it reaches its addressee, that it does not, or neither.
 
 With no rules, hosts of one tenant must reach each other, and no frame may reach another tenant.
 Rules make exceptions, and the first that matches decides, as in an ACL:
@@ -6,9 +6,9 @@ Rules make exceptions, and the first that matches decides, as in an ACL:
     from h1   to h3    tcp:23   block      h1 may not telnet to h3, though both are red
     from red  to blue           reach      a router joins the two tenants
 
-A rule speaks of the frames that are *addressed* to a host. So the first is not broken when a frame
-for h5 is flooded and h3 overhears it, and the second lets a frame for one blue host be flooded
-among the blue. It does not let red's broadcasts out of their subnet.
+A rule is about the frames that are *addressed* to a host. So the first rule is not broken when a
+frame for h5 is flooded and h3 overhears it. The second allows a frame for one blue host to be
+flooded to the other blue hosts, but does not let red's broadcasts out of their subnet.
 """
 
 from collections.abc import Sequence
@@ -23,7 +23,7 @@ class Reachability:
         self._wiring = wiring
         self._rules = rules
         named = (rule.traffic for rule in rules if rule.traffic)
-        self.traffic = tuple(dict.fromkeys((*traffic, *named)))  # the kinds that are followed
+        self.traffic = tuple(dict.fromkeys((*traffic, *named)))  # the kinds of frame to check
 
     def expected(self, sender: str, addressee: str, traffic: str) -> Expectation:
         source, destination = self._wiring.hosts[sender], self._wiring.hosts[addressee]
@@ -32,13 +32,14 @@ class Reachability:
         expectation: Expectation = rule.expect if rule else "reach" if within_tenant else "block"
         if traffic != BROADCAST or (rule and rule.traffic == BROADCAST):
             return expectation
-        # An ACL that names an addressee lets broadcasts through, and one on a port stops them.
+        # A switch's ACL may or may not stop the broadcasts between two hosts that it blocks, so
+        # both are allowed.
         if self._wiring.is_routed(sender, addressee) or expectation == "block":
             return "either" if within_tenant else "block"
         return expectation
 
     def may_overhear(self, sender: str, addressee: str, traffic: str, bystander: str) -> bool:
-        """Whether a copy of the frame may reach this host, who is not of the sender's tenant."""
+        """Whether a copy of a frame may reach `bystander`, who is not of the sender's tenant."""
         if not self._rules:
             return False
         hosts = self._wiring.hosts

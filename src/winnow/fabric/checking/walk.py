@@ -1,4 +1,6 @@
-"""Follows one imagined frame, and every copy of it, from a host through the switches' tables."""
+"""Works out where a frame from one host would go, by following it and every copy of it through the
+switches' tables. The frame is only imagined: nothing is sent, and no counter changes.
+"""
 
 from collections.abc import Callable
 
@@ -7,19 +9,20 @@ from msgspec import Struct
 from winnow.fabric.frame import Frame
 from winnow.fabric.switches.pipeline import Forwarding
 from winnow.fabric.switches.tables import Rule
-from winnow.fabric.wiring import LinkEnds, Wiring, link_between
+from winnow.fabric.wiring import Wiring, link_between
 from winnow.trace.topologies.topology import Host
 from winnow.trace.violation import Hop
 
 Arrival = tuple[int, int, Frame]  # a switch, the port that the frame enters it by, and the frame
+Probe = Callable[[Arrival], Forwarding]  # says what that switch does with that frame
 
 # Rewritten headers can make the arrivals of one frame all but endless, so a walk has a budget.
 # With its headers unchanged, a frame arrives twice for each link at most.
 _MIN_ARRIVALS = 4096
 _ARRIVALS_PER_LINK = 4
 
-# A flooded frame has many dead ends. The one to blame is the first in this order: the last few
-# are the ordinary ends of a sound flood.
+# A flooded frame has many dead ends. The one that is blamed is the first in this order, since the
+# last few kinds also occur when flooding works as it should.
 LOSSES = (
     "dead-link",
     "dead-switch",
@@ -40,31 +43,28 @@ _RANK = {kind: rank for rank, kind in enumerate(LOSSES)}
 
 
 class Trail(Struct, frozen=True, gc=False):
-    """The way that a copy took, as a list linked backwards, which copies share."""
+    """The path of one copy of a frame, as a list linked backwards, so that copies can share it."""
 
     arrival: Arrival
     before: "Trail | None"
 
-    def arrivals(self) -> list[Arrival]:
+    def hops(self) -> tuple[Hop, ...]:
         backwards = []
         trail: Trail | None = self
         while trail is not None:
-            backwards.append(trail.arrival)
+            backwards.append(Hop(*trail.arrival[:2]))
             trail = trail.before
-        return backwards[::-1]
-
-    def hops(self) -> tuple[Hop, ...]:
-        return tuple(Hop(switch, in_port) for switch, in_port, _ in self.arrivals())
+        return tuple(reversed(backwards))
 
 
 class Ending(Struct, frozen=True, gc=False):
-    """Where and how one copy went wrong."""
+    """Where and how one copy of a frame went wrong."""
 
     kind: str
     place: str
     trail: Trail
-    rule: Rule | None  # the last that it hit
-    host: str = ""  # the one that it reached
+    rule: Rule | None  # the last flow entry that the copy matched
+    host: str = ""  # the host that the copy reached, if any
 
 
 def ending_at(host: Host, kind: str, trail: Trail, rule: Rule | None) -> Ending:
@@ -72,52 +72,51 @@ def ending_at(host: Host, kind: str, trail: Trail, rule: Rule | None) -> Ending:
 
 
 class Walk(Struct, gc=False):
-    reached: dict[str, tuple[Trail, Rule | None]] = {}  # the hosts that took a copy, and its way
-    refused: dict[str, Ending] = {}  # the hosts that were sent a copy that they ignore
+    """What would become of one frame, and of all the copies that switches would make of it.
+
+    It is worked out from the flow tables, and nothing is really sent.
+    """
+
+    # Each host that accepted a copy, with that copy's path and the last entry that it matched.
+    reached: dict[str, tuple[Trail, Rule | None]] = {}
+    refused: dict[str, Ending] = {}  # hosts that ignored their copy, for its tag or its address
     to_controller: bool = False
     loop: Ending | None = None
     leaks: list[Ending] = []  # copies that left by the port of another tenant's host
-    loss: Ending | None = None  # to blame if the addressee is not reached; None if a controller is
-    links: list[LinkEnds] = []
+    # The dead end to blame if the addressee was not reached. None if a controller got a copy.
+    loss: Ending | None = None
 
 
 def walk(
-    wiring: Wiring,
-    sender: Host,
-    frame: Frame,
-    probe: Callable[[Arrival], Forwarding],
-    *,
-    is_routed: bool,
-    past_loops: bool,
+    wiring: Wiring, sender: str, addressee: str, traffic: str, probe: Probe, past_loops: bool = True
 ) -> Walk:
-    """Without `past_loops`, it ends at its first loop, and only that loop is to be trusted."""
-    if not wiring.is_attached(sender):
-        return Walk()
-    walker = _Walker(wiring, sender, probe, is_routed)
-    walker.run(Trail((sender.switch, sender.port, frame), None), past_loops)
-    if not walker.result.to_controller:
-        walker.result.loss = walker.worst_loss()
-    return walker.result
+    """Follows a frame from one host to another, asking `probe` what each switch does with it.
+
+    Without `past_loops`, it stops at the first loop that it finds. Only the `loop` of the result is
+    then complete, which is all that is needed to report that invariant.
+    """
+    result, host = Walk(), wiring.hosts[sender]
+    if wiring.is_attached(host):
+        frame = wiring.frame_between(sender, addressee, traffic)
+        walker = _Walker(wiring, host, wiring.is_routed(sender, addressee, traffic), result)
+        walker.run(Trail((host.switch, host.port, frame), None), probe, past_loops)
+    if result.to_controller:
+        result.loss = None
+    return result
 
 
-class _Walker:
-    """A depth-first search. Two copies that meet are no loop; one that meets its own trail is."""
+class _Walker(Struct, gc=False):
+    """Searches the copies of one frame depth first. Two copies that enter the same port are no
+    loop. A copy that enters a port which is already on its own path, with the same headers, is one.
+    """
 
-    __slots__ = ("_is_routed", "_losses", "_probe", "_sender", "_wiring", "result")
+    wiring: Wiring
+    sender: Host
+    is_routed: bool
+    result: Walk
 
-    def __init__(
-        self, wiring: Wiring, sender: Host, probe: Callable[[Arrival], Forwarding], is_routed: bool
-    ) -> None:
-        self._is_routed = is_routed
-        self._wiring = wiring
-        self._sender = sender
-        self._probe = probe
-        # The first of each kind: its place as a pattern and numbers, since most are never shown.
-        self._losses: dict[str, tuple[str, tuple[int, ...], Trail, Rule | None]] = {}
-        self.result = Walk()
-
-    def run(self, start: Trail, past_loops: bool) -> None:
-        budget = _MIN_ARRIVALS + _ARRIVALS_PER_LINK * self._wiring.link_count
+    def run(self, start: Trail, probe: Probe, past_loops: bool) -> None:
+        budget = _MIN_ARRIVALS + _ARRIVALS_PER_LINK * self.wiring.link_count
         depth_of: dict[Arrival, int] = {}
         path: list[Arrival] = []
         pending: list[tuple[Trail, int, Rule | None]] = [(start, 0, None)]
@@ -127,84 +126,69 @@ class _Walker:
             del path[depth:]
             earlier = depth_of.get(arrival)
             if earlier is not None:
-                if earlier < depth and path[earlier] == arrival:
-                    self._loop(path[earlier:], trail, sent_by)
+                if self.result.loop is None and earlier < depth and path[earlier] == arrival:
+                    switches = sorted({switch for switch, _, _ in path[earlier:]})
+                    place = "switches " + ", ".join(map(str, switches))
+                    self.result.loop = Ending("loop", place, trail, sent_by)
+                    self._lose("loop", place, trail, sent_by)
                     if not past_loops:
                         return
                 continue
             if len(depth_of) >= budget:
-                self._lose("switch-limit", "switch {}", (arrival[0],), trail, sent_by)
+                self._lose("switch-limit", f"switch {arrival[0]}", trail, sent_by)
                 return
             depth_of[arrival] = depth
             path.append(arrival)
-            forwarding = self._probe(arrival)
-            if forwarding.to_controller:
-                self.result.to_controller = True
+            forwarding = probe(arrival)
+            self.result.to_controller |= forwarding.to_controller
             if forwarding.dropped:
                 rule = None if forwarding.dropped == "no-entry" else forwarding.rule
-                self._lose(forwarding.dropped, "switch {}", (arrival[0],), trail, rule)
+                self._lose(forwarding.dropped, f"switch {arrival[0]}", trail, rule)
             for port, frame in forwarding.exits:
-                onward = self._leave(trail, port, frame, forwarding.rule)
-                if onward is not None:
+                if (onward := self._leave(trail, port, frame, forwarding.rule)) is not None:
                     pending.append((Trail(onward, trail), depth + 1, forwarding.rule))
 
-    def worst_loss(self) -> Ending | None:
-        if not self._losses:
-            return None
-        kind = min(self._losses, key=_RANK.__getitem__)
-        pattern, numbers, trail, rule = self._losses[kind]
-        host = self._wiring.host_at[numbers[0], numbers[1]].name if kind == "wrong-host" else ""
-        return Ending(kind, pattern.format(*numbers), trail, rule, host)
-
     def _leave(self, trail: Trail, port: int, frame: Frame, rule: Rule | None) -> Arrival | None:
-        wiring = self._wiring
-        switch = trail.arrival[0]
+        """Sends a copy of the frame that is being followed out of a port.
+
+        Returns where it arrives if that is another switch. Otherwise it notes that the copy reached
+        a host or was lost.
+        """
+        wiring, switch = self.wiring, trail.arrival[0]
         far_end = wiring.far_ends[switch].get(port)
-        if far_end is None:
-            self._leave_network(trail, (switch, port), frame, rule)
-            return None
-        neighbour, in_port = far_end
-        link = link_between(switch, neighbour)
-        if link in wiring.down_links:
-            self._lose("dead-link", "link {}-{}", link, trail, rule)
-        elif neighbour in wiring.down_switches:
-            self._lose("dead-switch", "switch {}", (neighbour,), trail, rule)
+        if far_end is not None:
+            neighbour, in_port = far_end
+            if (link := link_between(switch, neighbour)) in wiring.down_links:
+                self._lose("dead-link", f"link {link[0]}-{link[1]}", trail, rule)
+            elif neighbour in wiring.down_switches:
+                self._lose("dead-switch", f"switch {neighbour}", trail, rule)
+            else:
+                return (neighbour, in_port, frame)
+        elif (switch, port) in wiring.down_ports:
+            self._lose("dead-port", f"port {switch}:{port}", trail, rule)
+        elif (host := wiring.host_at.get((switch, port))) is not None:
+            self._deliver(host, trail, frame, rule)
         else:
-            self.result.links.append(link)
-            return (neighbour, in_port, frame)
+            kind = "empty-port" if port in wiring.far_ends[switch] else "no-port"
+            self._lose(kind, f"port {switch}:{port}", trail, rule)
         return None
 
-    def _leave_network(
-        self, trail: Trail, place: tuple[int, int], frame: Frame, rule: Rule | None
-    ) -> None:
-        host = self._wiring.host_at.get(place)
-        if place in self._wiring.down_ports:
-            self._lose("dead-port", "port {}:{}", place, trail, rule)
-            return
-        if host is None:
-            kind = "empty-port" if place[1] in self._wiring.far_ends[place[0]] else "no-port"
-            self._lose(kind, "port {}:{}", place, trail, rule)
-            return
+    def _deliver(self, host: Host, trail: Trail, frame: Frame, rule: Rule | None) -> None:
         result = self.result
         if host.name not in result.reached and host.name not in result.refused:
-            # Shown only if no copy comes to the addressee, and then this host is not the addressee.
-            self._lose("wrong-host", "port {}:{}", place, trail, rule)
-            if host.tenant != self._sender.tenant:
+            # A loss is reported only if no copy reaches the addressee, so this is another host.
+            result.loss = result.loss or ending_at(host, "wrong-host", trail, rule)
+            if host.tenant != self.sender.tenant:
                 result.leaks.append(ending_at(host, "leak", trail, rule))
-        if why := self._wiring.why_refused(host, frame, self._is_routed):
+        if why := self.wiring.why_refused(host, frame, self.is_routed):
             result.refused.setdefault(host.name, ending_at(host, why, trail, rule))
         else:
             result.reached.setdefault(host.name, (trail, rule))
 
-    def _loop(self, cycle: list[Arrival], trail: Trail, rule: Rule | None) -> None:
-        if self.result.loop is None:
-            switches = sorted({switch for switch, _, _ in cycle})
-            place = "switches " + ", ".join(map(str, switches))
-            self.result.loop = Ending("loop", place, trail, rule)
-            self._lose("loop", place, (), trail, rule)
+    def _lose(self, kind: str, place: str, trail: Trail, rule: Rule | None) -> None:
+        """Notes that a copy of the frame was lost, and where.
 
-    def _lose(
-        self, kind: str, pattern: str, numbers: tuple[int, ...], trail: Trail, rule: Rule | None
-    ) -> None:
-        if kind not in self._losses:
-            self._losses[kind] = (pattern, numbers, trail, rule)
+        Only the most telling loss is kept, which is the one whose kind comes first in LOSSES.
+        """
+        if self.result.loss is None or _RANK[kind] < _RANK[self.result.loss.kind]:
+            self.result.loss = Ending(kind, place, trail, rule)

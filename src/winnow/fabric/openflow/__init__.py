@@ -1,1 +1,1 @@
-"""OpenFlow 1.3 on the wire: bytes to records, and records to words."""
+"""Parses the messages of OpenFlow 1.3 from their bytes, and describes them in words."""

@@ -1,19 +1,11 @@
-"""Actions and instructions: from bytes to records, and on to words."""
+"""Parses OpenFlow actions and instructions from their bytes, and prints them as ovs-ofctl does."""
 
 from collections.abc import Iterable
-from functools import lru_cache
 
 from msgspec import Struct
 
-from winnow.fabric.openflow import wire
-from winnow.fabric.openflow.fields import (
-    ETHERTYPES_VLAN,
-    FIELD_BY_NUMBER,
-    OXM_BASIC_CLASS,
-    VLAN_PRESENT,
-    VLAN_VID,
-)
-from winnow.fabric.openflow.wire import Error, RefusalError, split_elements
+from winnow.fabric.openflow import fields, wire
+from winnow.fabric.openflow.wire import Error, RefusalError, cached_if_short, split_elements
 
 OUTPUT = 0
 PUSH_VLAN = 17
@@ -34,10 +26,8 @@ CLEAR_ACTIONS = 5
 METER = 6
 INSTRUCTION_TYPES = (GOTO_TABLE, WRITE_METADATA, WRITE_ACTIONS, APPLY_ACTIONS, CLEAR_ACTIONS, METER)
 
-_EXPERIMENTER = 0xFFFF
-_ACTION_BODY_BYTES = {OUTPUT: 12}  # the others have 4, but for set-field
+_ACTION_BODY_BYTES = {OUTPUT: 12}  # set-field varies, and all other actions have 4
 _INSTRUCTION_BODY_BYTES = {GOTO_TABLE: 4, WRITE_METADATA: 20, CLEAR_ACTIONS: 4, METER: 4}
-_LONGEST_CACHED_BYTES = 512
 # Leaves room for the longest match, so that any entry fits in one statistics reply.
 _LONGEST_INSTRUCTIONS_BYTES = 64000
 
@@ -51,6 +41,7 @@ PORT_NAMES = {
     wire.PORT_LOCAL: "local",
     wire.PORT_ANY: "any",
 }
+_RESERVED_OUTPUT_PORTS = PORT_NAMES.keys() - {wire.PORT_NORMAL, wire.PORT_ANY}
 _ACTION_WORDS = {
     PUSH_VLAN: "push_vlan:{:#x}",
     POP_VLAN: "pop_vlan",
@@ -64,19 +55,21 @@ _ACTION_WORDS = {
 class Action(Struct, frozen=True, gc=False):
     type: int
     argument: int = 0  # the port, group, ethertype, queue, TTL, or the field's new value
-    field_number: int = 0  # of a set-field
+    field_number: int = 0  # which field a set-field action sets
 
     def __str__(self) -> str:
         if self.type == OUTPUT:
             return f"output:{PORT_NAMES.get(self.argument, self.argument)}"
         if self.type == SET_FIELD:
-            field = FIELD_BY_NUMBER[self.field_number]
+            field = fields.FIELD_BY_NUMBER[self.field_number]
             return f"set_field:{field.show(self.argument)}->{field.name}"
         return _ACTION_WORDS[self.type].format(self.argument)
 
 
 class Instructions(Struct, frozen=True, gc=False):
-    """All the instructions of one entry, in the order in which they are carried out."""
+    """The instructions of one flow entry, listed in the order in which a switch carries
+    them out.
+    """
 
     meter: int | None
     apply: tuple[Action, ...]
@@ -111,7 +104,9 @@ def arguments_of(actions: Iterable[Action], action_type: int) -> tuple[int, ...]
 
 
 def as_action_set(actions: Iterable[Action]) -> tuple[Action, ...]:
-    """The last action of each kind, in the fixed order. A group displaces an output."""
+    """Turns a list of actions into an OpenFlow action set: it keeps the last action of each kind,
+    and sorts them into the specification's order. If there is a group action, output is left out.
+    """
     latest = {(ACTION_TYPES.index(action.type), action.field_number): action for action in actions}
     if (ACTION_TYPES.index(GROUP), 0) in latest:
         latest.pop((ACTION_TYPES.index(OUTPUT), 0), None)
@@ -119,38 +114,23 @@ def as_action_set(actions: Iterable[Action]) -> tuple[Action, ...]:
 
 
 def parse_actions(data: bytes) -> tuple[Action, ...]:
-    """Those of an entry or a bucket."""
-    actions = _parse_actions(data)
+    """Parses the actions of a flow entry or a group's bucket, which may not output to TABLE."""
+    actions = parse_packet_out_actions(data)
     if Action(OUTPUT, wire.PORT_TABLE) in actions:
         raise RefusalError(Error.ACTION_BAD_OUT_PORT, "only a packet-out may output to TABLE")
     return actions
 
 
+@cached_if_short
 def parse_packet_out_actions(data: bytes) -> tuple[Action, ...]:
-    parse = _parse_short_actions if len(data) <= _LONGEST_CACHED_BYTES else _parse_actions
-    return parse(data)
-
-
-def parse_instructions(data: bytes) -> Instructions:
-    if len(data) <= _LONGEST_CACHED_BYTES:
-        return _parse_short_instructions(data)
-    if len(data) > _LONGEST_INSTRUCTIONS_BYTES:
-        raise RefusalError(Error.ACTION_TOO_MANY, "it has too many actions")
-    return _parse_instructions(data)
-
-
-def _parse_actions(data: bytes) -> tuple[Action, ...]:
     elements = split_elements(data, Error.ACTION_BAD_LEN, "an action")
     return tuple(_parse_action(action_type, body) for action_type, body in elements)
-
-
-_parse_short_actions = lru_cache(maxsize=1024)(_parse_actions)
 
 
 def _parse_action(action_type: int, body: bytes) -> Action:
     if action_type == SET_FIELD:
         return _parse_set_field(body)
-    if action_type == _EXPERIMENTER:
+    if action_type == wire.EXPERIMENTER:
         raise RefusalError(Error.ACTION_BAD_EXPERIMENTER, "experimenter actions are not supported")
     if action_type not in ACTION_TYPES:
         raise RefusalError(Error.ACTION_BAD_TYPE, f"action type {action_type} is not supported")
@@ -162,28 +142,20 @@ def _parse_action(action_type: int, body: bytes) -> Action:
         return Action(action_type, body[0])
     if action_type == PUSH_VLAN:
         ethertype = int.from_bytes(body[:2])
-        if ethertype not in ETHERTYPES_VLAN:
+        if ethertype not in fields.ETHERTYPES_VLAN:
             raise RefusalError(Error.ACTION_BAD_ARGUMENT, "push-vlan needs 0x8100 or 0x88a8")
         return Action(action_type, ethertype)
     argument = int.from_bytes(body[:4])
-    if action_type == OUTPUT and not _is_output_port(argument):
+    is_output_port = 0 < argument <= wire.PORT_MAX or argument in _RESERVED_OUTPUT_PORTS
+    if action_type == OUTPUT and not is_output_port:
         warning = f"output to port {PORT_NAMES.get(argument, argument)} is not supported"
         raise RefusalError(Error.ACTION_BAD_OUT_PORT, warning)
     return Action(action_type, argument)
 
 
-def _is_output_port(port: int) -> bool:
-    if port in PORT_NAMES:
-        return port not in (wire.PORT_NORMAL, wire.PORT_ANY)
-    return 0 < port <= wire.PORT_MAX
-
-
 def _parse_set_field(body: bytes) -> Action:
-    oxm_class = int.from_bytes(body[:2])
-    number, masked = divmod(body[2], 2)
-    field = FIELD_BY_NUMBER.get(number) if oxm_class == OXM_BASIC_CLASS else None
+    field, name, masked = fields.identify_field(body)
     if field is None or not field.settable:
-        name = field.name if field else f"field {number} of class {oxm_class:#06x}"
         raise RefusalError(Error.ACTION_BAD_SET_TYPE, f"setting {name} is not supported")
     if masked:
         raise RefusalError(Error.ACTION_BAD_SET_ARGUMENT, "set-field takes no mask")
@@ -192,10 +164,14 @@ def _parse_set_field(body: bytes) -> Action:
     value = int.from_bytes(body[4 : 4 + field.size_bytes])
     if value > field.ones:
         raise RefusalError(Error.ACTION_BAD_SET_ARGUMENT, f"{field.name} is set out of range")
-    return Action(SET_FIELD, value | VLAN_PRESENT if field is VLAN_VID else value, number)
+    present = fields.VLAN_PRESENT if field is fields.VLAN_VID else 0
+    return Action(SET_FIELD, value | present, body[2] >> 1)
 
 
-def _parse_instructions(data: bytes) -> Instructions:
+@cached_if_short
+def parse_instructions(data: bytes) -> Instructions:
+    if len(data) > _LONGEST_INSTRUCTIONS_BYTES:
+        raise RefusalError(Error.ACTION_TOO_MANY, "it has too many actions")
     bodies: dict[int, bytes] = {}
     for kind, body in split_elements(data, Error.INSTRUCTION_BAD_LEN, "an instruction"):
         _check_instruction(kind, body)
@@ -221,11 +197,8 @@ def _parse_instructions(data: bytes) -> Instructions:
     )
 
 
-_parse_short_instructions = lru_cache(maxsize=8192)(_parse_instructions)
-
-
 def _check_instruction(kind: int, body: bytes) -> None:
-    if kind == _EXPERIMENTER:
+    if kind == wire.EXPERIMENTER:
         warning = "experimenter instructions are not supported"
         raise RefusalError(Error.INSTRUCTION_BAD_EXPERIMENTER, warning)
     if kind not in INSTRUCTION_TYPES:

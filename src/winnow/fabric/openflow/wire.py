@@ -1,13 +1,23 @@
-"""The numbers and the framing of OpenFlow 1.3, under the specification's names."""
+"""The constants, error codes and message framing of OpenFlow 1.3, named as in its specification."""
 
-from enum import Enum, IntEnum
+from collections.abc import Callable
+from enum import Enum
+from functools import lru_cache
 from struct import Struct as Layout
+from typing import TypeVar
+
+from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, TypeName
+
+Parsed = TypeVar("Parsed")
 
 VERSION = 4
-MAX_MESSAGE_BYTES = 0xFFFF
 HEADER = Layout("!BBHI")
+MAX_BODY_BYTES = 0xFFFF - HEADER.size
+ONE_NUMBER = Layout("!I4x")
 TYPE_AND_LENGTH = Layout("!HH")
 
+OXM_MATCH = 1  # the only type of match in OpenFlow 1.3
+EXPERIMENTER = 0xFFFF  # as a type of action, instruction or multipart request
 NO_BUFFER = 0xFFFFFFFF
 ALL_TABLES = 0xFF
 ALL_ONES_64 = 0xFFFFFFFFFFFFFFFF
@@ -27,41 +37,8 @@ GROUP_ALL = 0xFFFFFFFC
 GROUP_ANY = 0xFFFFFFFF
 
 
-class Type(IntEnum):
-    HELLO = 0
-    ERROR = 1
-    ECHO_REQUEST = 2
-    ECHO_REPLY = 3
-    EXPERIMENTER = 4
-    FEATURES_REQUEST = 5
-    FEATURES_REPLY = 6
-    GET_CONFIG_REQUEST = 7
-    GET_CONFIG_REPLY = 8
-    SET_CONFIG = 9
-    PACKET_IN = 10
-    FLOW_REMOVED = 11
-    PORT_STATUS = 12
-    PACKET_OUT = 13
-    FLOW_MOD = 14
-    GROUP_MOD = 15
-    PORT_MOD = 16
-    TABLE_MOD = 17
-    MULTIPART_REQUEST = 18
-    MULTIPART_REPLY = 19
-    BARRIER_REQUEST = 20
-    BARRIER_REPLY = 21
-    QUEUE_GET_CONFIG_REQUEST = 22
-    QUEUE_GET_CONFIG_REPLY = 23
-    ROLE_REQUEST = 24
-    ROLE_REPLY = 25
-    GET_ASYNC_REQUEST = 26
-    GET_ASYNC_REPLY = 27
-    SET_ASYNC = 28
-    METER_MOD = 29
-
-
 class Error(Enum):
-    """The type and the code of each error that a switch can send."""
+    """Each OpenFlow error that the emulated switch can send, as its type and its code."""
 
     HELLO_INCOMPATIBLE = (0, 0)
     BAD_VERSION = (1, 0)
@@ -135,10 +112,10 @@ class Error(Enum):
 
 
 class RefusalError(Exception):
-    """The switch answers the message with an OpenFlow error.
+    """Makes the switch answer the message that it is handling with an OpenFlow error.
 
-    `warning` tells the user what was unsupported or malformed. It is empty for the errors that
-    a sound controller meets in any race, such as a stale generation id.
+    `warning` is shown to the user, and says what was unsupported or malformed. It is left empty for
+    errors that a correct controller also meets in a race, such as a stale generation id.
     """
 
     def __init__(self, error: Error, warning: str = "") -> None:
@@ -147,38 +124,40 @@ class RefusalError(Exception):
         self.warning = warning
 
 
-def encode(message_type: int, xid: int, body: bytes = b"") -> bytes:
-    return HEADER.pack(VERSION, message_type, HEADER.size + len(body), xid) + body
+def encode(message_type: TypeName, xid: int, body: bytes) -> bytes:
+    """Builds an OpenFlow message, by putting the header before `body`.
+
+    A body that is too long for the header's length field is cut short.
+    """
+    body = body[:MAX_BODY_BYTES]
+    return HEADER.pack(VERSION, TYPE_NUMBERS[message_type], HEADER.size + len(body), xid) + body
 
 
-def encode_error(error: Error, xid: int, offender: bytes) -> bytes:
-    room = MAX_MESSAGE_BYTES - HEADER.size - TYPE_AND_LENGTH.size
-    return encode(Type.ERROR, xid, TYPE_AND_LENGTH.pack(*error.value) + offender[:room])
+def element(element_type: int, body: bytes) -> bytes:
+    """Encodes an OpenFlow type-length-value element, such as a match.
 
-
-def xid_of(message: bytes) -> int:
-    return int.from_bytes(message[4:8])
-
-
-def padded(data: bytes) -> bytes:
-    """Most structures end on a multiple of eight bytes."""
+    It puts the type and the length before the body, and pads it all to a multiple of eight bytes.
+    """
+    data = TYPE_AND_LENGTH.pack(element_type, TYPE_AND_LENGTH.size + len(body)) + body
     return data + bytes(-len(data) % 8)
 
 
+def cached_if_short(parse: Callable[[bytes], Parsed]) -> Callable[[bytes], Parsed]:
+    """Caches what a parser returns, since controllers send the same bytes again and again.
+
+    Long inputs are parsed afresh each time, so that they cannot fill the memory.
+    """
+    cached = lru_cache(maxsize=8192)(parse)
+    return lambda data: cached(data) if len(data) <= 512 else parse(data)
+
+
 def split_elements(data: bytes, bad_length: Error, what: str) -> list[tuple[int, bytes]]:
-    """Cut a list of actions or instructions into the type and the body of each."""
+    """Cuts a list of actions, instructions or meter bands into the type and the body of each."""
     elements = []
-    offset = 0
-    while offset < len(data):
-        length = int.from_bytes(data[offset + 2 : offset + 4])
-        if length < 8 or length % 8 or offset + length > len(data):
+    while data:
+        length = int.from_bytes(data[2:4])
+        if length % 8 or not 8 <= length <= len(data):
             raise RefusalError(bad_length, f"{what} has an impossible length")
-        element_type = int.from_bytes(data[offset : offset + 2])
-        elements.append((element_type, data[offset + 4 : offset + length]))
-        offset += length
+        elements.append((int.from_bytes(data[:2]), data[4:length]))
+        data = data[length:]
     return elements
-
-
-def duration(since_s: float, now_s: float) -> tuple[int, int]:
-    """An age in seconds and nanoseconds, as statistics carry it."""
-    return divmod(int((now_s - since_s) * 1e9), 1_000_000_000) if now_s > since_s else (0, 0)

@@ -1,1 +1,1 @@
-"""One emulated switch. Start at switch.py."""
+"""One emulated OpenFlow 1.3 switch. Start reading at switch.py."""

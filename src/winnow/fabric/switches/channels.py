@@ -1,29 +1,35 @@
-"""A switch's connections to the replicas: their roles, and which of them hears of what."""
+"""A switch's connections to the controller's replicas: the role of each (master, slave or equal),
+and which asynchronous messages each is sent.
+"""
 
 from struct import Struct as Layout
 
 from msgspec import Struct
 
-from winnow.fabric.openflow.wire import ALL_ONES_64, HEADER, VERSION, Error, RefusalError, Type
+from winnow.fabric.openflow.wire import ALL_ONES_64, HEADER, VERSION, Error, RefusalError
 
 ROLE = Layout("!I4xQ")
 NO_CHANGE, EQUAL, MASTER, SLAVE = range(4)
 
-# For packet-in, port-status and flow-removed in turn: the reasons that a master or an equal
-# hears of, then those that a slave does.
+# Which asynchronous messages a connection gets, as a bit for each reason. There are two masks each
+# for packet-in, port-status and flow-removed: first for a master or an equal, then for a slave.
 ASYNC_MASKS = Layout("!6I")
 _DEFAULT_ASYNC_MASKS = (0b011, 0, 0b111, 0b111, 0b1111, 0)
-_FIRST_MASK = {Type.PACKET_IN: 0, Type.PORT_STATUS: 2, Type.FLOW_REMOVED: 4}
+_FIRST_MASK = {"PACKET_IN": 0, "PORT_STATUS": 2, "FLOW_REMOVED": 4}
 
 _VERSION_BITMAP = 1
 
 
 class ControllerConnection(Struct, gc=False):
     replica: int
-    greeted: bool = False  # until the versions are agreed, the switch volunteers nothing
+    greeted: bool = False  # until the versions are agreed, it gets no asynchronous messages
     role: int = EQUAL
     async_masks: tuple[int, ...] = _DEFAULT_ASYNC_MASKS
     miss_send_length: int = 128
+
+    def require_write_access(self) -> None:
+        if self.role == SLAVE:
+            raise RefusalError(Error.IS_SLAVE)
 
 
 class ControllerConnections:
@@ -41,8 +47,10 @@ class ControllerConnections:
         if self.master == replica:
             self.master = None
 
-    def audience(self, message_type: Type, reason: int) -> list[int]:
-        """The replicas that want this asynchronous message."""
+    def audience(self, message_type: str, reason: int) -> list[int]:
+        """The replicas that are to get a packet-in, port-status or flow-removed with this
+        reason.
+        """
         first = _FIRST_MASK[message_type]
         return [
             replica
@@ -52,7 +60,7 @@ class ControllerConnections:
         ]
 
     def request_role(self, channel: ControllerConnection, role: int, generation_id: int) -> bool:
-        """Returns whether the role changed."""
+        """Carries out a ROLE_REQUEST, and returns whether the connection's role changed."""
         if role > SLAVE:
             raise RefusalError(Error.ROLE_BAD_ROLE, f"there is no role {role}")
         if role in (MASTER, SLAVE):
@@ -64,7 +72,7 @@ class ControllerConnections:
             return False
         if role == MASTER:
             if self.master is not None:
-                self.by_replica[self.master].role = SLAVE  # OpenFlow 1.3 does not tell it
+                self.by_replica[self.master].role = SLAVE  # OpenFlow 1.3 sends it no message
             self.master = channel.replica
         elif channel.role == MASTER:
             self.master = None
@@ -76,11 +84,12 @@ class ControllerConnections:
         return ROLE.pack(channel.role, generation_id)
 
 
-def offers_our_version(hello: bytes) -> bool:
-    offset = HEADER.size
-    while offset + 8 <= len(hello):
-        if int.from_bytes(hello[offset : offset + 2]) == _VERSION_BITMAP:
-            return bool(int.from_bytes(hello[offset + 4 : offset + 8]) >> VERSION & 1)
-        length = int.from_bytes(hello[offset + 2 : offset + 4])
-        offset += max(length + 7 & ~7, 8)
-    return hello[0] >= VERSION
+def require_our_version(hello: bytes) -> None:
+    """Refuses a controller's HELLO unless its version bitmap, or else its header, offers 1.3."""
+    is_offered, elements = hello[0] >= VERSION, hello[HEADER.size :]
+    while len(elements) >= 8 and int.from_bytes(elements[:2]) != _VERSION_BITMAP:
+        elements = elements[max(int.from_bytes(elements[2:4]) + 7 & ~7, 8) :]
+    if len(elements) >= 8:
+        is_offered = bool(int.from_bytes(elements[4:8]) >> VERSION & 1)
+    if not is_offered:
+        raise RefusalError(Error.HELLO_INCOMPATIBLE, "the controller does not offer OpenFlow 1.3")

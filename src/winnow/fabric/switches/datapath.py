@@ -1,120 +1,82 @@
-"""The state of one switch, and all that happens to it other than a controller's message."""
+"""The state of one switch, and the messages that it sends to controllers of its own accord."""
 
 from math import inf
 from struct import Struct as Layout
+from struct import pack
 
 from msgspec import Struct
 
 from winnow.fabric.frame import Frame
-from winnow.fabric.openflow import wire
-from winnow.fabric.openflow.fields import IN_PORT, METADATA
-from winnow.fabric.openflow.match import encode_match
-from winnow.fabric.openflow.wire import Type, encode
+from winnow.fabric.openflow.wire import encode
 from winnow.fabric.switches.channels import ControllerConnections
 from winnow.fabric.switches.groups import Groups
 from winnow.fabric.switches.meters import Meters
-from winnow.fabric.switches.pipeline import Passage, Punt
 from winnow.fabric.switches.ports import Port
 from winnow.fabric.switches.tables import SEND_FLOW_REMOVED, FlowEntry, Rule, Tables
+from winnow.trace.scenarios.openflow_types import TypeName
 from winnow.trace.targets.target import Switches
 
-PACKET_IN = Layout("!IHBBQ")
-FLOW_REMOVED = Layout("!QHBBIIHHQQ")
+FLOW_REMOVED = Layout("!QHBB8s2H16s")
 PORT_STATUS = Layout("!B7x")
 
 
 class Effects(Struct, gc=False):
-    """All that one call made a switch do. It can be pickled."""
+    """Everything that one call to a switch made it do. The network acts on it afterwards."""
 
-    messages: list[tuple[int, bytes]] = []  # each with the replica that it is for
-    frames: list[tuple[int, Frame]] = []  # each with the port that it leaves by
-    edited_rules: list[Rule] = []  # added, removed, or given other instructions
+    messages: list[tuple[int, bytes]] = []  # OpenFlow messages, each with the replica to get it
+    frames: list[tuple[int, Frame]] = []  # frames that left the switch, each with its port
+    edited_rules: list[Rule] = []  # flow entries that were added, removed or modified
     edited_otherwise: bool = False  # a group or a port's configuration changed
-    changed: bool = False  # a controller really changed something
-    warning: str = ""
-    # The state after the call, so that the network never needs to ask.
+    changed: bool = False  # a controller's message left the switch different from before
+    warning: str = ""  # tells the user about an unsupported or malformed message
+    # The switch's state after the call, so that the network need not make a second call to ask.
     master: int | None = None
     next_expiry_s: float = inf
 
 
 class Datapath:
-    def __init__(self, number: int, ports: dict[int, bool], limits: Switches, now_s: float) -> None:
+    """The ports, tables, groups, meters and controller connections of one switch."""
+
+    def __init__(self, number: int, ports: dict[int, bool], limits: Switches) -> None:
         self.number = number
-        self.booted_s = now_s
-        self.ports = {port: Port(number, port, ports[port]) for port in sorted(ports)}
-        self.tables = Tables(limits.tables, limits.table_size)
-        self.groups = Groups(number, self.ports)
+        self.limits = limits
+        self.effects = Effects()  # gathers what the switch does during the current call
+        self.boot(ports, 0.0)
+
+    def boot(self, ports: dict[int, bool], now_s: float) -> None:
+        """Starts with empty tables and no connections. `ports` says which links are up."""
+        self.booted_s = self.now_s = now_s
+        self.ports = {port: Port(self.number, port, ports[port]) for port in sorted(ports)}
+        self.tables = Tables(self.limits.tables, self.limits.table_size)
+        self.groups = Groups(self.number, self.ports)
         self.meters = Meters()
         self.channels = ControllerConnections()
 
-    def imagined_passage(self, in_port: int) -> Passage:
-        return Passage(self.tables, self.groups, self.ports, in_port, None)
+    def age(self, since_s: float) -> bytes:
+        """The time since `since_s`, packed as the seconds and nanoseconds of a statistics reply."""
+        age_ns = int((self.now_s - since_s) * 1e9) if self.now_s > since_s else 0
+        return pack("!II", age_ns // 10**9, age_ns % 10**9)
 
-    def passage(self, in_port: int, now_s: float) -> Passage:
-        def admits(meter_id: int, frame: Frame) -> bool:
-            return self.meters.admits(meter_id, frame.size_bytes, now_s)
+    def report_port(self, port: Port, reason: int) -> None:
+        self.announce("PORT_STATUS", reason, PORT_STATUS.pack(reason) + port.encode())
 
-        metering = admits if self.meters.by_id else None
-        return Passage(self.tables, self.groups, self.ports, in_port, metering)
+    def remove_entry(self, entry: FlowEntry, reason: int | None) -> None:
+        """Removes a flow entry.
 
-    def carry_out(
-        self, passage: Passage, in_port: int, size_bytes: int, now_s: float, effects: Effects
-    ) -> None:
-        """Count a real frame's passage, and send its copies on their way."""
-        for table_id, _ in passage.lookups:
-            self.tables[table_id].lookup_count += 1
-        for entry in passage.entries:
-            self.tables[entry.rule.table].matched_count += 1
-            entry.used_s = now_s
-            entry.packet_count += 1
-            entry.byte_count += size_bytes
-        for group, buckets in passage.buckets:
-            group.packet_count += 1
-            group.byte_count += size_bytes
-            for bucket in buckets:
-                bucket.packet_count += 1
-                bucket.byte_count += size_bytes
-        for number, frame in passage.exits:
-            port = self.ports.get(number)
-            if port is not None and port.link_up:
-                port.sent_packets += 1
-                port.sent_bytes += frame.size_bytes
-                effects.frames.append((number, frame))
-        for punt in passage.punts:
-            self._announce(Type.PACKET_IN, punt.reason, _packet_in(punt, in_port), effects)
-
-    def report_port(self, port: Port, reason: int, effects: Effects) -> None:
-        self._announce(Type.PORT_STATUS, reason, PORT_STATUS.pack(reason) + port.encode(), effects)
-
-    def report_removal(self, entry: FlowEntry, reason: int, now_s: float, effects: Effects) -> None:
+        If the entry asked for a FLOW_REMOVED, the controllers are sent one with this `reason`,
+        unless that is None.
+        """
         rule = entry.rule
-        effects.edited_rules.append(rule)
-        if entry.flags & SEND_FLOW_REMOVED:
-            body = FLOW_REMOVED.pack(
-                entry.cookie,
-                rule.priority,
-                reason,
-                rule.table,
-                *wire.duration(entry.added_s, now_s),
-                entry.idle_timeout_s,
-                entry.hard_timeout_s,
-                entry.packet_count,
-                entry.byte_count,
-            )
-            self._announce(Type.FLOW_REMOVED, reason, body + rule.match.wire, effects)
+        self.tables.remove(entry)
+        self.effects.edited_rules.append(rule)
+        if entry.flags & SEND_FLOW_REMOVED and reason is not None:
+            timeouts_s = (entry.idle_timeout_s, entry.hard_timeout_s)
+            history = (self.age(entry.added_s), *timeouts_s, entry.packed_counts())
+            body = FLOW_REMOVED.pack(entry.cookie, rule.priority, reason, rule.table, *history)
+            self.announce("FLOW_REMOVED", reason, body + rule.match.wire)
 
-    def _announce(self, message_type: Type, reason: int, body: bytes, effects: Effects) -> None:
+    def announce(self, message_type: TypeName, reason: int, body: bytes) -> None:
+        """Sends an asynchronous message to each replica whose role and masks ask for it."""
         message = encode(message_type, 0, body)
         for replica in self.channels.audience(message_type, reason):
-            effects.messages.append((replica, message))
-
-
-def _packet_in(punt: Punt, in_port: int) -> bytes:
-    """The switch has no buffers, so the whole frame goes, whatever length was asked for."""
-    data = punt.frame.to_bytes()
-    table = 0 if punt.entry is None else punt.entry.rule.table
-    cookie = wire.ALL_ONES_64 if punt.entry is None or punt.from_action_set else punt.entry.cookie
-    oxm = IN_PORT.oxm(in_port) + (METADATA.oxm(punt.metadata) if punt.metadata else b"")
-    start = PACKET_IN.pack(wire.NO_BUFFER, min(len(data), 0xFFFF), punt.reason, table, cookie)
-    body = start + encode_match(oxm) + bytes(2) + data
-    return body[: wire.MAX_MESSAGE_BYTES - wire.HEADER.size]
+            self.effects.messages.append((replica, message))

@@ -1,21 +1,15 @@
-"""The group table: what group-mods do to it, and which buckets a frame takes."""
+"""A switch's groups: how a GROUP_MOD changes them, and which of a group's buckets a frame takes."""
 
+from bisect import bisect_right
 from collections.abc import Iterable, Mapping
+from itertools import accumulate
 from struct import Struct as Layout
 from zlib import crc32
 
-from msgspec import Struct
-
+from winnow.fabric.openflow import wire
 from winnow.fabric.openflow.actions import GROUP, Action, arguments_of, as_action_set, parse_actions
-from winnow.fabric.openflow.wire import (
-    GROUP_ALL,
-    GROUP_ANY,
-    GROUP_MAX,
-    PORT_ANY,
-    Error,
-    RefusalError,
-)
-from winnow.fabric.switches.ports import Port
+from winnow.fabric.openflow.wire import GROUP_ANY, PORT_ANY, Error, RefusalError
+from winnow.fabric.switches.ports import Counters, Port
 
 GROUP_MOD = Layout("!8xHBxI")
 GROUP_ADD, GROUP_MODIFY, GROUP_DELETE = range(3)
@@ -28,29 +22,26 @@ _BUCKET = Layout("!HHII4x")
 _LONGEST_BUCKETS_BYTES = 65000  # so that any group fits in one statistics reply
 
 
-class Bucket(Struct, gc=False):
+class Bucket(Counters, gc=False):
     weight: int
     watch_port: int
     watch_group: int
     actions: tuple[Action, ...]  # an action set, in its order
-    packet_count: int = 0
-    byte_count: int = 0
 
 
-class Group(Struct, gc=False):
+class Group(Counters, gc=False):
     id: int
     type: int
     buckets: tuple[Bucket, ...]
     wire: bytes  # the buckets as the controller wrote them
     added_s: float
-    packet_count: int = 0
-    byte_count: int = 0
 
     def forwards_to(self) -> set[int]:
         return {group for bucket in self.buckets for group in arguments_of(bucket.actions, GROUP)}
 
     @property
     def watches(self) -> bool:
+        """Whether a frame takes only buckets whose watched port or group is live."""
         return self.type in (SELECT, FAST_FAILOVER)
 
 
@@ -77,42 +68,36 @@ class Groups:
         self._ports = ports
 
     def require(self, group_ids: Iterable[int]) -> None:
-        if any(group_id not in self.by_id for group_id in group_ids):
-            raise RefusalError(Error.ACTION_BAD_OUT_GROUP, "an action names a missing group")
+        for group_id in group_ids:
+            if group_id not in self.by_id:
+                raise RefusalError(Error.ACTION_BAD_OUT_GROUP, "an action names a missing group")
 
-    def add(self, group: Group) -> None:
-        self._check(group)
-        if group.id in self.by_id:
-            raise RefusalError(Error.GROUP_EXISTS)
-        if len(self.by_id) >= MAX_GROUPS:
-            raise RefusalError(Error.GROUP_OUT_OF_GROUPS, f"a switch holds {MAX_GROUPS} groups")
-        self.by_id[group.id] = group
-
-    def modify(self, group: Group) -> bool:
-        """Returns whether the group is now any different."""
+    def put(self, group: Group, is_new: bool) -> bool:
+        """Adds a new group, or modifies an existing one. Returns whether anything changed."""
         self._check(group)
         old = self.by_id.get(group.id)
-        if old is None:
-            raise RefusalError(Error.GROUP_UNKNOWN)
-        # Adding a group can close no loop, since nothing forwards to it yet.
-        if self._leads_back_to_itself(group):
+        if is_new != (old is None):
+            raise RefusalError(Error.GROUP_EXISTS if is_new else Error.GROUP_UNKNOWN)
+        if old is None:  # a new group can close no loop, since nothing forwards to it yet
+            if len(self.by_id) >= MAX_GROUPS:
+                raise RefusalError(Error.GROUP_OUT_OF_GROUPS, f"a switch holds {MAX_GROUPS} groups")
+            self.by_id[group.id] = group
+        elif self._leads_back_to_itself(group):
             raise RefusalError(Error.GROUP_LOOP, "groups would forward to each other in a loop")
-        if (old.type, old.wire) == (group.type, group.wire):
+        elif (old.type, old.wire) == (group.type, group.wire):
             return False
-        old.type, old.buckets, old.wire = group.type, group.buckets, group.wire
+        else:
+            old.type, old.buckets, old.wire = group.type, group.buckets, group.wire
         return True
 
     def delete(self, group_id: int) -> set[int]:
-        """Returns the groups that went."""
-        if group_id == GROUP_ALL:
-            deleted = set(self.by_id)
-            self.by_id.clear()
-            return deleted
-        if group_id > GROUP_MAX:
+        """Deletes one group, or all of them for GROUP_ALL. Returns the numbers of those deleted."""
+        if wire.GROUP_MAX < group_id != wire.GROUP_ALL:
             raise RefusalError(Error.GROUP_INVALID, "the group's number is a reserved one")
         if any(group_id in group.forwards_to() for group in self.by_id.values()):
             raise RefusalError(Error.GROUP_CHAINED)
-        return {group_id} if self.by_id.pop(group_id, None) else set()
+        named = [each for each in self.by_id if group_id in (each, wire.GROUP_ALL)]
+        return {self.by_id.pop(each).id for each in named}
 
     def buckets_for(self, group: Group, headers: int) -> tuple[Bucket, ...]:
         if not group.watches:
@@ -121,19 +106,15 @@ class Groups:
         live = [bucket for bucket in group.buckets if self._bucket_is_live(bucket, known, 0)]
         if group.type == FAST_FAILOVER or len(live) < 2:
             return tuple(live[:1])
-        # A hash of the headers, so that one flow keeps to one path in every run.
+        # A select group chooses by a hash of the headers, so one flow takes one path in every run.
         weights = [bucket.weight for bucket in live]
-        if not any(weights):
-            weights = [1] * len(live)
+        weights = weights if any(weights) else [1] * len(live)
         ticket = crc32(b"%x:%x" % (self._switch, headers)) % sum(weights)
-        for bucket, weight in zip(live, weights, strict=True):
-            ticket -= weight
-            if ticket < 0:
-                return (bucket,)
-        raise AssertionError("a ticket is below the sum of the weights")
+        return (live[bisect_right(list(accumulate(weights)), ticket)],)
 
     def _bucket_is_live(self, bucket: Bucket, known: dict[int, bool], depth: int) -> bool:
-        # Port 0 does not exist. Libraries put it, with group 0, in buckets that watch nothing.
+        # OpenFlow has no port 0, but some controller libraries put port 0 and group 0 in a bucket
+        # to mean that it watches nothing.
         if bucket.watch_port in (PORT_ANY, 0):
             if bucket.watch_group == GROUP_ANY or (bucket.watch_port, bucket.watch_group) == (0, 0):
                 return True
@@ -151,7 +132,7 @@ class Groups:
         return known[group.id]
 
     def _check(self, group: Group) -> None:
-        if group.id > GROUP_MAX:
+        if group.id > wire.GROUP_MAX:
             raise RefusalError(Error.GROUP_INVALID, "the group's number is a reserved one")
         if group.type > FAST_FAILOVER:
             raise RefusalError(Error.GROUP_BAD_TYPE, f"there is no group type {group.type}")
@@ -165,12 +146,11 @@ class Groups:
         self.require(group.forwards_to())
 
     def _leads_back_to_itself(self, group: Group) -> bool:
-        reached = group.forwards_to()
-        pending = list(reached)
-        while pending and group.id not in reached:
-            following = self.by_id.get(pending.pop())
-            if following is not None:
-                fresh = following.forwards_to() - reached
-                reached |= fresh
-                pending += fresh
-        return group.id in reached
+        reached: set[int] = set()
+        fresh = group.forwards_to()
+        while fresh and group.id not in fresh:
+            reached |= fresh
+            fresh = {
+                onward for each in fresh for onward in self.by_id[each].forwards_to()
+            } - reached
+        return bool(fresh)

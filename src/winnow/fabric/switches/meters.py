@@ -1,15 +1,14 @@
-"""The meter table: what meter-mods do to it, and which real frames exceed a meter's rate.
+"""A switch's meters: how a METER_MOD changes them, and which frames exceed a meter's rate.
 
 Each band is a token bucket, as in Open vSwitch. A band of 10 packets a second with a burst of 3
-lets three frames through at once, and then one in every 0.1 s. The frames that the invariants
-imagine are below every rate, so they never come here.
+lets three frames through at once, and then one in every 0.1 s. Only frames that are really sent are
+metered, and not those whose paths are worked out to check the invariants.
 """
 
 from struct import Struct as Layout
 
-from msgspec import Struct
-
 from winnow.fabric.openflow.wire import Error, RefusalError, split_elements
+from winnow.fabric.switches.ports import Counters
 
 METER_MOD = Layout("!8xHHI")
 METER_ADD, METER_MODIFY, METER_DELETE = range(3)
@@ -17,7 +16,7 @@ KBPS, PKTPS, BURST, STATS = 1, 2, 4, 8
 DROP_BAND = 1
 
 METER_MAX = 0xFFFF0000
-# Two meters that no entry can name. Our switches have no slow path, so that one meters nothing.
+# No flow entry can name these. The switch has no slow path, so METER_SLOWPATH meters nothing.
 METER_SLOWPATH, METER_CONTROLLER, METER_ALL = 0xFFFFFFFD, 0xFFFFFFFE, 0xFFFFFFFF
 
 MAX_METERS = 4096
@@ -25,27 +24,22 @@ MAX_BANDS = 8
 _DROP_BAND_BODY = Layout("!II4x")
 
 
-class Band(Struct, gc=False):
+class Band(Counters, gc=False):
     rate: int  # kilobits or packets a second
-    depth: int  # of its bucket, in the same unit
+    depth: int  # the most tokens that its bucket holds, in kilobits or packets
     tokens: float
-    packet_count: int = 0
-    byte_count: int = 0
 
 
-class MeterEntry(Struct, gc=False):
+class MeterEntry(Counters, gc=False):
     id: int
     flags: int
     bands: tuple[Band, ...]
     wire: bytes  # the bands as the controller wrote them
     added_s: float
     filled_s: float
-    packet_count: int = 0
-    byte_count: int = 0
 
     def admits(self, size_bytes: int, now_s: float) -> bool:
-        self.packet_count += 1
-        self.byte_count += size_bytes
+        self.count(size_bytes)
         cost = 1 if self.flags & PKTPS else size_bytes * 8 / 1000
         elapsed_s, self.filled_s = now_s - self.filled_s, now_s
         exceeded = []
@@ -56,14 +50,12 @@ class MeterEntry(Struct, gc=False):
             else:
                 exceeded.append(band)
         if exceeded:
-            dropper = max(exceeded, key=lambda band: band.rate)
-            dropper.packet_count += 1
-            dropper.byte_count += size_bytes
+            max(exceeded, key=lambda band: band.rate).count(size_bytes)
         return not exceeded
 
 
 def parse_meter(message: bytes, now_s: float) -> MeterEntry:
-    """The meter that an add or a modify describes."""
+    """Parses the meter that a METER_MOD adds or modifies."""
     _, flags, meter_id = METER_MOD.unpack_from(message)
     wire = message[METER_MOD.size :]
     if not (0 < meter_id <= METER_MAX or meter_id in (METER_SLOWPATH, METER_CONTROLLER)):
@@ -88,34 +80,21 @@ class Meters:
     def __init__(self) -> None:
         self.by_id: dict[int, MeterEntry] = {}
 
-    def require(self, meter_id: int | None) -> None:
-        if meter_id is not None and (meter_id > METER_MAX or meter_id not in self.by_id):
-            raise RefusalError(Error.METER_INVALID, "an instruction names a missing meter")
-
-    def add(self, meter: MeterEntry) -> None:
-        if meter.id in self.by_id:
-            raise RefusalError(Error.METER_EXISTS)
-        if len(self.by_id) >= MAX_METERS:
-            raise RefusalError(Error.METER_OUT_OF_METERS, f"a switch holds {MAX_METERS} meters")
-        self.by_id[meter.id] = meter
-
-    def modify(self, meter: MeterEntry) -> bool:
-        """Returns whether the meter is now any different."""
+    def put(self, meter: MeterEntry, is_new: bool) -> bool:
+        """Adds a new meter, or modifies an existing one. Returns whether anything changed."""
         old = self.by_id.get(meter.id)
+        if is_new != (old is None):
+            raise RefusalError(Error.METER_EXISTS if is_new else Error.METER_UNKNOWN)
         if old is None:
-            raise RefusalError(Error.METER_UNKNOWN)
-        if (old.flags, old.wire) == (meter.flags, meter.wire):
+            if len(self.by_id) >= MAX_METERS:
+                raise RefusalError(Error.METER_OUT_OF_METERS, f"a switch holds {MAX_METERS} meters")
+            self.by_id[meter.id] = meter
+        elif (old.flags, old.wire) == (meter.flags, meter.wire):
             return False
-        old.flags, old.bands, old.wire = meter.flags, meter.bands, meter.wire
+        else:
+            old.flags, old.bands, old.wire = meter.flags, meter.bands, meter.wire
         return True
 
-    def delete(self, meter_id: int) -> set[int]:
-        """Returns the meters that went."""
-        gone = set(self.by_id) if meter_id == METER_ALL else self.by_id.keys() & {meter_id}
-        for each in gone:
-            del self.by_id[each]
-        return gone
-
-    def admits(self, meter_id: int, size_bytes: int, now_s: float) -> bool:
-        meter = self.by_id.get(meter_id)
-        return meter is None or meter.admits(size_bytes, now_s)
+    def select(self, meter_id: int) -> list[MeterEntry]:
+        """The meters that a request names: the one with this number, or all for METER_ALL."""
+        return [each for each in self.by_id.values() if meter_id in (METER_ALL, each.id)]

@@ -1,132 +1,72 @@
-"""One frame's way through one switch.
+"""Takes one frame through the flow tables, meters and groups of one switch.
 
-A `Passage` only reads the switch. Real frames and the invariants' imagined ones take the same
-code, and the switch counts the former afterwards. Only meters must be asked on the way.
+The same code serves two kinds of frame. A real frame, which a host or a controller sent, is counted
+and metered, and its copies leave the switch. An imagined frame, which the invariants use to find
+out where traffic would go, changes nothing.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable
+from struct import Struct as Layout
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from winnow.fabric.frame import MAX_VLAN_TAGS, Frame
-from winnow.fabric.openflow import actions, wire
+from winnow.fabric.openflow import actions, fields, wire
 from winnow.fabric.openflow.actions import Action, as_action_set
-from winnow.fabric.openflow.fields import DESTINATION_MASK, FIELD_BY_NUMBER, IP_TTL, METADATA
-from winnow.fabric.switches.groups import MAX_CHAIN, SELECT, Bucket, Group, Groups
+from winnow.fabric.openflow.fields import IP_TTL, METADATA
+from winnow.fabric.switches import ports
+from winnow.fabric.switches.datapath import Datapath
+from winnow.fabric.switches.groups import MAX_CHAIN, SELECT
 from winnow.fabric.switches.meters import METER_CONTROLLER
-from winnow.fabric.switches.ports import (
-    CONFIG_NO_FWD,
-    CONFIG_NO_PACKET_IN,
-    CONFIG_NO_RECV,
-    CONFIG_PORT_DOWN,
-    Port,
-)
-from winnow.fabric.switches.tables import FlowEntry, Rule, Tables
+from winnow.fabric.switches.tables import Rule
 
-NO_MATCH, BY_ACTION, INVALID_TTL = range(3)
-
-# Chained groups can multiply a frame without end.
-_MAX_ACTIONS = 10_000
-
-# Says whether the meter with this number lets a frame through.
-Metering = Callable[[int, Frame], bool]
+PACKET_IN = Layout("!IHBBQ")
+NO_MATCH, BY_ACTION, INVALID_TTL = range(3)  # the reasons for a packet-in
 
 
-class Punt(Struct, frozen=True, gc=False):
-    """A copy of the frame for the controllers."""
+class Forwarding(Struct, gc=False):
+    """What a switch does with one frame, and which parts of the switch decided that."""
 
-    frame: Frame
-    reason: int
-    entry: FlowEntry | None
-    metadata: int
-    from_action_set: bool
-
-
-class Forwarding(Struct, frozen=True, gc=False):
-    """What a switch would do with a frame, and what that depends on."""
-
-    exits: list[tuple[int, Frame]]  # ports whose link is down too
-    to_controller: bool
-    dropped: str  # why a copy got no further, such as "no-entry"; empty if none was dropped
-    rule: Rule | None  # the last that it hit
-    lookups: list[tuple[int, int]]  # each table that it visited, with its headers there
-    floods_or_groups: bool  # if so, it may depend on any port and any group
-    hashes_or_readdresses: bool  # if so, the destination matters beyond the entries that it hits
+    exits: list[tuple[int, Frame]] = []  # each port that a copy is sent to, even if it is down
+    to_controller: bool = False
+    dropped: str = ""  # why a copy got no further, such as "no-entry"; empty if none was dropped
+    rule: Rule | None = None  # the last flow entry that the frame matched
+    lookups: list[tuple[int, int]] = []  # each table that it visited, with its headers there
+    # The frame was flooded or given to a group, so a change to any port could alter the result.
+    floods_or_groups: bool = False
+    # Its destination was hashed or rewritten, so a frame for another host could fare differently
+    # even if it matched the same entries.
+    hashes_or_readdresses: bool = False
 
 
-class Passage:
-    __slots__ = (
-        "_actions_left",
-        "_from_action_set",
-        "_groups",
-        "_in_port",
-        "_metadata",
-        "_metering",
-        "_ports",
-        "_tables",
-        "buckets",
-        "dropped",
-        "entries",
-        "exits",
-        "floods_or_groups",
-        "hashes_or_readdresses",
-        "lookups",
-        "punts",
-    )
+class Passage(Struct, gc=False):
+    """The state of one frame while it is inside one switch."""
 
-    def __init__(
-        self,
-        tables: Tables,
-        groups: Groups,
-        ports: Mapping[int, Port],
-        in_port: int,
-        metering: Metering | None,
-    ) -> None:
-        self._tables = tables
-        self._groups = groups
-        self._ports = ports
-        self._in_port = in_port
-        self._metering = metering
-        self._metadata = 0
-        self._from_action_set = False
-        self._actions_left = _MAX_ACTIONS
-        self.exits: list[tuple[int, Frame]] = []
-        self.punts: list[Punt] = []
-        self.dropped = ""
-        self.lookups: list[tuple[int, int]] = []
-        self.entries: list[FlowEntry] = []
-        self.buckets: list[tuple[Group, tuple[Bucket, ...]]] = []
-        self.floods_or_groups = False
-        self.hashes_or_readdresses = False
+    switch: Datapath
+    in_port: int
+    size_bytes: int | None  # of a real frame, for the counters; None for an imagined frame
+    result: Forwarding = field(default_factory=Forwarding)
+    metadata: int = 0
+    cookie: int = wire.ALL_ONES_64  # for a packet-in: that of the entry whose actions are running
+    actions_left: int = 10_000  # a limit, because chained groups can multiply a frame without end
 
-    def forwarding(self) -> Forwarding:
-        to_controller = any(punt.reason != INVALID_TTL for punt in self.punts)
-        rule = self.entries[-1].rule if self.entries else None
-        return Forwarding(
-            self.exits,
-            to_controller,
-            self.dropped,
-            rule,
-            self.lookups,
-            self.floods_or_groups,
-            self.hashes_or_readdresses,
-        )
-
-    def enter(self, frame: Frame) -> None:
-        """The frame arrives over a link, or from a host."""
-        if self._ports[self._in_port].config & (CONFIG_PORT_DOWN | CONFIG_NO_RECV):
-            self.dropped = "disabled-port"
-            return
+    def enter(self, frame: Frame) -> Forwarding:
+        """Handles a frame that arrives over a link or from a host, starting at table 0."""
+        result = self.result
+        if self.switch.ports[self.in_port].config & (ports.CONFIG_PORT_DOWN | ports.CONFIG_NO_RECV):
+            result.dropped = "disabled-port"
+            return result
         self._run_tables(frame)
-        if not (self.exits or self.punts or self.dropped):
-            self.dropped = "drop-entry"
+        if not (result.exits or result.to_controller or result.dropped):
+            result.dropped = "drop-entry"
+        return result
 
     def apply(self, to_do: Iterable[Action], frame: Frame, depth: int = 0) -> Frame | None:
-        """Returns the frame as the actions leave it, or None if they ended it."""
+        """Carries out actions in order. Returns the rewritten frame, or None if one dropped it."""
         for action in to_do:
-            self._actions_left -= 1
-            if self._actions_left < 0:
-                self.dropped = "switch-limit"
+            self.actions_left -= 1
+            if self.actions_left < 0:
+                self.result.dropped = "switch-limit"
                 return None
             if action.type == actions.OUTPUT:
                 self._output(action.argument, frame)
@@ -142,120 +82,130 @@ class Passage:
         action_set: tuple[Action, ...] = ()
         table_id: int | None = 0
         while table_id is not None:
-            headers = frame.headers | self._in_port
-            if self._metadata:
-                headers |= self._metadata << METADATA.shift
-            self.lookups.append((table_id, headers))
-            table = self._tables.by_id.get(table_id)
-            entry = None if table is None else table.lookup(headers)
+            headers = frame.headers | self.in_port | self.metadata << METADATA.shift
+            self.result.lookups.append((table_id, headers))
+            table = self.switch.tables.by_id[table_id]
+            entry = table.lookup(headers)
+            if self.size_bytes is not None:
+                table.count_lookup(entry, self.size_bytes, self.switch.now_s)
             if entry is None:
-                self.dropped = self.dropped or "no-entry"
+                self.result.dropped = self.result.dropped or "no-entry"
                 return
-            self.entries.append(entry)
+            self.result.rule, self.cookie = entry.rule, entry.cookie
             instructions = entry.rule.instructions
             if instructions.meter is not None and self._exceeds(instructions.meter, frame):
                 return
-            if instructions.apply:
-                changed = self.apply(instructions.apply, frame)
-                if changed is None:
-                    return
-                frame = changed
-            if instructions.clear:
-                action_set = ()
-            action_set += instructions.write
+            if (changed := self.apply(instructions.apply, frame)) is None:
+                return
+            frame = changed
+            action_set = (
+                instructions.write if instructions.clear else action_set + instructions.write
+            )
             if instructions.metadata is not None:
                 value, mask = instructions.metadata
-                self._metadata = self._metadata & ~mask | value
+                self.metadata = self.metadata & ~mask | value
             table_id = instructions.goto
         if action_set:
-            self._from_action_set = True
+            cookie, self.cookie = self.cookie, wire.ALL_ONES_64  # no one entry owns an action set
             self.apply(as_action_set(action_set), frame)
+            self.cookie = cookie
 
     def _exceeds(self, meter_id: int, frame: Frame) -> bool:
-        return self._metering is not None and not self._metering(meter_id, frame)
+        """Whether the meter drops this frame for exceeding its rate.
+
+        It never drops a frame that is only being traced to check the invariants.
+        """
+        meter = self.switch.meters.by_id.get(meter_id)
+        if meter is None or self.size_bytes is None:
+            return False
+        return not meter.admits(frame.size_bytes, self.switch.now_s)
 
     def _rewrite(self, action: Action, frame: Frame) -> Frame | None:
         match action.type:
             case actions.SET_FIELD:
-                field = FIELD_BY_NUMBER[action.field_number]
-                self.hashes_or_readdresses |= bool(field.mask & DESTINATION_MASK)
-                return frame.with_field(field, action.argument)
+                changed = fields.FIELD_BY_NUMBER[action.field_number]
+                self.result.hashes_or_readdresses |= bool(changed.mask & fields.DESTINATION_MASK)
+                return frame.with_field(changed, action.argument)
             case actions.POP_VLAN:
                 return frame.with_tag_popped()
             case actions.PUSH_VLAN:
                 if len(frame.inner_tags) // 4 + 1 >= MAX_VLAN_TAGS:
-                    self.dropped = "switch-limit"
+                    self.result.dropped = "switch-limit"
                     return None
                 return frame.with_tag_pushed(action.argument)
             case actions.SET_NW_TTL:
                 return frame.with_field(IP_TTL, action.argument)
             case actions.DEC_NW_TTL if IP_TTL.exists_in(frame.headers):
-                ttl = IP_TTL.read(frame.headers)
-                if ttl > 1:
+                if (ttl := IP_TTL.read(frame.headers)) > 1:
                     return frame.with_field(IP_TTL, ttl - 1)
-                self.dropped = "ttl-expired"
-                self._punt(frame, INVALID_TTL)
+                self.result.dropped = "ttl-expired"
+                self._send_to_controllers(frame, INVALID_TTL)
                 return None
-        return frame  # set-queue: every port has just its default queue
+        return frame  # set-queue changes nothing, since every port has only its default queue
 
     def _output(self, port: int, frame: Frame) -> None:
         if port <= wire.PORT_MAX or port == wire.PORT_LOCAL:
-            if port == self._in_port:
-                self.dropped = "ingress-port"
+            if port == self.in_port:
+                self.result.dropped = "ingress-port"
             else:
                 self._leave(port, frame)
         elif port == wire.PORT_CONTROLLER:
-            rule = self.entries[-1].rule if self.entries else None
+            rule = self.result.rule
             is_table_miss = rule is not None and not rule.priority and not rule.match.mask
-            self._punt(frame, NO_MATCH if is_table_miss else BY_ACTION)
+            self._send_to_controllers(frame, NO_MATCH if is_table_miss else BY_ACTION)
+        elif port == wire.PORT_IN_PORT and self.in_port == wire.PORT_CONTROLLER:
+            self._send_to_controllers(frame, BY_ACTION)
         elif port == wire.PORT_IN_PORT:
-            if self._in_port == wire.PORT_CONTROLLER:
-                self._punt(frame, BY_ACTION)
-            else:
-                self._leave(self._in_port, frame)
+            self._leave(self.in_port, frame)
         elif port == wire.PORT_TABLE:
             self._run_tables(frame)
-            self._metadata, self._from_action_set = 0, False
-        else:
-            self._flood(frame)
-
-    def _flood(self, frame: Frame) -> None:
-        self.floods_or_groups = True
-        self._actions_left -= len(self._ports)
-        self.exits += [
-            (number, frame)
-            for number, port in self._ports.items()
-            if number != self._in_port and port.is_live and not port.config & CONFIG_NO_FWD
-        ]
+            self.metadata = 0
+        else:  # FLOOD or ALL
+            self.result.floods_or_groups = True
+            self.actions_left -= len(self.switch.ports)
+            for number, each in self.switch.ports.items():
+                if number != self.in_port and each.link_up and each.may_send:
+                    self._leave(number, frame)
 
     def _leave(self, number: int, frame: Frame) -> None:
-        port = self._ports.get(number)
-        if port is not None and port.config & (CONFIG_PORT_DOWN | CONFIG_NO_FWD):
-            self.dropped = "disabled-port"
-        else:
-            self.exits.append((number, frame))
+        port = self.switch.ports.get(number)
+        if port is not None and not port.may_send:
+            self.result.dropped = "disabled-port"
+            return
+        self.result.exits.append((number, frame))
+        if self.size_bytes is not None and port is not None and port.link_up:
+            port.sent.count(frame.size_bytes)
+            self.switch.effects.frames.append((number, frame))
 
-    def _punt(self, frame: Frame, reason: int) -> None:
-        port = self._ports.get(self._in_port)
-        if port is not None and port.config & CONFIG_NO_PACKET_IN:
-            self.dropped = "disabled-port"
+    def _send_to_controllers(self, frame: Frame, reason: int) -> None:
+        port = self.switch.ports.get(self.in_port)
+        if port is not None and port.config & ports.CONFIG_NO_PACKET_IN:
+            self.result.dropped = "disabled-port"
             return
-        if self._exceeds(METER_CONTROLLER, frame):
+        self.result.to_controller |= reason != INVALID_TTL
+        if self.size_bytes is None or self._exceeds(METER_CONTROLLER, frame):
             return
-        entry = self.entries[-1] if self.entries else None
-        self.punts.append(Punt(frame, reason, entry, self._metadata, self._from_action_set))
+        # The switch has no buffers, so it sends the whole frame, whatever length was asked for.
+        data, table = frame.to_bytes(), self.result.rule.table if self.result.rule else 0
+        start = PACKET_IN.pack(wire.NO_BUFFER, min(len(data), 0xFFFF), reason, table, self.cookie)
+        oxm = fields.IN_PORT.oxm(self.in_port)
+        oxm += METADATA.oxm(self.metadata) if self.metadata else b""
+        body = start + wire.element(wire.OXM_MATCH, oxm) + bytes(2) + data
+        self.switch.announce("PACKET_IN", reason, body)
 
     def _run_group(self, group_id: int, frame: Frame, depth: int) -> None:
-        self.floods_or_groups = True
+        self.result.floods_or_groups = True
         if depth >= MAX_CHAIN:
-            self.dropped = "switch-limit"
+            self.result.dropped = "switch-limit"
             return
-        group = self._groups.by_id[group_id]
-        buckets = self._groups.buckets_for(group, frame.headers)
-        self.hashes_or_readdresses |= group.type == SELECT
-        self._actions_left -= len(group.buckets)
-        self.buckets.append((group, buckets))
+        group = self.switch.groups.by_id[group_id]
+        buckets = self.switch.groups.buckets_for(group, frame.headers)
+        self.result.hashes_or_readdresses |= group.type == SELECT
+        self.actions_left -= len(group.buckets)
+        if self.size_bytes is not None:
+            for counted in (group, *buckets):
+                counted.count(self.size_bytes)
         if not buckets:
-            self.dropped = "dead-group"
+            self.result.dropped = "dead-group"
         for bucket in buckets:
             self.apply(bucket.actions, frame, depth + 1)

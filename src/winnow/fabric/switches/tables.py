@@ -1,5 +1,8 @@
-"""Flow tables: what flow-mods and timeouts do to them, and which entry a frame hits."""
+"""A switch's flow tables: which entry a frame matches, and how FLOW_MODs and timeouts
+change them.
+"""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import chain
 from math import inf
@@ -11,8 +14,9 @@ from winnow.fabric.openflow.actions import Instructions
 from winnow.fabric.openflow.fields import DESTINATION_MASK
 from winnow.fabric.openflow.match import Match
 from winnow.fabric.openflow.wire import ALL_TABLES, GROUP_ANY, PORT_ANY, Error, RefusalError
+from winnow.fabric.switches.ports import Counters
 
-# From the cookie to the flags. The match begins where it ends.
+# The fixed part of a FLOW_MOD, from the cookie to the flags. The match follows it.
 FLOW_MOD = Layout("!8xQQBBHHHIIIH2x")
 ADD, MODIFY, MODIFY_STRICT, DELETE, DELETE_STRICT = range(5)
 
@@ -37,26 +41,24 @@ class Rule(Struct, frozen=True, gc=False):
         return f"{place} match={self.match} actions={self.instructions}"
 
 
-class FlowEntry(Struct, eq=False, gc=False):
+class FlowEntry(Counters, eq=False, gc=False):
     rule: Rule
     cookie: int
-    idle_timeout_s: int
+    idle_timeout_s: int  # 0 means none
     hard_timeout_s: int
     flags: int
     added_s: float
     used_s: float
-    packet_count: int = 0
-    byte_count: int = 0
 
     def expiry(self) -> tuple[float, int]:
-        """When it is due to be removed, and for which reason."""
-        idle_s = self.used_s + self.idle_timeout_s if self.idle_timeout_s else inf
-        hard_s = self.added_s + self.hard_timeout_s if self.hard_timeout_s else inf
+        """When the entry will time out, and whether its idle or its hard timeout is the reason."""
+        idle_s = self.used_s + (self.idle_timeout_s or inf)
+        hard_s = self.added_s + (self.hard_timeout_s or inf)
         return (hard_s, REMOVED_HARD) if hard_s <= idle_s else (idle_s, REMOVED_IDLE)
 
 
 class Selection(Struct, frozen=True, gc=False):
-    """Which entries a modify, a delete or a request for statistics is about."""
+    """Says which flow entries a modify, a delete or a request for statistics applies to."""
 
     table: int
     match: Match
@@ -67,7 +69,7 @@ class Selection(Struct, frozen=True, gc=False):
     out_group: int = GROUP_ANY
 
     def admits(self, entry: FlowEntry) -> bool:
-        """Apart from the table and the match."""
+        """Whether the entry passes the filters on its cookie, output port and output group."""
         instructions = entry.rule.instructions
         return (
             not (entry.cookie ^ self.cookie) & self.cookie_mask
@@ -76,17 +78,26 @@ class Selection(Struct, frozen=True, gc=False):
         )
 
 
-class Table:
-    """Entries by mask and then by value, so that a lookup costs one probe for each mask in use."""
+class Table(Struct, gc=False):
+    """One flow table. Its entries are indexed by the mask and then the value of their match, so a
+    lookup costs one dictionary access for each different mask.
+    """
 
-    __slots__ = ("by_mask", "lookup_count", "matched_count", "size")
+    by_mask: dict[int, dict[int, list[FlowEntry]]] = {}  # each list has its highest priority first
+    size: int = 0
+    lookup_count: int = 0
+    matched_count: int = 0
 
-    def __init__(self) -> None:
-        # Entries with one match are listed from the highest priority down.
-        self.by_mask: dict[int, dict[int, list[FlowEntry]]] = {}
-        self.size = 0
-        self.lookup_count = 0
-        self.matched_count = 0
+    def count_lookup(self, entry: FlowEntry | None, size_bytes: int, now_s: float) -> None:
+        """Updates the statistics after a frame was looked up in this table.
+
+        If it matched an entry, that entry's counters are raised and its idle timer is restarted.
+        """
+        self.lookup_count += 1
+        if entry is not None:
+            self.matched_count += 1
+            entry.used_s = now_s
+            entry.count(size_bytes)
 
     def lookup(self, headers: int) -> FlowEntry | None:
         best = None
@@ -96,18 +107,16 @@ class Table:
             if entries is None:
                 continue
             priority = entries[0].rule.priority
-            # The specification leaves a tie open. The mask settles it, not the order of arrival,
-            # so that equal tables always forward alike.
+            # The specification does not say which of two entries of one priority wins. We let the
+            # mask decide, and not the order of arrival, so that equal tables always forward alike.
             if priority > best_priority or (priority == best_priority and mask > best_mask):
                 best, best_priority, best_mask = entries[0], priority, mask
         return best
 
     def find(self, match: Match, priority: int) -> FlowEntry | None:
-        by_value = self.by_mask.get(match.mask)
-        if by_value is not None:
-            for entry in by_value.get(match.value, ()):
-                if entry.rule.priority == priority:
-                    return entry
+        for entry in self.by_mask.get(match.mask, {}).get(match.value, ()):
+            if entry.rule.priority == priority:
+                return entry
         return None
 
     def overlaps(self, rule: Rule) -> bool:
@@ -115,7 +124,7 @@ class Table:
         return any(peer.match.overlaps(rule.match) for peer in peers)
 
     def within(self, match: Match) -> Iterator[FlowEntry]:
-        """The entries whose match is this one or a narrower one."""
+        """The entries whose match is the given one, or is more specific than it."""
         for mask, by_value in self.by_mask.items():
             if mask == match.mask:
                 yield from by_value.get(match.value, ())
@@ -128,20 +137,17 @@ class Table:
         return chain.from_iterable(chain.from_iterable(map(dict.values, self.by_mask.values())))
 
     def put(self, entry: FlowEntry) -> FlowEntry | None:
-        """Returns the entry of the same match and priority, if there was one to replace."""
+        """Adds an entry. Returns the one of the same match and priority that it replaced,
+        if any.
+        """
         rule = entry.rule
-        by_value = self.by_mask.get(rule.match.mask)
-        if by_value is None:
-            by_value = self.by_mask[rule.match.mask] = {}
-        entries = by_value.setdefault(rule.match.value, [])
+        entries = self.by_mask.setdefault(rule.match.mask, {}).setdefault(rule.match.value, [])
         position = 0
         for other in entries:
             if other.rule.priority == rule.priority:
                 entries[position] = entry
                 return other
-            if other.rule.priority < rule.priority:
-                break
-            position += 1
+            position += other.rule.priority > rule.priority
         entries.insert(position, entry)
         self.size += 1
         return None
@@ -159,34 +165,33 @@ class Table:
 
 
 class Tables:
-    """All the tables of one switch."""
+    """All the flow tables of one switch, and the timers of their entries."""
 
     def __init__(self, count: int, size: int) -> None:
         self.count = count
         self.size = size
-        self.by_id: dict[int, Table] = {0: Table()}  # each is made when it is first used
+        self.by_id: defaultdict[int, Table] = defaultdict(Table)
         self.names: dict[int, bytes] = {}
-        # Never late, but early if the entry that was due has since been used or removed.
+        # No entry expires before this time. None may expire then either, if the entry that was due
+        # has been used or removed in the meantime.
         self.next_expiry_s = inf
         self._timed: dict[FlowEntry, None] = {}
-
-    def __getitem__(self, table_id: int) -> Table:
-        table = self.by_id.get(table_id)
-        if table is None:
-            table = self.by_id[table_id] = Table()
-        return table
 
     def __iter__(self) -> Iterator[FlowEntry]:
         for table_id in sorted(self.by_id):
             yield from self.by_id[table_id]
 
     def add(self, entry: FlowEntry) -> FlowEntry | None:
-        """Returns the entry that it replaced."""
-        table = self[entry.rule.table]
-        if entry.flags & CHECK_OVERLAP or table.size >= self.size:
-            self._check_room(table, entry)
-        replaced = table.put(entry)
-        if replaced is not None:
+        """Adds a flow entry. Returns the one with the same match and priority that it replaced."""
+        rule, table = entry.rule, self.by_id[entry.rule.table]
+        may_be_refused = entry.flags & CHECK_OVERLAP or table.size >= self.size
+        if may_be_refused and table.find(rule.match, rule.priority) is None:
+            if entry.flags & CHECK_OVERLAP and table.overlaps(rule):
+                raise RefusalError(Error.FLOW_OVERLAP)
+            if table.size >= self.size:
+                warning = f"table {rule.table} is full (table_size under [switches] is {self.size})"
+                raise RefusalError(Error.FLOW_TABLE_FULL, warning)
+        if (replaced := table.put(entry)) is not None:
             if self._timed:
                 self._stop_timer(replaced)
             if not entry.flags & RESET_COUNTS:
@@ -204,48 +209,35 @@ class Tables:
         table_ids = sorted(self.by_id) if selection.table == ALL_TABLES else (selection.table,)
         found: list[FlowEntry] = []
         for table_id in table_ids:
-            table = self[table_id]
+            table = self.by_id[table_id]
             if selection.strict_priority is None:
                 found += table.within(selection.match) if selection.match.mask else table
             elif (entry := table.find(selection.match, selection.strict_priority)) is not None:
                 found.append(entry)
         if selection.cookie_mask or selection.out_port & selection.out_group != PORT_ANY:
-            return [entry for entry in found if selection.admits(entry)]
+            return list(filter(selection.admits, found))
         return found
 
     def tell_apart(self, lookups: list[tuple[int, int]], destinations: Sequence[int]) -> set[int]:
-        """The destinations that, put into these lookups, would hit some other entry."""
+        """Finds the destinations for which a frame would match other entries than it did.
+
+        `lookups` are the tables that the frame visited, each with its headers there. Each
+        destination is put into those headers in turn, and is returned if any lookup then finds a
+        different entry.
+        """
         apart: set[int] = set()
         for table_id, headers in lookups:
-            table = self[table_id]
+            table = self.by_id[table_id]
             if any(mask & DESTINATION_MASK for mask in table.by_mask):
                 hit, rest = table.lookup(headers), headers & ~DESTINATION_MASK
                 apart.update(each for each in destinations if table.lookup(rest | each) is not hit)
         return apart
 
-    def take_expired(self, now_s: float) -> list[tuple[FlowEntry, int]]:
-        """Removes the entries that are due, and returns each with the reason."""
-        expired = []
-        next_expiry_s = inf
-        for entry in list(self._timed):
-            due_s, reason = entry.expiry()
-            if due_s <= now_s:
-                self.remove(entry)
-                expired.append((entry, reason))
-            else:
-                next_expiry_s = min(next_expiry_s, due_s)
-        self.next_expiry_s = next_expiry_s
-        return expired
-
-    def _check_room(self, table: Table, entry: FlowEntry) -> None:
-        rule = entry.rule
-        if table.find(rule.match, rule.priority) is not None:
-            return
-        if entry.flags & CHECK_OVERLAP and table.overlaps(rule):
-            raise RefusalError(Error.FLOW_OVERLAP)
-        if table.size >= self.size:
-            warning = f"table {rule.table} is full (table_size under [switches] is {self.size})"
-            raise RefusalError(Error.FLOW_TABLE_FULL, warning)
+    def expired(self, now_s: float) -> list[tuple[FlowEntry, int]]:
+        """The entries whose timeout has passed, each with the reason. The caller removes them."""
+        times = [(entry, *entry.expiry()) for entry in self._timed]
+        self.next_expiry_s = min((due_s for _, due_s, _ in times if due_s > now_s), default=inf)
+        return [(entry, reason) for entry, due_s, reason in times if due_s <= now_s]
 
     def _stop_timer(self, entry: FlowEntry) -> None:
         self._timed.pop(entry, None)

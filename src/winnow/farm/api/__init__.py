@@ -1,1 +1,1 @@
-"""The HTTP API that every coordinator serves. To add to it, write a router and list it in `app`."""
+"""The HTTP API that every coordinator serves. `routing.py` says how to write a route."""

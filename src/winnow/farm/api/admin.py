@@ -1,66 +1,62 @@
-"""Tokens, and the workers by name."""
+"""The routes of operators: tokens, and the list of workers."""
 
-from fastapi import APIRouter, Request, Response
-
-from winnow.farm.api.bugs import body_of
-from winnow.farm.api.common import Admin, ApiError, Context, Farm, Reader, answer, gives, takes
-from winnow.farm.api.shapes import Named, NewToken, TokenInfo, TokenListing, WorkerListing
+from winnow.farm.api.common import Admin, Farm
+from winnow.farm.api.routing import JsonRouter
+from winnow.farm.api.shapes import ApiError, Named, NewToken, TokenInfo, TokenListing, WorkerListing
 from winnow.farm.config import Token
 from winnow.farm.records.tokens import TokenHolder
 from winnow.farm.store.interface import ConflictError
 
-router = APIRouter(prefix="/v1")
+router = JsonRouter(prefix="/v1")
 
 
-@router.get("/tokens", responses=gives(TokenListing))
-async def list_tokens(farm: Farm, admin: Admin) -> Response:
+@router.get("/tokens")
+async def list_tokens(farm: Farm, admin: Admin) -> TokenListing:
     """Every token that is in force, without its secret."""
     await farm.prove(farm.tokens.refresh())
-    return answer(TokenListing([_info(holder) for holder in farm.tokens.holders()]))
+    return TokenListing([_info(holder) for holder in farm.tokens.holders()])
 
 
-@router.post("/tokens", responses=gives(TokenInfo), openapi_extra=takes(NewToken))
-async def make_token(request: Request, farm: Farm, admin: Admin) -> Response:
+@router.post("/tokens")
+async def make_token(farm: Farm, admin: Admin, new: NewToken) -> TokenInfo:
     """Add a token, with a random secret of your making. It works at once, on every coordinator."""
-    new = await body_of(request, farm, NewToken)
     token = Token(new.name.strip(), new.right, new.secret.strip())
-    return answer(_info(await farm.tokens.make(token, admin.name)))
+    return _info(await farm.tokens.make(token, admin.name))
 
 
-@router.post("/tokens/revoke", responses=gives(TokenListing), openapi_extra=takes(Named))
-async def revoke_token(request: Request, farm: Farm, admin: Admin) -> Response:
+@router.post("/tokens/revoke")
+async def revoke_token(farm: Farm, admin: Admin, token: Named) -> TokenListing:
     """End a token, and its sessions on the pages, within three seconds."""
-    await farm.tokens.revoke((await body_of(request, farm, Named)).name, admin.name)
-    return answer(TokenListing([_info(holder) for holder in farm.tokens.holders()]))
+    await farm.tokens.revoke(token.name, admin.name)
+    return TokenListing([_info(holder) for holder in farm.tokens.holders()])
 
 
-@router.get("/workers", responses=gives(WorkerListing))
-async def list_workers(farm: Farm, token: Reader) -> Response:
-    """Every worker that the farm has known. It answers without a quorum too."""
-    return _workers_of(farm)
+@router.get("/workers")
+async def list_workers(farm: Farm) -> WorkerListing:
+    """List every worker that the farm has known.
+
+    This works even while the stores have no quorum.
+    """
+    roster, census = farm.coordinator.roster, farm.coordinator.census
+    return WorkerListing(roster.workers(), sorted(roster.revoked), census.shortage())
 
 
-@router.post("/workers/forget-missing", responses=gives(WorkerListing))
-async def forget_missing(farm: Farm, admin: Admin) -> Response:
+@router.post("/workers/forget-missing")
+async def forget_missing(farm: Farm, admin: Admin) -> WorkerListing:
     """Take missing and revoked workers off the list, once their machines are gone for good."""
-    await farm.prove(farm.coordinator.storage.require_writable())
+    await farm.prove(farm.storage.require_writable())
     try:
-        await farm.roster.forget_the_gone()
+        await farm.coordinator.roster.forget_the_gone()
     except ConflictError:
         raise ApiError("busy", "the list has just changed; try again") from None
-    return _workers_of(farm)
+    return await list_workers(farm)
 
 
-@router.post("/workers/revoke", responses=gives(WorkerListing), openapi_extra=takes(Named))
-async def revoke_machine(request: Request, farm: Farm, admin: Admin) -> Response:
+@router.post("/workers/revoke")
+async def revoke_machine(farm: Farm, admin: Admin, machine: Named) -> WorkerListing:
     """Shut a machine's key out for good, within seconds. Name its identity, or its host."""
-    await farm.roster.revoke((await body_of(request, farm, Named)).name)
-    return _workers_of(farm)
-
-
-def _workers_of(farm: Context) -> Response:
-    shortage = farm.coordinator.census.shortage()
-    return answer(WorkerListing(farm.roster.workers(), sorted(farm.roster.revoked), shortage))
+    await farm.coordinator.roster.revoke(machine.name)
+    return await list_workers(farm)
 
 
 def _info(holder: TokenHolder) -> TokenInfo:

@@ -1,67 +1,62 @@
-"""What every route may use: the coordinator, tokens, and the way to answer or to refuse."""
+"""The dependencies that API routes can ask for, such as the caller's token or the named job."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+import uuid
+from collections.abc import Awaitable, Callable, Hashable, Iterable
 from functools import partial
-from typing import Annotated, Any, TypeVar, get_args
+from typing import Annotated, TypeVar, get_args
 
-import msgspec
-from fastapi import Depends, Request, Response
+from fastapi import Depends, Path, Query, Request
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
+from markupsafe import Markup
 
-from winnow.farm.api.shapes import Code, Problem
-from winnow.farm.config import Right
+from winnow.farm.api.intake import Intake
+from winnow.farm.api.shapes import ApiError
+from winnow.farm.config import Right, Token
 from winnow.farm.coordinator.node import Coordinator
-from winnow.farm.records.roster import Roster
+from winnow.farm.jobs import Job
 from winnow.farm.records.tokens import TokenBook, TokenHolder
 from winnow.farm.store.interface import StoreError
+from winnow.farm.triage.service import Triage
+from winnow.trace.blocks import MAX_FILE_BYTES
 
-STATUS_OF: dict[Code, int] = {
-    "bad-input": 400,
-    "no-token": 401,
-    "not-allowed": 403,
-    "not-found": 404,
-    "key-in-use": 409,
-    "too-large": 413,
-    "busy": 429,
-    "recovering": 503,
-    "refused": 503,
-    "unknown": 504,
-}
-
+# How long a request waits for the stores, and how long if they are already known to be in trouble.
 # A refusal must reach the user within 5 s, the start of the command included.
 PROOF_PATIENCE_S = 3.0
 DOUBTFUL_PROOF_PATIENCE_S = 1.0
-
-# The records that the OpenAPI description refers to.
-DESCRIBED: set[type] = set()
+BUNDLES_AT_ONCE = 2
+# Those who read pages must not crowd out the coordinator's real work.
+DRAWINGS_AT_ONCE = 4
 
 Result = TypeVar("Result")
 
 
-class ApiError(Exception):
-    def __init__(self, code: Code, text: str) -> None:
-        super().__init__(text)
-        self.code = code
-
-
-@dataclass(frozen=True)
 class Context:
-    coordinator: Coordinator
-    tokens: TokenBook
-    roster: Roster
+    """What the routes of one coordinator share. A route gets it as its parameter `farm`."""
 
-    def unix_s(self) -> float:
-        return self.coordinator.storage.ledger.unix_s()
+    def __init__(self, coordinator: Coordinator, tokens: Iterable[Token], max_trace_bytes: int):
+        self.coordinator = coordinator
+        self.storage = coordinator.storage
+        self.frontend = coordinator.frontend
+        self.tokens = TokenBook(self.storage.ledger, tokens)
+        self.max_trace_bytes = min(max_trace_bytes, MAX_FILE_BYTES)
+        self.intake = Intake()
+        # Anyone may post to the sign-in form, and must not take the room that traces need.
+        self.form_intake = Intake()
+        self.bundle_uploads = asyncio.Semaphore(BUNDLES_AT_ONCE)
+        # The costly parts of pages, the least recently used first. See web/drawings.py.
+        self.drawings: dict[Hashable, asyncio.Task[Markup]] = {}
+        self.drawing_slots = asyncio.Semaphore(DRAWINGS_AT_ONCE)
 
     async def identify(
         self, look_up: Callable[[], TokenHolder | None], to_change: bool
     ) -> TokenHolder | None:
-        """Reads the ledger only if it must, so that the farm's state shows without a quorum.
+        """Finds who holds the caller's token, and first rereads the list of tokens if that is
+        needed.
 
-        Until it has read the ledger once, a coordinator cannot tell which tokens in its file have
-        been revoked, so it lets nobody in.
+        A known token may be used for reading without that, so that an operator can see the farm's
+        state while the stores have no quorum. But a coordinator that has never read the list cannot
+        tell which tokens in its configuration have been revoked, so it lets nobody in.
         """
         tokens, holder = self.tokens, look_up()
         if holder is not None and (tokens.is_fresh or (tokens.was_ever_read and not to_change)):
@@ -74,9 +69,12 @@ class Context:
         return look_up()
 
     async def prove(self, proof: Awaitable[Result]) -> Result:
-        """Waits briefly for storage, and otherwise says why not. `proof` must change nothing."""
-        health = self.coordinator.storage.health
-        patience_s = DOUBTFUL_PROOF_PATIENCE_S if health().refusal else PROOF_PATIENCE_S
+        """Awaits a call to the stores for a few seconds, and otherwise refuses the request.
+
+        The call must change nothing, since a refusal promises that nothing was changed.
+        """
+        is_doubtful = self.storage.health().refusal
+        patience_s = DOUBTFUL_PROOF_PATIENCE_S if is_doubtful else PROOF_PATIENCE_S
         try:
             async with asyncio.timeout(patience_s):
                 return await proof
@@ -84,7 +82,12 @@ class Context:
             raise self.refusal(str(error) or "the stores do not answer") from error
 
     def refusal(self, text: str) -> ApiError:
-        known_reason = self.coordinator.storage.health().refusal
+        """The error for a request that the stores could not serve.
+
+        Its code is `refused` if they are known to be down or full. Otherwise it is `recovering`,
+        which tells the client to try again shortly.
+        """
+        known_reason = self.storage.health().refusal
         return ApiError("refused", known_reason) if known_reason else ApiError("recovering", text)
 
 
@@ -98,6 +101,7 @@ _Credentials = Annotated[HTTPAuthorizationCredentials | None, Depends(HTTPBearer
 
 
 def _holder_of(right: Right) -> Callable[..., Awaitable[TokenHolder]]:
+    """A dependency that gives the caller's token, and turns away a caller without this right."""
     rights = get_args(Right)
 
     async def check(farm: Farm, credentials: _Credentials) -> TokenHolder:
@@ -114,27 +118,34 @@ def _holder_of(right: Right) -> Callable[..., Awaitable[TokenHolder]]:
     return check
 
 
-Reader = Annotated[TokenHolder, Depends(_holder_of("read"))]
-Submitter = Annotated[TokenHolder, Depends(_holder_of("submit"))]
+MAY_READ, MAY_SUBMIT = Depends(_holder_of("read")), Depends(_holder_of("submit"))
+Submitter = Annotated[TokenHolder, MAY_SUBMIT]
 Admin = Annotated[TokenHolder, Depends(_holder_of("admin"))]
 
-
-def answer(body: object, status: int = 200) -> Response:
-    return Response(msgspec.json.encode(body), status, media_type="application/json")
-
-
-def content_of(shape: type) -> dict[str, Any]:
-    """For the OpenAPI description. `bytes` stands for a trace file."""
-    if shape is bytes:
-        return {"application/octet-stream": {"schema": {"type": "string", "format": "binary"}}}
-    DESCRIBED.add(shape)
-    return {"application/json": {"schema": {"$ref": f"#/components/schemas/{shape.__name__}"}}}
+_ID = r"^[A-Za-z0-9_-]{1,128}$"
+Id = Annotated[str, Path(pattern=_ID)]
+IdFilter = Annotated[str | None, Query(pattern=_ID)]
+_KeyText = Annotated[str | None, Query(max_length=200, pattern=r"^[^\x00-\x1f]+$")]
 
 
-def gives(shape: type) -> dict[int | str, dict[str, Any]]:
-    problem = {"description": "See `code` and `error`.", "content": content_of(Problem)}
-    return {200: {"content": content_of(shape)}, "4XX": problem, 503: problem, 504: problem}
+async def _key(key: _KeyText = None) -> str:
+    """The request's idempotency key, or a random one.
+
+    Repeats with one key take effect only once.
+    """
+    return key or uuid.uuid4().hex
 
 
-def takes(shape: type) -> dict[str, Any]:
-    return {"requestBody": {"required": True, "content": content_of(shape)}}
+async def _named_job(farm: Farm, job: Id) -> Job:
+    return await farm.prove(farm.frontend.status(job))
+
+
+async def _current_triage(farm: Farm) -> Triage:
+    await farm.prove(farm.coordinator.triage.refresh())
+    return farm.coordinator.triage
+
+
+Key = Annotated[str, Depends(_key)]
+# These two are read from the ledger for each request: the job that the path names, and the bugs.
+NamedJob = Annotated[Job, Depends(_named_job)]
+Bugs = Annotated[Triage, Depends(_current_triage)]

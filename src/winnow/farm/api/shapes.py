@@ -10,41 +10,47 @@ from winnow.farm.records.roster import WorkerState
 from winnow.farm.store.interface import StoreHealth
 from winnow.farm.triage.records import Bug, StoredBuild
 from winnow.night.coverage import Coverage
-from winnow.night.shift import MOST_SIDE_BY_SIDE
 from winnow.replay.attempt import Attempt
 from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology import Topology
 
-MAX_KEY_LENGTH = 200
-KEY_PATTERN = r"^[^\x00-\x1f]+$"
 MAX_RUNS = 10_000
-MAX_PAGE = 10_000
+LONGEST_NIGHT_S = 30 * 86_400
 
 BuildUse = Literal["replays", "campaign", "night"]
 
-Code = Literal[
-    "bad-input",
-    "no-token",
-    "not-allowed",
-    "not-found",
-    "key-in-use",
-    "too-large",
-    "busy",  # try again shortly
-    "recovering",  # enough stores are there, and they are choosing a leader; try again shortly
-    "refused",
-    "unknown",
-]
+# The code of each kind of failure, and its HTTP status.
+STATUS_OF = {
+    "bad-input": 400,
+    "no-token": 401,
+    "not-allowed": 403,
+    "not-found": 404,
+    "key-in-use": 409,
+    "too-large": 413,
+    "busy": 429,  # try again shortly
+    "recovering": 503,  # enough stores are there, and they are choosing a leader; try again shortly
+    "refused": 503,
+    "unknown": 504,
+}
+
+
+class ApiError(Exception):
+    """Ends a request with one of the codes of STATUS_OF, and a text for the user."""
+
+    def __init__(self, code: str, text: str) -> None:
+        super().__init__(text)
+        self.code = code
 
 
 class Problem(Struct, frozen=True):
-    """Unless the code is `unknown`, the request has changed nothing."""
+    """The answer to a request that failed. Unless the code is `unknown`, nothing was changed."""
 
-    code: Code
+    code: Annotated[str, Meta(extra_json_schema={"enum": list(STATUS_OF)})]
     error: str
 
 
 class CampaignRequest(Struct, frozen=True, forbid_unknown_fields=True):
-    """Run number N, from 0, gets the seed `seed + N`."""
+    """Asks for `count` fuzzing runs. The first gets the seed `seed`, the next `seed + 1`."""
 
     target: Target
     topology: Topology
@@ -59,24 +65,24 @@ class BundleState(Struct, frozen=True):
 
 class NightRequest(Struct, frozen=True, forbid_unknown_fields=True):
     target: Target
-    # By their names. The first is sure of a fair part of the night; the others get what they earn.
+    # The networks to fuzz on, by name. The first is the main one, which always gets some runs.
     topologies: Annotated[
         dict[Annotated[str, Meta(max_length=200)], Topology], Meta(min_length=1, max_length=32)
     ]
-    seconds: Annotated[float, Meta(ge=0, le=30 * 86_400)]
+    seconds: Annotated[float, Meta(ge=0, le=LONGEST_NIGHT_S)]
     seed: Annotated[int, Meta(ge=-(2**62), le=2**62)]
     events: Annotated[int, Meta(ge=0, le=10**9)] = 200_000  # of one run, at most
     count: Annotated[int, Meta(ge=1, le=10**9)] | None = None  # of runs, at most
-    runs_per_core: Annotated[int, Meta(ge=1, le=MOST_SIDE_BY_SIDE)] = MOST_SIDE_BY_SIDE  # at most
 
 
 class NightReport(Struct, frozen=True):
     job: Job
     coverage: Coverage
     bugs: list[tuple[Bug, int]]  # each with its count of this night's failures
-    unsettled: int  # failures that are still being probed or minimized, or wait for that
-    setbacks: list[tuple[str, int]]  # why campaigns came to nothing, and how many; the commonest
+    unsettled: int  # failures that are still being minimized, or wait for that
+    setbacks: list[tuple[str, int]]  # the commonest reasons why campaigns failed, with counts
     failing_runs: int  # fewer than the failures, if a run was made again and failed again
+    clean_runs: int = 0
 
 
 class CampaignReceipt(Struct, frozen=True):
@@ -101,29 +107,30 @@ class JobPage(Struct, frozen=True):
 
 
 class Share(Struct, frozen=True):
-    """What one job has just now; or, in the group `campaigns`, all of a coordinator's campaigns."""
+    """How many workers one job is due, and how many it has.
+
+    All the fuzzing jobs of one coordinator are listed together, as if they were one job.
+    """
 
     job: str
     group: str
     coordinator: str
-    share: float  # in workers
-    running: int
-    speculating: int
-    waiting: int
+    share: float  # how many workers it is due
+    running: int  # tasks that it needs
+    speculating: int  # replays that it may turn out not to need
+    waiting: int  # tasks that have no worker yet
 
 
 class FarmView(Struct, frozen=True):
-    """As one coordinator sees it, up to a second or two ago."""
+    """The state of the farm as one coordinator sees it. It may be a second or two old."""
 
     coordinator: str
     coordinators: list[str]
-    refusal: str | None
+    refusal: str | None  # why new work is refused, if it is
     stores: tuple[StoreHealth, ...]
     workers: int
     idle_workers: int
-    resting_workers: (
-        int  # idle ones that take no task for now, having been starved or having failed
-    )
+    resting_workers: int  # those of the idle that pause after a failed task or a lack of CPU
     jobs: dict[str, int]  # by state
     shares: list[Share]
 
@@ -141,7 +148,7 @@ class Named(Struct, frozen=True, forbid_unknown_fields=True):
 class TokenInfo(Struct, frozen=True):
     name: str
     right: Right
-    made_by: str  # empty for one from the coordinators' file
+    made_by: str  # empty for a token from coordinator.json
     made_unix_s: float
 
 
@@ -152,7 +159,7 @@ class TokenListing(Struct, frozen=True):
 class WorkerListing(Struct, frozen=True):
     workers: list[WorkerState]
     revoked: list[str] = []  # the identities of machines
-    shortage: str = ""  # why no job can end, if it is for want of machines
+    shortage: str = ""  # a warning, if too few machines have workers to certify a result
 
 
 class Ready(Struct, frozen=True):

@@ -1,8 +1,8 @@
 """Blobs in an S3 bucket, for those who already run Ceph, Swift, SeaweedFS or a cloud.
 
-The stores then keep no copies, and promise 1 rests on the bucket. Blobs still pass through a store,
-which checks them on the way. So no worker holds the bucket's keys, with which it could overwrite or
-delete any trace.
+The stores then keep no copies, so the promise that an acknowledged trace is never lost rests on the
+bucket. Blobs still pass through a store, which checks them on the way. So no worker holds the
+bucket's keys, with which it could overwrite or delete any trace.
 """
 
 import contextlib
@@ -18,13 +18,16 @@ from winnow.farm.config import BucketConfig
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import CHUNK_BYTES
 
-# Below this, a blob is one request. S3 wants at least 5 MiB in each part of a larger one.
+# A smaller blob is uploaded in one request, and a larger one in parts of this size. S3 wants at
+# least 5 MiB in each part.
 PART_BYTES = 8 * 2**20
 # Our callers try again by themselves, and would rather hear of an outage soon.
 RETRY = datetime.timedelta(seconds=2)
 
 
 class BlobBucket:
+    """Keeps a blob server's copies in an S3 bucket. Its methods are those of BlobFolder."""
+
     def __init__(self, bucket: BucketConfig) -> None:
         settings = {
             "endpoint": bucket.endpoint,
@@ -41,7 +44,10 @@ class BlobBucket:
         )
 
     async def save(self, key: Key, checked: AsyncIterable[bytes]) -> None:
-        """An upload that ends in a wrong byte is never completed, so it replaces nothing."""
+        """Uploads a blob.
+
+        If a piece fails its check, the upload is abandoned and replaces nothing.
+        """
         pieces, start = aiter(checked), bytearray()
         async for piece in pieces:
             start += piece
@@ -92,7 +98,8 @@ class BlobBucket:
         with contextlib.suppress(FileNotFoundError):
             await self._store.head_async(str(Key(blob_id)))
             return str(Key(blob_id))
-        # Unlike a missing object, a missing bucket makes this fail.
+        # A listing fails if the whole bucket is missing, so that is not mistaken for a missing
+        # blob.
         for name in await self._names_from(blob_id):
             return name
         raise NoSuchBlobError("the bucket does not have it")

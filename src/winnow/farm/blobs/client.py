@@ -21,7 +21,6 @@ from winnow.farm.blobs.remote import (
     CallFailedError,
     Listing,
     RemoteStore,
-    Stock,
     by_preference,
     remote_stores,
 )
@@ -32,8 +31,8 @@ from winnow.trace.hashing import Manifest, digest, is_blob_id, manifest_of
 
 # A store that has not answered after this long keeps its call, and the next one is asked too.
 HEDGE_S = 1.0
-# A put also gets the time that its bytes need: at the first rate before the next store is asked,
-# and at the second before it is given up.
+# An upload also gets time for its size. It is slow, and the next store is asked too, once it has
+# taken longer than it would at the first rate. It is given up at the second.
 USUAL_BYTES_PER_S = 30e6
 SLOWEST_BYTES_PER_S = 1e6
 
@@ -41,6 +40,8 @@ Answer = TypeVar("Answer")
 
 
 class TooFewAnswersError(Exception):
+    """Every store has been asked, and too few of the calls succeeded."""
+
     def __init__(self, failures: Sequence[CallFailedError]) -> None:
         super().__init__("; ".join(map(str, failures)))
         self.statuses = [failure.status for failure in failures]
@@ -52,11 +53,17 @@ async def first_answers(
     wanted: int,
     hedge_s: float = HEDGE_S,
 ) -> list[Answer]:
-    """Calls the first `wanted` stores, and one more for each that fails or is slow."""
+    """Makes a call on the first `wanted` stores, and gives the first `wanted` answers.
+
+    For each store that fails, or has not answered within `hedge_s`, the next one in the list is
+    called as well. A store that was cut off turns workers away until it has reread which machines
+    are revoked, so it is asked again for as long as slower stores are being waited for.
+    """
     waiting = sorted(stores, key=lambda store: store.is_distrusted)
     running: dict[asyncio.Future[Answer], RemoteStore] = {}
     answers: list[Answer] = []
-    failures: list[CallFailedError] = []
+    failures: dict[str, CallFailedError] = {}
+    turned_away: list[RemoteStore] = []
 
     def ask_more(count: int) -> None:
         for store in waiting[:count]:
@@ -67,19 +74,23 @@ async def first_answers(
         ask_more(wanted)
         while len(answers) < wanted:
             if not running:
-                raise TooFewAnswersError(failures)
+                raise TooFewAnswersError([*failures.values()])
             ended, _ = await asyncio.wait(running, timeout=hedge_s, return_when="FIRST_COMPLETED")
             if not ended:
                 for store in running.values():
                     store.distrust()
+                waiting += turned_away
+                turned_away.clear()
                 # Two may be frozen at once, and the second should not cost another wait.
                 ask_more(max(wanted - len(answers), COPIES - 1))
             for task in ended:
-                del running[task]
+                store = running.pop(task)
                 try:
                     answers.append(task.result())
                 except CallFailedError as failure:
-                    failures.append(failure)
+                    failures[store.name] = failure
+                    if failure.status == HTTPStatus.FORBIDDEN:
+                        turned_away.append(store)
                     ask_more(1)
         return answers
     finally:
@@ -89,7 +100,11 @@ async def first_answers(
 
 
 class StoredBlobs:
-    """`copies` is 3, or 1 where the stores only pass blobs on to one bucket."""
+    """Saves and reads blobs on the farm's stores.
+
+    `copies` is how many stores must save each blob: 3, or 1 if the stores only pass blobs on to an
+    S3 bucket.
+    """
 
     def __init__(self, stores: Sequence[RemoteStore], copies: int) -> None:
         self._stores = stores
@@ -121,7 +136,9 @@ class StoredBlobs:
                     raise UnavailableError(f"blob {blob_id} cannot be read: {error}") from error
 
     async def stream_sealed(self, blob_id: str) -> AsyncIterator[bytes]:
-        """In the form in which a store keeps it."""
+        """Streams a stored file as a store keeps it: a line with its chunks' hashes, then its
+        bytes.
+        """
         async with self._open(blob_id, first=0) as (manifest, _):
             pass
         yield first_line(manifest)
@@ -133,7 +150,10 @@ class StoredBlobs:
             return manifest.size_bytes
 
     async def delete(self, blob_id: str, generation: int = 0) -> None:
-        """A store that misses it learns of it from the others' tombstones."""
+        """Deletes a blob on three stores, each of which keeps a tombstone for it.
+
+        Any other store that has a copy drops it when it sees those tombstones.
+        """
         key = Key(blob_id, generation)
         try:
             await first_answers(
@@ -143,12 +163,13 @@ class StoredBlobs:
             raise UnavailableError(f"blob {blob_id} cannot be deleted now: {error}") from error
 
     async def list(self) -> AsyncIterator[str]:
+        """Gives the id of every blob, or raises UnavailableError if the list could lack some."""
         for prefix in PREFIXES:
             for blob_id in await self._ids_under(prefix):
                 yield blob_id
 
     async def require_room(self) -> None:
-        """Raises UnavailableError unless enough stores answer, with more than their reserve."""
+        """Raises UnavailableError unless enough stores answer and have room for new traces."""
 
         async def ask(store: RemoteStore) -> None:
             stock = await store.stock()
@@ -162,29 +183,22 @@ class StoredBlobs:
         except TooFewAnswersError as error:
             raise UnavailableError(self._too_few(error)) from error
 
-    async def stocks(self) -> dict[str, Stock]:
-        """Of the stores that answer at once."""
-
-        async def ask(store: RemoteStore) -> dict[str, Stock]:
-            with contextlib.suppress(CallFailedError, TimeoutError):
-                async with asyncio.timeout(HEDGE_S):
-                    return {store.name: await store.stock()}
-            return {}
-
-        answers = await asyncio.gather(*map(ask, self._stores))
-        return {name: stock for answer in answers for name, stock in answer.items()}
-
     def _in_order(self, blob_id: str) -> Sequence[RemoteStore]:
         by_name = {store.name: store for store in self._stores}
         return [by_name[name] for name in by_preference(by_name, blob_id)]
 
     async def _save(self, key: Key, source: bytes | Path, manifest: Manifest) -> bool:
-        """False if this generation has been deleted."""
+        """Uploads a file to as many stores as must have a copy.
+
+        Returns False if a file with this key was deleted before. The caller must then save it under
+        the next generation number.
+        """
+        size_bytes = len(first_line(manifest)) + manifest.size_bytes
 
         async def save_on(store: RemoteStore) -> bool:
             try:
                 async with asyncio.timeout(SILENCE_S + manifest.size_bytes / SLOWEST_BYTES_PER_S):
-                    await store.save(key, seal(source, manifest))
+                    await store.save(key, seal(source, manifest), size_bytes)
             except TimeoutError:
                 raise CallFailedError(store.name, "it does not take the bytes") from None
             except CallFailedError as failure:
@@ -237,8 +251,9 @@ class StoredBlobs:
             return (await first_answers(stores, ask, 1))[0]
         except TooFewAnswersError as error:
             self._require_all_say_no(blob_id, error)
-        # Repair may have moved it meanwhile, from a store that was still to be asked to one that
-        # had been. Copies only move towards the front, so a search from the back cannot miss them.
+        # Every store said that it has no copy. But repair may have moved the copy meanwhile, from a
+        # store that was asked later to one that was asked earlier. Copies only move towards the
+        # front of the order, so a second search from the back cannot miss one.
         failures = []
         for store in reversed(stores if self._copies > 1 else ()):
             try:
@@ -249,16 +264,21 @@ class StoredBlobs:
         raise NoSuchBlobError(f"there is no blob {blob_id}")
 
     def _require_all_say_no(self, blob_id: str, error: TooFewAnswersError) -> None:
+        """Returns only if every store that failed said that it has no copy of the blob.
+
+        Otherwise the blob is out of reach or damaged, and must not be reported as absent.
+        """
         statuses = set(error.statuses)
         if self._copies == 1 and statuses & {HTTPStatus.NOT_FOUND, HTTPStatus.GONE}:
-            statuses &= {HTTPStatus.NOT_FOUND, HTTPStatus.GONE}  # one speaks for the bucket
+            statuses &= {HTTPStatus.NOT_FOUND, HTTPStatus.GONE}  # all stores use the same bucket
         if statuses - {HTTPStatus.NOT_FOUND, HTTPStatus.GONE}:
             raise UnavailableError(f"no store within reach has blob {blob_id} ({error})")
         if HTTPStatus.GONE in statuses:
             raise DamagedError(f"every copy of blob {blob_id} is damaged")
 
     async def _ids_under(self, prefix: str) -> Sequence[str]:
-        # A store that was silent at the last prefix is waited for only if the rest will not do.
+        # Stores that have lately failed are left out at first. They are waited for only if the
+        # others' lists are not enough.
         trusted = [store for store in self._stores if not store.is_distrusted]
         everyone = 1 if self._copies == 1 else len(self._stores)
         for stores in (trusted[:everyone], self._stores):
@@ -281,6 +301,9 @@ class StoredBlobs:
 
 @contextlib.asynccontextmanager
 async def connect_blobs(access: Access) -> AsyncIterator[StoredBlobs]:
-    """Never fails for want of stores. A worker may only put and read."""
+    """Gives a client for the stores' blobs. It connects later, so absent stores are no error here.
+
+    With a worker's key, the stores allow only saving and reading.
+    """
     async with remote_stores(access) as stores:
         yield StoredBlobs(stores, 1 if access.has_bucket else COPIES)

@@ -14,14 +14,13 @@ import contextlib
 import errno
 import logging
 import os
+import resource
 import secrets
 import shutil
 import time
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Iterable, Mapping
 from pathlib import Path
 from typing import BinaryIO
-
-import msgspec
 
 from winnow.farm.blobs.remote import Listing, Stock
 from winnow.farm.blobs.sealed import (
@@ -32,15 +31,19 @@ from winnow.farm.blobs.sealed import (
     first_line,
     is_sound,
 )
+from winnow.farm.service import sync_folder
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError
 from winnow.trace.hashing import CHUNK_BYTES
 
-# Open jobs may use this much of the reserve. The rest is the ledger's.
+# Once a disk is down to its reserve, blobs of open jobs may fill this part of the reserve. The rest
+# is kept for the ledger.
 BLOBS_SHARE_OF_RESERVE = 0.5
-# After this, a disk that comes back with a deleted copy keeps it. That wastes room, and no more.
+# Tombstones are removed after this time. A disk that has been away for longer keeps its deleted
+# copies, which only wastes room.
 TOMBSTONE_S = 90 * 86400
 TICK_NS = 10**9
-SCRUB_AT_ONCE = 64
+# A store that refills gets copies up to this size in batches, and larger ones each by itself.
+SMALL_BYTES = 2**18
 
 FOLDERS = tuple(f"{number:02x}" for number in range(256))
 
@@ -51,10 +54,12 @@ logger = logging.getLogger(__name__)
 
 
 class WasDeletedError(Exception):
-    """That generation has a tombstone, so a copy of it would not last."""
+    """A store refuses a copy of a file, because a file with that id and generation was deleted."""
 
 
 class BlobFolder:
+    """The copies of blobs that one store keeps in a folder of its own disk."""
+
     def __init__(self, root: Path, reserve_bytes: int) -> None:
         self._root = root
         self._reserve_bytes = reserve_bytes
@@ -62,62 +67,103 @@ class BlobFolder:
         shutil.rmtree(root / "arriving", ignore_errors=True)
 
     async def save(self, key: Key, checked: AsyncIterable[bytes]) -> None:
-        """Replaces a copy that is there, which may be damaged."""
+        """Writes and syncs a copy. Any copy that was there is replaced, since it may be damaged."""
         if self._path(key, _DELETED).exists():
             raise WasDeletedError(f"{key} was deleted")
-        arriving = self._root / "arriving" / secrets.token_hex(8)
-        stream = await asyncio.to_thread(_create, arriving)
-        try:
-            with stream:
-                async for piece in checked:
-                    await asyncio.to_thread(self._write, stream, piece)
-                await asyncio.to_thread(self._commit, stream, arriving, key)
-        finally:
-            arriving.unlink(missing_ok=True)
+        with contextlib.ExitStack() as drafts:
+            stream = await asyncio.to_thread(self._open_draft, drafts)
+            async for piece in checked:
+                await asyncio.to_thread(self._write, stream, piece)
+            await asyncio.to_thread(self._commit, {key: stream})
+
+    def save_small(self, copies: Mapping[Key, bytes]) -> set[Key]:
+        """Saves several small files with one round of syncing, and returns the keys of those saved.
+
+        It skips any whose bytes do not match its id, or that was deleted. It blocks.
+        """
+        streams = {}
+        with contextlib.ExitStack() as drafts:
+            for key, sealed in copies.items():
+                if is_sound(key.blob_id, sealed) and not self._path(key, _DELETED).exists():
+                    streams[key] = self._open_draft(drafts)
+                    self._write(streams[key], sealed)
+            self._commit(streams)
+        return set(streams)
+
+    def read_small(self, keys: Iterable[Key]) -> list[tuple[Key, bytes]]:
+        """Reads those of the named files that this store has and that are small, for a store that
+        lacks them.
+
+        It does not check their hashes. It blocks.
+        """
+        found = []
+        for key in keys:
+            with contextlib.suppress(OSError):
+                if self._path(key).stat().st_size <= SMALL_BYTES:
+                    found.append((key, self._path(key).read_bytes()))
+        return found
 
     async def read(self, blob_id: str, first: int = 0) -> AsyncGenerator[bytes, None]:
-        """A damaged copy still gives its good chunks, which may be bad in every other copy."""
+        """Streams a stored file: its list of chunk hashes, and then its chunks from number `first`
+        on.
+
+        A damaged copy still gives its good chunks, since those may be the bad ones in every other
+        copy.
+        """
         key, suffix = await asyncio.to_thread(self._locate, blob_id)
         async with contextlib.aclosing(self._read(key, first, suffix)) as pieces:
             async for piece in pieces:
                 yield piece
 
     async def confirm(self, key: Key) -> None:
+        """Checks that this store's copy of a file is sound and safely on disk, and raises if it is
+        not.
+        """
         async for _ in self._read(key, 0):
             pass
-        # Its writer may have been killed between the rename and this.
-        await asyncio.to_thread(_sync_folder, self._path(key).parent)
+        # The process that wrote it may have been killed after renaming it and before syncing the
+        # folder.
+        await asyncio.to_thread(sync_folder, self._path(key).parent)
 
-    async def scrub(self, prefix: str) -> None:
-        """Reads every copy, and quarantines the damaged. Most are small, so many share a thread."""
+    async def scrub(self, prefix: str) -> float:
+        """Checks every stored file in one folder against its hash, and renames those that are
+        damaged.
 
-        def suspects_among(keys: list[Key]) -> list[Key]:
-            return [key for key in keys if not self._looks_sound(key)]
+        Returns the seconds that this cost, by which the caller paces itself. That is the time that
+        passed if it had to read the disk, and otherwise only its CPU time. On a busy machine most
+        of the time goes on waiting for a core, which is a load on nobody.
+        """
 
-        keys = [*filter(None, map(Key.parse, (await self.listing(prefix)).copies))]
-        for start in range(0, len(keys), SCRUB_AT_ONCE):
-            for key in await asyncio.to_thread(suspects_among, keys[start : start + SCRUB_AT_ONCE]):
-                with contextlib.suppress(StoreError):
-                    await self.confirm(key)
-        if keys:
-            # A writer may have been killed between a rename and this.
-            await asyncio.to_thread(_sync_folder, self._path(keys[0]).parent)
+        def find_suspects() -> tuple[list[Key], float]:
+            began_s, cpu_s, blocks = time.monotonic(), time.thread_time(), _blocks_read()
+            keys = [*filter(None, map(Key.parse, self._names(prefix)))]
+            suspects = [key for key in keys if not is_sound(key.blob_id, self._path(key))]
+            if keys:
+                # A process may have been killed after renaming a copy and before syncing this.
+                sync_folder(self._root / prefix)
+            self._forget_old_tombstones(prefix)
+            if _blocks_read() > blocks:
+                return suspects, time.monotonic() - began_s
+            return suspects, time.thread_time() - cpu_s
 
-    def _looks_sound(self, key: Key) -> bool:
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            return is_sound(key.blob_id, self._path(key))
-        return False
+        suspects, cost_s = await asyncio.to_thread(find_suspects)
+        for key in suspects:
+            with contextlib.suppress(StoreError):
+                await self.confirm(key)
+        return cost_s
 
     async def delete(self, key: Key) -> None:
         def bury() -> None:
             _create(self._path(key, _DELETED)).close()
-            _sync_folder(self._path(key).parent)
+            sync_folder(self._path(key).parent)
             self.drop(key)
 
         await asyncio.to_thread(bury)
 
     def drop(self, key: Key) -> None:
-        """Removes this store's copy, and leaves no tombstone."""
+        """Removes this store's copy of a file, without marking the file as deleted from
+        the farm.
+        """
         self._path(key).unlink(missing_ok=True)
         self._path(key, _DAMAGED).unlink(missing_ok=True)
 
@@ -143,12 +189,13 @@ class BlobFolder:
         for name in FOLDERS:
             with contextlib.suppress(FileNotFoundError):
                 changed_ns, now_ns = (self._root / name).stat().st_ctime_ns, time.time_ns()
-                # A second change within one tick of the disk's clock would not show.
+                # Two changes within one tick of the disk's clock have the same time. So a folder
+                # that has just changed gets a new revision whenever it is asked about.
                 revision = now_ns if 0 <= now_ns - changed_ns < TICK_NS else changed_ns
                 found[name[0]] = hash((found.get(name[0], 0), name, revision))
         return found
 
-    def forget_old_tombstones(self, prefix: str) -> None:
+    def _forget_old_tombstones(self, prefix: str) -> None:
         for tombstone in (self._root / prefix).glob(f"*{_DELETED}"):
             if time.time() - tombstone.stat().st_mtime > TOMBSTONE_S:
                 tombstone.unlink()
@@ -164,7 +211,11 @@ class BlobFolder:
         return names
 
     def _locate(self, blob_id: str) -> tuple[Key, str]:
-        """Any generation will do, since they all have the same bytes."""
+        """Finds a copy of the blob, a sound one if possible, and gives its key and file suffix.
+
+        A blob that was deleted and saved again has several keys. Any will do, since the bytes are
+        the same.
+        """
         if self._path(Key(blob_id)).exists():
             return Key(blob_id), ""
         names = [name for name in self._names(blob_id[:2]) if name.startswith(blob_id)]
@@ -200,16 +251,38 @@ class BlobFolder:
             raise OSError(errno.ENOSPC, "its disk is nearly full")
         stream.write(piece)
 
-    def _commit(self, stream: BinaryIO, arriving: Path, key: Key) -> None:
-        stream.flush()
-        os.fsync(stream.fileno())
-        path = self._path(key)
-        path.parent.mkdir(exist_ok=True)
-        arriving.rename(path)
-        self._path(key, _DAMAGED).unlink(missing_ok=True)
-        # Another put may have made these folders a moment ago, and not have synced them yet.
-        for folder in (path.parent, self._root, self._root.parent):
-            _sync_folder(folder)
+    def _open_draft(self, drafts: contextlib.ExitStack) -> BinaryIO:
+        """Opens a temporary file for an upload.
+
+        It is deleted when `drafts` closes, unless it was renamed.
+        """
+        path = self._root / "arriving" / secrets.token_hex(8)
+        drafts.callback(path.unlink, missing_ok=True)
+        return drafts.enter_context(_create(path))
+
+    def _commit(self, drafts: Mapping[Key, BinaryIO]) -> None:
+        """Makes uploads permanent: syncs their temporary files, renames them, and syncs the
+        folders.
+        """
+        for stream in drafts.values():
+            stream.flush()
+            if len(drafts) > 1:
+                # This starts the writing, so that the file system's next commit takes all of them.
+                os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        for stream in drafts.values():
+            os.fsync(stream.fileno())
+        for key, stream in drafts.items():
+            self._path(key).parent.mkdir(exist_ok=True)
+            Path(stream.name).rename(self._path(key))
+            self._path(key, _DAMAGED).unlink(missing_ok=True)
+        # Another put may have made the outer folders a moment ago, and not have synced them yet.
+        for folder in {self._path(key).parent for key in drafts} | {self._root, self._root.parent}:
+            sync_folder(folder)
+
+
+def _blocks_read() -> int:
+    """How much this thread has read from disks so far, not counting the page cache."""
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
 
 
 def _marked(names: list[str], suffix: str) -> frozenset[str]:
@@ -219,14 +292,6 @@ def _marked(names: list[str], suffix: str) -> frozenset[str]:
 def _create(path: Path) -> BinaryIO:
     path.parent.mkdir(parents=True, exist_ok=True)
     return path.open("wb")
-
-
-def _sync_folder(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 async def _pieces_of(stream: BinaryIO, first: int) -> AsyncIterator[bytes]:

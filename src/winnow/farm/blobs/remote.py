@@ -1,9 +1,9 @@
-"""The calls that one store's blob server answers, as its callers see them."""
+"""A client for one store's blob server, with one method for each of its HTTP calls."""
 
 import contextlib
 import ssl
 import time
-from collections.abc import AsyncIterable, AsyncIterator, Iterable
+from collections.abc import AsyncIterable, AsyncIterator, Iterable, Sequence
 from http import HTTPStatus
 from typing import Any
 
@@ -16,20 +16,21 @@ from winnow.farm.config import Access, StoreAddress
 from winnow.trace.hashing import digest
 
 CONNECT_S = 3.0
-# Of silence. A busy disk can take several seconds over one sync.
+# A call fails after this long without a byte. A busy disk can take several seconds over one sync.
 SILENCE_S = 15.0
-# Taking stock waits for no sync, and is how a refusal finds out quickly that a store is gone.
+# Asking how a store is needs no sync, so it gets less time. That lets a coordinator find out
+# quickly that stores are gone, and refuse new work.
 STOCK_S = 3.0
-# For so long after a failure, a store is asked last.
+# For this long after a call to a store has failed, the other stores are asked before it.
 DISTRUST_S = 10.0
-# Stores compare their blobs in parts, by the first digit of the ids.
+# Stores compare their lists of blobs in sixteen parts, by the first digit of the blobs' ids.
 PREFIXES = tuple("0123456789abcdef")
 # Larger than a chunk, so that reading one does not stop and start the socket.
 READ_BUFFER_BYTES = 2**20
 
 
 class CallFailedError(Exception):
-    """One store did not do what was asked, or did not say so."""
+    """A call to one store failed, or got no answer. The store may still have acted on it."""
 
     def __init__(self, store: str, reason: str, status: int | None = None) -> None:
         super().__init__(f"{store}: {reason}")
@@ -37,24 +38,32 @@ class CallFailedError(Exception):
 
 
 class Listing(Struct, frozen=True):
-    """What one store has under one prefix, as the text of each Key."""
+    """The files that one store has for the blobs whose ids begin with one prefix.
+
+    Stores compare these lists to find missing copies. A tombstone marks a copy that was deleted on
+    purpose.
+    """
 
     copies: frozenset[str] = frozenset()
     tombstones: frozenset[str] = frozenset()
     damaged: frozenset[str] = frozenset()
-    is_checked: bool = False  # as in Stock. If not, it may have lost copies that nobody else lists
+    # As in Stock. A store that is not yet checked may have lost copies that no other store lists.
+    is_checked: bool = False
 
 
 class Stock(Struct, frozen=True):
-    """How one store's blobs are."""
+    """What a blob server says about itself: its free room, and whether it has all its copies."""
 
     free_bytes: int
     has_room: bool  # for new traces and campaigns. Open jobs may use some of the reserve too
-    # If asked for: for each prefix in use, a number that changes whenever its listing does.
+    # Only if asked for: for each prefix in use, a number that changes whenever its listing does.
     revisions: dict[str, int] = {}
-    # As of the last pass of repair: copies that it should have and has not. None before the first.
+    # How many copies it should have and lacks, as of its last comparison with the other stores.
+    # None before the first comparison.
     lacking: int | None = None
-    unheard: tuple[str, ...] = ()  # in that pass. They may have copies that it should have too
+    # The stores that did not answer in that comparison. They may have blobs that it should have
+    # too.
+    unheard: tuple[str, ...] = ()
     scarce: int = 0  # blobs that it may have lost, and of which there are not yet three copies
     lost: int = 0  # blobs of which every copy is damaged, its own among them
     is_checked: bool = False  # it has read all its copies since it started, and none is scarce
@@ -63,6 +72,8 @@ class Stock(Struct, frozen=True):
 
 
 class RemoteStore:
+    """One store's blob server. Every call raises CallFailedError unless it succeeds."""
+
     def __init__(self, access: Access, address: StoreAddress, http: aiohttp.ClientSession) -> None:
         self.name = address.name
         self._http = http
@@ -79,19 +90,39 @@ class RemoteStore:
     def distrust(self) -> None:
         self._distrusted_until_s = time.monotonic() + DISTRUST_S
 
-    async def save(self, key: Key, sealed: AsyncIterable[bytes]) -> None:
-        """Returns once the copy is synced. CONFLICT means that this generation was deleted."""
-        async with self._call("PUT", f"copies/{key}", data=sealed):
+    async def save(self, key: Key, sealed: AsyncIterable[bytes], size_bytes: int = 0) -> None:
+        """Uploads a file, with its chunks' hashes in front, and returns once the store has synced
+        it.
+
+        The call fails with the status CONFLICT if the file with this key has been deleted.
+        `size_bytes` is the length of `sealed`, if that is known.
+        """
+        # Without a length, aiohttp writes a closing mark, and does not catch a failure of that.
+        headers = {"Content-Length": str(size_bytes)} if size_bytes else {}
+        async with self._call("PUT", f"copies/{key}", data=sealed, headers=headers):
             pass
 
     @contextlib.asynccontextmanager
     async def read(self, blob_id: str, first: int = 0) -> AsyncIterator[AsyncIterable[bytes]]:
-        """The manifest, and the chunks from `first` on. GONE means that its copy is damaged."""
+        """Downloads a file: its list of chunk hashes, and then its chunks from number `first` on.
+
+        The call fails with the status GONE if the store's copy is damaged.
+        """
         async with self._call("GET", f"blobs/{blob_id}", params={"first": first}) as response:
             yield response.content.iter_any()
 
+    async def read_small(self, keys: Sequence[Key]) -> dict[Key, bytes]:
+        """Downloads, in one call, those of the named files that the store has and that are small.
+
+        The caller must check them against their ids.
+        """
+        async with self._call("POST", "small", data=msgspec.msgpack.encode(keys)) as response:
+            return dict(msgspec.msgpack.decode(await response.read(), type=list[tuple[Key, bytes]]))
+
     async def confirm(self, key: Key) -> None:
-        """Returns only if the store has just read its whole copy, found it right, and synced it."""
+        """Has the store check its copy of a file, and returns only if that is sound and synced to
+        disk.
+        """
         async with self._call("POST", f"copies/{key}/confirm"):
             pass
 
@@ -136,9 +167,10 @@ async def remote_stores(access: Access) -> AsyncIterator[list[RemoteStore]]:
 
 
 def by_preference(stores: Iterable[str], blob_id: str) -> list[str]:
-    """Where a blob belongs, best first (rendezvous hashing).
+    """Orders the stores for one blob. Its copies belong on the first three.
 
-    A new store takes its place in this order and leaves the others as they were. So few blobs have
-    to move, and nodes that have not heard of it yet still agree on who comes before whom.
+    This is rendezvous hashing. A new store takes its place in the order and leaves the others as
+    they were. So few blobs have to move, and a node that has not yet heard of the new store still
+    agrees on the order of the rest.
     """
     return sorted(stores, key=lambda store: digest(f"{store} {blob_id}".encode()))

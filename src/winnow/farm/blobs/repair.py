@@ -19,6 +19,7 @@ import contextlib
 import logging
 import random
 import time
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
@@ -37,18 +38,23 @@ from winnow.farm.blobs.sealed import Key, WrongBytesError, checked
 from winnow.farm.config import COPIES
 from winnow.farm.store.interface import DamagedError, StoreError
 
-# A store that is silent for less than this is waited for. A reboot should not move its whole disk.
+# The copies of a silent store are made again elsewhere only after this long, so that a reboot does
+# not move its whole disk.
 ABSENCE_S = 120.0
 PASS_EVERY_S = 2.0
-# A put reaches its three stores at different moments, and a pass may fall between them. So a store
-# that was whole has this long to fetch what it finds lacking, before it says that it is not.
+# An upload reaches its three stores at different moments, and a comparison may fall between them.
+# So a store that had all its copies gets this long to fetch a missing one before it reports that it
+# lacks any.
 ON_THE_WAY_S = 2.0
-# Comparing listings may take this share of the time. Fetching is not held back.
+# The most of its time that a store spends on comparing listings. Fetching has no such limit.
 COMPARING_SHARE = 0.05
-# Most blobs are small, and the time to fetch one goes on round trips and on syncing it.
-FETCHES_AT_ONCE = 16
-# A damaged copy counts as a bad disk until it is found, so all are read over and over: in this
-# share of the time, and no more often than this.
+# Few, since each takes one of the threads that also save users' traces.
+FETCHES_AT_ONCE = 4
+# Most blobs are small, and the time to fetch one alone goes on waiting: for the other store, for
+# threads and for the disk. So they are fetched this many at a time, with one wait for all of them.
+BATCH_SIZE = 64
+# A damaged copy is as bad as a lost one until it is found, so a store reads all its copies over and
+# over. That takes at most this share of its time, and one round lasts at least this long.
 SCRUB_SHARE = 0.05
 SCRUB_EVERY_S = 20.0
 
@@ -56,7 +62,12 @@ logger = logging.getLogger(__name__)
 
 
 class RepairPlan(Struct):
-    """What one store should do about one prefix. With each key go the stores to ask."""
+    """The copies that one store should fetch or remove, of the files whose ids share a first digit.
+
+    It removes those in `deleted`. It fetches those in `lacking` from the stores that are listed
+    with each. It removes those in `surplus` once the stores that are listed with each have
+    confirmed their own copies.
+    """
 
     deleted: list[Key] = []
     lacking: dict[Key, list[str]] = {}
@@ -66,7 +77,11 @@ class RepairPlan(Struct):
 
 
 def plan_repair(own: str, listings: Mapping[str, Listing], takers: Sequence[str]) -> RepairPlan:
-    """`takers` are the stores that should have their share: with room, and not long absent."""
+    """Works out which files the store named `own` should fetch or remove, from what each store has.
+
+    `takers` are the stores on which copies can be placed: those that have room, and have not been
+    silent for long.
+    """
     plan = RepairPlan()
     tombstones = set[str]().union(*(listing.tombstones for listing in listings.values()))
     for name in set[str]().union(*(listing.copies for listing in listings.values())):
@@ -92,12 +107,15 @@ def plan_repair(own: str, listings: Mapping[str, Listing], takers: Sequence[str]
 
 
 class Repairer:
+    """Keeps one store's copies complete: fetches what it lacks, and checks what it has."""
+
     def __init__(self, own: str, folder: BlobFolder, stores: Sequence[RemoteStore]) -> None:
         self._lacking: int | None = None
         self._on_the_way_until_s = 0.0
         self.unheard: tuple[str, ...] = ()
-        # A store may have stood in for a slow one, so what it lost need not be its own share. These
-        # have been short of copies ever since it started or found damage. None until all are heard.
+        # The blobs that have had fewer than three copies ever since this store started or found
+        # damage. It may have held any of them in place of a slow store, and lost it. None until all
+        # the stores have answered.
         self.scarce: set[Key] | None = None
         self._beyond_repair: set[Key] = set()
         self.lost: dict[str, int] = {}  # by prefix: its damaged copies that nobody can mend
@@ -107,19 +125,25 @@ class Repairer:
         self._folder = folder
         self._stores = {store.name: store for store in stores}
         self._heard_s = dict.fromkeys(self._stores, time.monotonic())
-        # For each prefix that needed nothing, all that this finding rested on.
+        # For each prefix that needed no repair, the revisions and the stores that this was worked
+        # out from. It is not compared again until one of those changes.
         self._settled: dict[str, object] = {}
         self._comparing_s = 0.0  # of CPU, in the latest pass
         self._fetching = asyncio.Semaphore(FETCHES_AT_ONCE)
 
     @property
     def lacking(self) -> int | None:
-        """Copies that it should have and has not, as of the last pass. None before the first."""
+        """How many files this store lacked when it last compared itself with the others.
+
+        None before then.
+        """
         return 0 if time.monotonic() < self._on_the_way_until_s else self._lacking
 
     @property
     def is_checked(self) -> bool:
-        """It has read every copy since it started, and whatever it had lost is made up for."""
+        """Whether this store has checked all its files since it started, and any that it lost are
+        restored.
+        """
         return self._has_scrubbed and not self._has_new_damage and self.scarce == set()
 
     @property
@@ -136,7 +160,11 @@ class Repairer:
             await self._rest(self._comparing_s / COMPARING_SHARE)
 
     async def _rest(self, rest_s: float) -> None:
-        """Cut short by damage, or by a store that returns, perhaps with some blobs' only copies."""
+        """Waits before this store next compares its files with the other stores'.
+
+        The wait ends early if damage is found, or if a silent store returns, since that may have
+        the only copies of some blobs.
+        """
         until_s = time.monotonic() + rest_s
         await asyncio.sleep(PASS_EVERY_S)
         while time.monotonic() < until_s and not self._has_new_damage:
@@ -145,6 +173,7 @@ class Repairer:
             await asyncio.sleep(PASS_EVERY_S)
 
     async def repair_once(self) -> None:
+        """Compares this store's blobs with the others', and fetches or drops copies to match."""
         if self._has_new_damage:
             self.scarce, self._damage_seen_to = None, self._folder.damage_found
         stocks = await self._ask_all()
@@ -153,7 +182,8 @@ class Repairer:
         plans = [plan for prefix in PREFIXES if (plan := await self._compare(prefix, stocks))]
         if self._lacking == 0 and self.is_checked and not self.unheard:
             self._on_the_way_until_s = time.monotonic() + ON_THE_WAY_S
-        # All at once, and only now: until here, it could not have said that it lacks nothing.
+        # These are set together, and only after every prefix has been compared. Otherwise the store
+        # could report that it lacks nothing too early.
         self.unheard = tuple(name for name in self._stores if name not in stocks)
         self._lacking = lacked = sum(len(plan.lacking) for plan in plans)
         if not self.unheard:
@@ -166,7 +196,10 @@ class Repairer:
             logger.info("fetched %d of the %d blobs that it lacked", lacked - self._lacking, lacked)
 
     async def _compare(self, prefix: str, stocks: Mapping[str, Stock]) -> RepairPlan | None:
-        """None if there is nothing to do."""
+        """Compares the stores' lists of the files whose ids begin with `prefix`.
+
+        Returns what this store should fetch or remove, or None if nothing needs doing.
+        """
         takers = [
             name
             for name, heard_s in self._heard_s.items()
@@ -185,7 +218,8 @@ class Repairer:
 
         plan = await asyncio.to_thread(compare)
         if self.scarce == set():
-            plan.scarce.clear()  # others' absence is no reason to compare again and again
+            # blobs that are scarce because of other stores need no further comparing here
+            plan.scarce.clear()
         self.lost[prefix] = len(plan.broken & self._beyond_repair)
         plan.broken -= self._beyond_repair
         if plan != RepairPlan():
@@ -194,22 +228,22 @@ class Repairer:
         return None
 
     async def scrub(self) -> None:
-        """Reading a damaged copy takes it off the listing, and repair then does the rest."""
-        # In a random order, so that a store that restarts often still gets round to every prefix.
-        while True:
-            for prefix in random.sample(FOLDERS, len(FOLDERS)):
-                began_s = time.monotonic()
-                with contextlib.suppress(OSError):
-                    await self.scrub_once(prefix)
-                busy_s = time.monotonic() - began_s
-                rest_s = max(SCRUB_EVERY_S / len(FOLDERS), busy_s / SCRUB_SHARE)
-                # The first pass takes half of the time, since the store is not whole before it.
-                await asyncio.sleep(rest_s if self._has_scrubbed else busy_s)
-            self._has_scrubbed = True
+        """Checks all this store's files against their hashes, over and over.
 
-    async def scrub_once(self, prefix: str) -> None:
-        await self._folder.scrub(prefix)
-        await asyncio.to_thread(self._folder.forget_old_tombstones, prefix)
+        A damaged file is taken off the store's list, so that repair fetches it again.
+        """
+        # The order is random, so that a store that restarts often still gets to every folder. It is
+        # the same in each round, so that no folder has to wait for longer than one round.
+        folders = random.sample(FOLDERS, len(FOLDERS))
+        while True:
+            for prefix in folders:
+                cost_s = 0.0
+                with contextlib.suppress(OSError):
+                    cost_s = await self._folder.scrub(prefix)
+                rest_s = max(SCRUB_EVERY_S / len(FOLDERS), cost_s / SCRUB_SHARE)
+                # The first round takes half of the time, since the store is not whole before it.
+                await asyncio.sleep(rest_s if self._has_scrubbed else cost_s)
+            self._has_scrubbed = True
 
     async def _ask_all(self) -> dict[str, Stock]:
         stocks = {}
@@ -223,11 +257,12 @@ class Repairer:
         return stocks
 
     async def _carry_out(self, plan: RepairPlan) -> int:
-        """Gives the number of blobs that it fetched."""
+        """Deletes, fetches and drops copies as planned. Gives the number that it fetched."""
         for key in plan.deleted:
             await self._folder.delete(key)
-        fetches = (self._fetch(key, holders) for key, holders in plan.lacking.items())
-        successes = sum(await asyncio.gather(*fetches))
+        fetched = await self._fetch_all(plan.lacking)
+        if self.scarce:
+            self.scarce -= fetched
         for key in plan.broken if not self.unheard else ():
             await self._piece_together(key)
         for key, first in plan.surplus.items():
@@ -236,10 +271,10 @@ class Repairer:
                 for name in first:
                     await self._stores[name].confirm(key)
                 await asyncio.to_thread(self._folder.drop, key)
-        return successes
+        return len(fetched)
 
     async def _piece_together(self, key: Key) -> None:
-        """Each copy may be bad in another chunk. A reader takes each chunk where it is good."""
+        """Mends a blob that is damaged on every store, by taking each chunk where it is good."""
         blobs = StoredBlobs([*self._stores.values()], COPIES)
         try:
             await self._folder.save(key, blobs.stream_sealed(key.blob_id))
@@ -249,16 +284,43 @@ class Repairer:
         except (StoreError, WasDeletedError) as error:
             logger.warning("%s cannot be pieced together yet: %s", key, error)
 
-    async def _fetch(self, key: Key, holders: Sequence[str]) -> bool:
+    async def _fetch_all(self, lacking: Mapping[Key, list[str]]) -> set[Key]:
+        """Fetches the files that this store lacks, and returns the keys of those that it got.
+
+        Small files come many to a call. Whatever is still missing after that is fetched one by one.
+        """
+        by_source = defaultdict(list)
+        for key in sorted(lacking):
+            by_source[self._best_first(lacking[key])[0]].append(key)
+        batches = (
+            self._fetch_batch(source, keys[start : start + BATCH_SIZE])
+            for source, keys in by_source.items()
+            for start in range(0, len(keys), BATCH_SIZE)
+        )
+        fetched = set[Key]().union(*await asyncio.gather(*batches))
+        singles = (self._fetch_one(key, lacking[key]) for key in lacking.keys() - fetched)
+        return fetched.union(*await asyncio.gather(*singles))
+
+    def _best_first(self, holders: Sequence[str]) -> list[RemoteStore]:
+        """Orders stores at random to spread the load, with those that have lately failed last."""
+        stores = [self._stores[name] for name in random.sample(holders, len(holders))]
+        return sorted(stores, key=lambda store: store.is_distrusted)
+
+    async def _fetch_batch(self, source: RemoteStore, keys: list[Key]) -> set[Key]:
         async with self._fetching:
-            stores = [self._stores[name] for name in random.sample(holders, len(holders))]
-            for store in sorted(stores, key=lambda store: store.is_distrusted):
+            with contextlib.suppress(CallFailedError, OSError):
+                if not source.is_distrusted:
+                    copies = await source.read_small(keys)
+                    return await asyncio.to_thread(self._folder.save_small, copies)
+        return set()
+
+    async def _fetch_one(self, key: Key, holders: Sequence[str]) -> set[Key]:
+        async with self._fetching:
+            for store in self._best_first(holders):
                 with contextlib.suppress(
                     CallFailedError, WrongBytesError, WasDeletedError, OSError
                 ):
                     async with store.read(key.blob_id) as pieces:
                         await self._folder.save(key, checked(key.blob_id, pieces))
-                    if self.scarce:
-                        self.scarce.discard(key)
-                    return True
-        return False
+                    return {key}
+        return set()

@@ -1,15 +1,17 @@
-"""The one form in which a blob travels and rests: its manifest on a line, and then its bytes.
+"""The *sealed* form in which files are sent and stored: a line of chunk hashes, and then the bytes.
 
     [2097157,["9f86d0...","60303a...","fd61a0..."]]
     <2,097,157 bytes>
 
-The id vouches for the manifest, and the manifest for each chunk. So nobody has to trust a disk, a
-network or a worker, and `tail -n +2` gives an operator the file itself.
+That line is the *manifest*. The file's id is the manifest's hash, and the manifest has the hash of
+each chunk. So nobody has to trust a disk, a network or a worker, and `tail -n +2` gives an operator
+the file itself.
 """
 
 import asyncio
 import re
 from collections.abc import AsyncIterable, AsyncIterator
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -22,13 +24,14 @@ MAX_MANIFEST_BYTES = 4 * 2**20
 
 
 class WrongBytesError(Exception):
-    """What was read is not the blob that it is said to be."""
+    """The bytes that were read do not match the blob's id."""
 
 
 class Key(Struct, frozen=True, order=True):
-    """Names a stored copy. Bytes that come again after their deletion get the next generation.
+    """Names a stored file: its id, which is a hash, and a generation number.
 
-    A deletion names a generation, so however late it arrives, it cannot touch a later one.
+    If the same bytes are saved again after they were deleted, they get the next generation. A
+    deletion names its generation, so one that arrives late cannot remove the newer copy.
     """
 
     blob_id: str
@@ -44,10 +47,17 @@ class Key(Struct, frozen=True, order=True):
 
 
 def first_line(manifest: Manifest) -> bytes:
+    """The line that is stored and sent in front of a file's bytes.
+
+    It lists the hashes of its chunks.
+    """
     return manifest.encode() + b"\n"
 
 
 async def seal(source: bytes | Path, manifest: Manifest) -> AsyncIterator[bytes]:
+    """Gives the bytes or the file as stores keep it: a line with its chunks' hashes, then the
+    chunks.
+    """
     yield first_line(manifest)
     with open_source(source) as stream:
         for _ in manifest.chunks:
@@ -55,7 +65,10 @@ async def seal(source: bytes | Path, manifest: Manifest) -> AsyncIterator[bytes]
 
 
 class SealedReader:
-    """Gives out nothing that it has not checked. Call `manifest` first, and then `chunks`."""
+    """Reads a sealed blob from a stream, and checks each part against the blob's id.
+
+    It gives out no byte that it has not checked. Call `manifest` first, and then `chunks`.
+    """
 
     def __init__(self, blob_id: str, pieces: AsyncIterable[bytes]) -> None:
         self._blob_id = blob_id
@@ -79,7 +92,11 @@ class SealedReader:
         return manifest
 
     async def chunks(self, manifest: Manifest, first: int = 0) -> AsyncIterator[bytes]:
-        """`first` is the number of the chunk that follows the manifest in this stream."""
+        """Gives the blob's chunks, each checked against its hash in the manifest.
+
+        A reader may resume a blob in the middle. `first` is the number of the chunk that comes next
+        in the stream.
+        """
         for number in range(first, len(manifest.chunks)):
             size_bytes = min(CHUNK_BYTES, manifest.size_bytes - number * CHUNK_BYTES)
             while len(self._buffer) < size_bytes:
@@ -102,7 +119,10 @@ class SealedReader:
 
 
 async def checked(blob_id: str, pieces: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
-    """The same sealed blob: first its manifest's line, then each chunk. Raises at a wrong byte."""
+    """Passes a file's stream on, checking each piece against the file's id, which is a hash.
+
+    Raises WrongBytesError at the first piece that does not match.
+    """
     reader = SealedReader(blob_id, pieces)
     manifest = await reader.manifest()
     yield first_line(manifest)
@@ -110,16 +130,20 @@ async def checked(blob_id: str, pieces: AsyncIterable[bytes]) -> AsyncIterator[b
         yield chunk
 
 
-def is_sound(blob_id: str, path: Path) -> bool:
-    """The same check for a file, in one go. It blocks."""
-    with path.open("rb") as stream:
+def is_sound(blob_id: str, source: bytes | Path) -> bool:
+    """Whether these bytes, or this file, are an undamaged stored copy of the blob with that id.
+
+    A stored copy is a line of chunk hashes and then the chunks. It blocks.
+    """
+    with suppress(OSError, msgspec.DecodeError), open_source(source) as stream:
         line = stream.readline(MAX_MANIFEST_BYTES)
-        if digest(line[:-1]) != blob_id or not line.endswith(b"\n"):
-            return False
-        chunks = Manifest.decode(line).chunks
-        return all(digest(stream.read(CHUNK_BYTES)) == chunk for chunk in chunks)
+        if digest(line[:-1]) == blob_id and line.endswith(b"\n"):
+            chunks = Manifest.decode(line).chunks
+            return all(digest(stream.read(CHUNK_BYTES)) == chunk for chunk in chunks)
+    return False
 
 
 async def _digest_of(chunk: bytes) -> str:
-    # A whole chunk would hold the loop for up to 3 ms. For a small one, a thread costs more.
+    # Hashing a whole chunk would block the event loop for up to 3 ms, so that is done in a thread.
+    # A small chunk is hashed sooner than a thread could take it.
     return await asyncio.to_thread(digest, chunk) if len(chunk) > 2**17 else digest(chunk)

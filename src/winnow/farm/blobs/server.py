@@ -1,7 +1,9 @@
-"""One store's blob server. `remote.py` has the same calls from the other side.
+"""The HTTP server with which one store saves and serves files, such as traces. `remote.py` is its
+client.
 
-It runs beside the ledger's server, as a process of its own, and serves whether or not that may
-vote: whatever it gives out is checked against a hash.
+It runs beside the store's NATS server, as a process of its own. It serves even while the store may
+not vote on the replicated log, since whatever it gives out is checked against a hash and cannot be
+out of date.
 """
 
 import asyncio
@@ -9,32 +11,37 @@ import contextlib
 import errno
 import hmac
 import logging
-import ssl
-import tempfile
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator
+from collections.abc import AsyncIterator
 from http import HTTPStatus
 from pathlib import Path
-from typing import Protocol
+from typing import TYPE_CHECKING
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from winnow.farm.blobs.folder import BlobFolder, WasDeletedError
-from winnow.farm.blobs.remote import READ_BUFFER_BYTES, SILENCE_S, Listing, Stock, remote_stores
+from winnow.farm.blobs.remote import READ_BUFFER_BYTES, SILENCE_S, remote_stores
 from winnow.farm.blobs.repair import Repairer
 from winnow.farm.blobs.sealed import Key, WrongBytesError, checked
-from winnow.farm.config import Identity, StoreConfig, load_config
+from winnow.farm.config import StoreConfig, load_config
 from winnow.farm.machines.gatekeeper import Gatekeeper, NotAdmittedError
 from winnow.farm.machines.shares import DiskQuotas, Slots
+from winnow.farm.service import tls_context
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
+from winnow.farm.tasks import keep_running
 from winnow.trace.errors import BadInputError
 
-# Each holds a few chunks in memory, and more wait for a slot. They are counted apart, so that a
-# crowd that fetches one large build cannot hold up a new trace.
+if TYPE_CHECKING:
+    from winnow.farm.blobs.bucket import BlobBucket
+
+# How many uploads and downloads are served at once, since each holds a few chunks in memory. More
+# wait for a slot. The two are counted apart, so that many workers fetching one large build cannot
+# hold up a new trace.
 SAVES_AT_ONCE = 64
 READS_AT_ONCE = 256
-# However small a blob is, it takes a file, and a disk has only one for so many bytes.
+# Each upload counts against a machine's quota as at least this size. Even a tiny blob takes an
+# inode, and a file system has only one for about this many bytes.
 LEAST_CHARGE_BYTES = 2**14
 
 _STATUS_OF = {
@@ -49,25 +56,15 @@ _STATUS_OF = {
 logger = logging.getLogger(__name__)
 
 
-class Copies(Protocol):
-    """Where a server keeps what it is given: a BlobFolder or a BlobBucket."""
-
-    async def save(self, key: Key, checked: AsyncIterable[bytes]) -> None: ...
-
-    def read(self, blob_id: str, first: int = 0) -> AsyncGenerator[bytes, None]: ...
-
-    async def confirm(self, key: Key) -> None: ...
-
-    async def delete(self, key: Key) -> None: ...
-
-    async def listing(self, prefix: str) -> Listing: ...
-
-    async def stock(self, revisions: bool) -> Stock: ...
-
-
 class BlobServer:
+    """The HTTP handlers of one store's blob server."""
+
     def __init__(
-        self, config: StoreConfig, name: str, copies: Copies, gatekeeper: Gatekeeper
+        self,
+        config: StoreConfig,
+        name: str,
+        copies: "BlobFolder | BlobBucket",
+        gatekeeper: Gatekeeper,
     ) -> None:
         self.repairer: Repairer | None = None
         self._config = config
@@ -84,6 +81,7 @@ class BlobServer:
             [
                 web.put("/{store}/copies/{key}", self._save),
                 web.get("/{store}/blobs/{blob:[0-9a-f]{64}}", self._read),
+                web.post("/{store}/small", self._read_small),
                 web.post("/{store}/copies/{key}/confirm", self._confirm),
                 web.delete("/{store}/copies/{key}", self._delete),
                 web.get("/{store}/listings/{prefix:[0-9a-f]{1,2}}", self._list),
@@ -98,7 +96,8 @@ class BlobServer:
         # A worker runs other people's code. It can add a blob, and read one whose id it was told.
         if machine is not None and request.match_info.handler not in (self._save, self._read):
             raise web.HTTPForbidden(text="that password does not allow this")
-        # Neither may be a 404, which callers take for the store's word that it has no copy.
+        # An unknown call or a wrong store's name must not get a 404, since callers take that to
+        # mean that the store has no copy of the blob.
         if request.match_info.http_exception is not None:
             raise web.HTTPBadRequest(text="there is no such call")
         if request.match_info["store"] != self._name:
@@ -110,7 +109,11 @@ class BlobServer:
             return web.Response(status=status, text=str(error))
 
     def _machine_of(self, request: web.Request) -> str | None:
-        """None for a store or a coordinator. Whoever is neither, nor a worker, is refused."""
+        """Checks the request's password, and gives the worker's machine that it belongs to.
+
+        Gives None for a store or a coordinator, and refuses the request if the password is unknown
+        or revoked.
+        """
         given = request.headers.get("Authorization", "").removeprefix("Bearer ")
         for password in (self._config.access.password, self._config.coordinator_password):
             if hmac.compare_digest(given.encode(errors="replace"), password.encode()):
@@ -130,14 +133,20 @@ class BlobServer:
         return web.Response()
 
     async def _while_admitted(self, request: web.Request) -> AsyncIterator[bytes]:
-        """A machine that is revoked keeps neither its upload nor the slot."""
+        """Gives the request's body, and checks the sender's key again at every piece.
+
+        So a machine that is revoked during an upload cannot finish it, or keep other uploads
+        waiting.
+        """
         async for piece in _body_of(request):
             self._machine_of(request)
             yield piece
 
     async def _charged_to(self, machine: str, pieces: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+        """Passes an upload on, and counts its bytes against the quota of the worker's machine."""
         free_bytes = (await self._copies.stock(revisions=False)).free_bytes
-        # Open jobs must be able to end on a disk that is nearly full, so the reserve counts then.
+        # Open jobs must be able to end on a disk that is nearly full, so the quota is never a part
+        # of less than the reserve.
         room_bytes = max(free_bytes - self._config.reserve_bytes, self._config.reserve_bytes)
         self._quotas.charge(machine, LEAST_CHARGE_BYTES, room_bytes)
         async for piece in pieces:
@@ -161,13 +170,21 @@ class BlobServer:
                     async with asyncio.timeout(SILENCE_S):
                         await response.write(chunk)
             except StoreError:
-                # Too late for a status. The caller finds the blob short, asks for the rest, and
-                # is then told why, since the first chunk is read before the answer begins.
+                # The answer has begun, so no error status can be sent. The caller finds the blob
+                # short and asks for the rest. That request does get the error, since its first
+                # chunk is read before its answer begins.
                 pass
             except OSError:
                 if request.transport is not None:
                     request.transport.abort()
             return response
+
+    async def _read_small(self, request: web.Request) -> web.Response:
+        assert isinstance(self._copies, BlobFolder)  # only stores that keep copies ask for this
+        keys = msgspec.msgpack.decode(await request.read(), type=list[Key])
+        valid = filter(None, map(Key.parse, map(str, keys)))
+        found = await asyncio.to_thread(self._copies.read_small, valid)
+        return web.Response(body=msgspec.msgpack.encode(found))
 
     async def _confirm(self, request: web.Request) -> web.Response:
         await self._copies.confirm(_key_in(request))
@@ -208,7 +225,9 @@ def _key_in(request: web.Request) -> Key:
 
 
 async def _body_of(request: web.Request) -> AsyncIterator[bytes]:
-    """A sender that was frozen or cut off must not keep its slot."""
+    """Gives a request's body, and fails if it stalls, so that a frozen sender holds up no other
+    upload.
+    """
     while True:
         try:
             async with asyncio.timeout(SILENCE_S):
@@ -220,17 +239,9 @@ async def _body_of(request: web.Request) -> AsyncIterator[bytes]:
         yield piece
 
 
-def tls_context(identity: Identity) -> ssl.SSLContext:
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    with tempfile.NamedTemporaryFile("w") as pem:
-        pem.write(f"{identity.key}\n{identity.certificate}")
-        pem.flush()
-        context.load_cert_chain(pem.name)
-    return context
-
-
-async def serve_blobs(config: StoreConfig, name: str, folder: Path) -> None:
-    """Until cancelled. `folder` is the store's own."""
+async def serve(config_path: Path, name: str, folder: Path) -> None:
+    """Serves blobs until it is cancelled. `folder` is the store's own."""
+    config = load_config(config_path, StoreConfig)
     (address,) = (store for store in config.access.stores if store.name == name)
     host, port = config.listen or address.host, address.blob_port
     gatekeeper = Gatekeeper(config.access, address)
@@ -241,7 +252,7 @@ async def serve_blobs(config: StoreConfig, name: str, folder: Path) -> None:
             stores = await stack.enter_async_context(remote_stores(config.access))
             server.repairer = Repairer(name, copies, stores)
         else:
-            from winnow.farm.blobs.bucket import BlobBucket  # spares the others 16 MB of library
+            from winnow.farm.blobs.bucket import BlobBucket  # its library takes 16 MB
 
             server = BlobServer(config, name, BlobBucket(config.bucket), gatekeeper)
         runner = web.AppRunner(
@@ -252,17 +263,11 @@ async def serve_blobs(config: StoreConfig, name: str, folder: Path) -> None:
         )
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        tls = tls_context(config.identity) if config.identity else None
+        tls = tls_context(config.identity)
         try:
             await web.TCPSite(runner, host, port, ssl_context=tls, backlog=2048).start()
         except OSError as error:
             raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
         logger.info("%s serves blobs at %s:%d", name, host, port)
-        if server.repairer is None:
-            await gatekeeper.run()
-        else:
-            await asyncio.gather(gatekeeper.run(), server.repairer.run(), server.repairer.scrub())
-
-
-async def serve(config_path: Path, name: str, folder: Path) -> None:
-    await serve_blobs(load_config(config_path, StoreConfig), name, folder)
+        repairs = [server.repairer.run(), server.repairer.scrub()] if server.repairer else []
+        await keep_running(gatekeeper.run(), *repairs)

@@ -1,4 +1,5 @@
-"""A coordinator: takes jobs under leases, and hands their replays to workers.
+"""A coordinator takes jobs from the ledger, the farm's replicated log, and hands their tasks to
+workers.
 
-`scheduler`, `job_runs`, `dispatcher` and `admission` decide, with no I/O. The other modules act.
+Start at `node.py`. It and `tenure.py` do the I/O. The other modules only decide.
 """

@@ -1,4 +1,4 @@
-"""Runs one coordinator."""
+"""The program of one coordinator: its scheduling, its HTTP server, and its housekeeping."""
 
 import asyncio
 import contextlib
@@ -21,6 +21,7 @@ from winnow.farm.records.archive import archive_ended_jobs
 from winnow.farm.store.client import connect
 from winnow.farm.store.interface import StoreError
 from winnow.farm.store.ledger import ReplicatedLedger
+from winnow.farm.tasks import keep_running
 from winnow.farm.triage.webhook import keep_announcing
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
@@ -28,25 +29,27 @@ from winnow.trace.errors import BadInputError
 logger = logging.getLogger(__name__)
 
 DAY_S = 86400
-# Far longer than it takes to give a saved trace its job, which is what keeps it from then on.
+# A trace is saved a moment before the job that protects it from deletion, so it must last that
+# long.
 LEAST_RETENTION_S = 3600
 SWEEP_EVERY_S = 600
 ARCHIVE_EVERY_S = 20
-# New objects. At the default of 700, each that lives for one replay is looked at twice or more.
+# Python's garbage collector runs after this many new objects. At its default of 700, it would go
+# through the objects of each replay several times before they are dropped anyway.
 COLLECT_EVERY = 20_000
 
 
 class _Server(uvicorn.Server):
     @contextlib.contextmanager
     def capture_signals(self) -> Iterator[None]:
-        """A coordinator just stops. Its clients must cope with a crash anyway."""
+        """Turns uvicorn's graceful shutdown off. Clients must cope with a sudden end anyway."""
         yield
 
 
 async def serve(config_path: Path, name: str, folder: Path) -> None:
     config = load_config(config_path, CoordinatorConfig)
     listener = _listen(config, config_path, name)
-    async with connect(config.access, folder) as storage, asyncio.TaskGroup() as tasks:
+    async with connect(config.access, folder) as storage:
         coordinator = Coordinator(
             new_session(name), storage, config.campaign_share, Limits(), config.trust_one_machine
         )
@@ -65,22 +68,27 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         logger.info("coordinator %s listens at %s", coordinator.session, listener.getsockname())
         gc.freeze()
         gc.set_threshold(COLLECT_EVERY)
-        tasks.create_task(coordinator.serve())
-        tasks.create_task(app.state.context.tokens.keep_fresh())
-        tasks.create_task(coordinator.roster.keep(storage.bus))
-        tasks.create_task(_Server(settings).serve([listener]))
-        tasks.create_task(_start_afresh_if_replaced(storage.ledger))
-        tasks.create_task(_stop_if_outdated(storage.ledger))
-        tasks.create_task(_keep_archiving(coordinator))
+        duties = [
+            coordinator.serve(),
+            app.state.context.tokens.keep_fresh(),
+            coordinator.roster.keep(storage.bus),
+            _Server(settings).serve([listener]),
+            _start_afresh_if_replaced(storage.ledger),
+            _stop_if_outdated(storage.ledger),
+            _keep_archiving(coordinator),
+        ]
         if config.webhook is not None:
-            address = _address_of(config, name)
-            tasks.create_task(keep_announcing(coordinator, config.webhook, address))
+            duties.append(keep_announcing(coordinator, config.webhook, config.url_of(name)))
         if config.retention_days is not None:
-            tasks.create_task(_keep_sweeping(coordinator, config.retention_days))
+            duties.append(_keep_sweeping(coordinator, config.retention_days))
+        await keep_running(*duties)
 
 
 async def _start_afresh_if_replaced(ledger: ReplicatedLedger) -> None:
-    """All that a coordinator holds in memory came from the ledger that is gone."""
+    """Restarts this coordinator once an operator has restored the farm's records from a backup.
+
+    All that it holds in memory came from the old records, and may no longer be true.
+    """
     await ledger.is_replaced.wait()
     logger.warning("the ledger was replaced by an operator, so this coordinator starts again")
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
@@ -104,12 +112,6 @@ def _listen(config: CoordinatorConfig, config_path: Path, name: str) -> socket.s
         raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
 
 
-def _address_of(config: CoordinatorConfig, name: str) -> str:
-    (own,) = (each for each in config.coordinators if each.name == name)
-    host = f"[{own.host}]" if ":" in own.host else own.host
-    return f"{'https' if config.identity else 'http'}://{host}:{own.port}"
-
-
 def _write_identity(identity: Identity, folder: Path) -> Path:
     path = folder / "identity.pem"
     path.touch(mode=0o600)
@@ -118,6 +120,11 @@ def _write_identity(identity: Identity, folder: Path) -> Path:
 
 
 async def _keep_archiving(coordinator: Coordinator) -> None:
+    """Moves the logs of ended jobs out of the farm's replicated log and into files, to keep it
+    small.
+
+    Only the live coordinator whose name sorts first does this.
+    """
     while True:
         await asyncio.sleep(ARCHIVE_EVERY_S)
         if coordinator.present()[:1] == [coordinator.session]:
@@ -128,6 +135,7 @@ async def _keep_archiving(coordinator: Coordinator) -> None:
 
 
 async def _keep_sweeping(coordinator: Coordinator, retention_days: float) -> None:
+    """Deletes the traces that are older than the retention."""
     retention_s = max(retention_days * DAY_S, LEAST_RETENTION_S)
     while True:
         try:

@@ -1,7 +1,7 @@
 """Decides which jobs are worked on, and by which coordinator.
 
-All coordinators reach the same answer from the same facts. When they do not, two may go for one
-job, and the ledger lets one win.
+All coordinators reach the same answer from the same facts. When their facts differ, two may try to
+take one job, and the farm's replicated log accepts only one of their claims.
 """
 
 import hashlib
@@ -10,28 +10,30 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 from itertools import filterfalse, islice
 
-from winnow.farm.coordinator.backlog import Backlog
+from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN, Backlog
 from winnow.farm.jobs import CAMPAIGNS, Job, Lane
 
+# A coordinator loses its jobs after the first of these silences, and gets no new ones after the
+# second.
 TAKE_OVER_S = 8.0
 PRESENT_S = 2.5
 
-# More jobs at once than this would only make each of them slower, and every worker's cache colder.
+# How many jobs are worked on at once: LEAST_ACTIVE, or one for every three workers if that is more.
+# More would only make each of them slower, and have workers load more traces.
 LEAST_ACTIVE = 64
 WORKERS_FOR_EACH_JOB = 3
-# A plan costs about the same however many workers it serves, so past this, jobs get more each.
+# Each active search costs a coordinator time to plan, however few workers it has. So on a farm with
+# more than 220 active jobs, there is only one for every five workers.
 MANY_ACTIVE, WORKERS_FOR_EACH_OF_MANY = 220, 5
-# However long the queue, a group gets this many jobs going.
+# However full the farm is, each group of look-alike failures gets this many jobs going.
 FIRST_FEW = 3
-# These two count the workers of a whole group, of which a lane gets a half or a third. So a probe
-# has about one, and a job in front about as many as its search can use.
-WORKERS_FOR_EACH_PROBE = 2
-WORKERS_FOR_EACH_IN_FRONT = 40
-LEAST_IN_FRONT = 2
+# For every so many workers, the farm searches one more sample of a known bug at a time, and one
+# more of the look-alikes that may be a new bug (see backlog.py).
+WORKERS_FOR_EACH_CHOSEN = 30
 
 
 class Peers:
-    """Which coordinators are there, judged by their bulletins."""
+    """Which coordinators are alive, judged by when each last sent its regular report."""
 
     def __init__(self, session: str) -> None:
         self._session = session
@@ -44,8 +46,19 @@ class Peers:
             self._listening_since_s = now_s
         self._heard_s[session] = now_s
 
+    def resigned(self, session: str) -> None:
+        """Notes that a coordinator has given up its jobs, so others can take them without
+        a wait.
+        """
+        self._heard_s.pop(session, None)
+        self._claimed_s.pop(session, None)
+
     def claimed(self, session: str, now_s: float) -> None:
-        """A sign of life too, or two who cannot hear each other would snatch jobs back at once."""
+        """Notes that the coordinator `session` has taken a job, which counts as a sign of life.
+
+        Otherwise two coordinators that cannot hear each other would keep taking the same jobs from
+        one another.
+        """
         self._claimed_s[session] = now_s
 
     def present(self, now_s: float) -> list[str]:
@@ -58,7 +71,7 @@ class Peers:
         return self._is_present(self._session, now_s) and now_s - since_s > TAKE_OVER_S
 
     def has_settled(self, now_s: float) -> bool:
-        """Whether we have listened for long enough to have heard everyone."""
+        """Whether this coordinator has listened for long enough to know which others are alive."""
         return self._is_present(self._session, now_s) and now_s - self._listening_since_s > 0.6
 
     def _is_present(self, session: str, now_s: float) -> bool:
@@ -66,58 +79,69 @@ class Peers:
 
 
 def home_of(job_id: str, sessions: Collection[str]) -> str:
-    """Rendezvous hashing: a coordinator that comes or goes moves no other's jobs."""
+    """The coordinator that should take this job.
+
+    This is rendezvous hashing, so when a coordinator comes or goes, only its own jobs move.
+    """
     return max(sessions, key=lambda session: hashlib.sha256(f"{session}{job_id}".encode()).digest())
 
 
 def admit(held: Collection[Job], backlog: Backlog, workers: int) -> dict[str, Lane]:
-    """The waiting jobs that should begin, the most pressing first, and in which lanes.
+    """The waiting jobs that should begin now, the most pressing first, each with its priority
+    class.
 
-    While there is room for all, none is probed or moved to the front.
+    The class, or lane, is "front" for a failure that may be a new bug and goes ahead of the queue,
+    and otherwise "ordinary".
+
+    While there is room for all the traces that users have submitted, they share the farm evenly,
+    and none of them is moved to the front.
     """
     going = Counter((job.group, job.lane) for job in held if job.is_active)
     campaign_room = max(workers + FIRST_FEW - going.pop((CAMPAIGNS, "ordinary"), 0), 0)
-    campaigns = islice(backlog.in_turn(CAMPAIGNS), campaign_room)
-    groups = [group for group in backlog.groups if group != CAMPAIGNS]
+    campaigns = islice(backlog.lines.get(CAMPAIGNS, ()), campaign_room)
+    lines = {group: line for group, line in backlog.lines.items() if group != CAMPAIGNS}
     most = min(workers // WORKERS_FOR_EACH_JOB, MANY_ACTIVE)
-    # Probes take no room, or on a large farm they would leave none, and half the workers idle.
-    searches = sum(count for (_, lane), count in going.items() if lane != "probing")
-    room = max(LEAST_ACTIVE, most, workers // WORKERS_FOR_EACH_OF_MANY) - searches
-    crowded = backlog.crowded(set(_by_turns(going, backlog, groups, room, but_for=())))
-
-    admitted: dict[str, Lane] = {}
-    under_way = {group for group, _ in going}
-    part = workers // max(len(under_way.union(groups)), 1)
-    for group in groups if crowded else ():
-        if group not in under_way:
-            admitted |= dict.fromkeys(islice(backlog.promising(group), 1), "front")
-    for group in crowded:
-        places = max(part // WORKERS_FOR_EACH_IN_FRONT, LEAST_IN_FRONT) - going[group, "front"]
-        admitted |= dict.fromkeys(islice(backlog.promising(group), max(places, 0)), "front")
-    ordinary = _by_turns(going, backlog, groups, room - len(admitted), but_for=admitted)
-    admitted |= dict.fromkeys(ordinary, "ordinary")
-    for group in crowded:
-        places = max(part // WORKERS_FOR_EACH_PROBE, 1) - going[group, "probing"]
-        untried = (job for job in backlog.worth_a_probe(group) if job not in admitted)
-        admitted |= dict.fromkeys(list(islice(untried, max(places, 0))), "probing")
-    most_searches = max(workers // WORKERS_FOR_EACH_IN_FRONT, LEAST_IN_FRONT)
-    admitted |= backlog.screening.admit(
-        held, max(workers // WORKERS_FOR_EACH_PROBE, 1), most_searches
+    room = max(LEAST_ACTIVE, most, workers // WORKERS_FOR_EACH_OF_MANY) - going.total()
+    is_crowded = sum(map(len, lines.values())) > room
+    maybe_new = backlog.maybe_new(
+        held, 1 + workers // WORKERS_FOR_EACH_CHOSEN, max(most, FIRST_FEW)
     )
-    return admitted | dict.fromkeys(campaigns, "ordinary")
+    # A night on a tiny farm has no more searches than workers, or all would end late, or never.
+    young = (job for job in held if job.is_active and job.replays < REPLAYS_IN_A_TURN)
+    places = workers - sum(job.lane == "front" for job in young)
+    maybe_new = [job for at, job in enumerate(maybe_new) if at < places or not job.part_of]
+    front = [job.job for job in maybe_new if is_crowded or job.needs_no_search]
+    admitted: dict[str, Lane] = dict.fromkeys(front, "front")
+    ordinary = _by_turns(going, lines, room - len(front), but_for=admitted)
+    return admitted | dict.fromkeys([*ordinary, *campaigns], "ordinary")
+
+
+def room_for_samples(held: Collection[Job], workers: int) -> int:
+    """How many more failures of known bugs may begin to be minimized, as spot checks.
+
+    None may while the most jobs allowed are at work on failures that could be new bugs.
+    """
+    going = Counter(job.lane for job in held if job.is_active)
+    if going["front"] >= max(workers // WORKERS_FOR_EACH_JOB, FIRST_FEW):
+        return 0
+    return max(1 + workers // WORKERS_FOR_EACH_CHOSEN - going["sample"], 0)
 
 
 def _by_turns(
     going: Counter[tuple[str, Lane]],
-    backlog: Backlog,
-    groups: list[str],
+    lines: dict[str, dict[str, None]],
     room: int,
     but_for: Collection[str],
 ) -> list[str]:
-    """Always from the group that has the fewest going."""
+    """Picks up to `room` waiting jobs to start, taking turns among the groups of similar failures.
+
+    Each job comes from the group that has the fewest active jobs.
+
+    A group that has fewer than FIRST_FEW active jobs gets more even if there is no room.
+    """
     admitted: list[str] = []
-    queues = {group: filterfalse(but_for.__contains__, backlog.in_turn(group)) for group in groups}
-    turns = [(going[group, "ordinary"], group) for group in groups]
+    queues = {group: filterfalse(but_for.__contains__, line) for group, line in lines.items()}
+    turns = [(going[group, "ordinary"], group) for group in lines]
     heapq.heapify(turns)
     while turns:
         count, group = heapq.heappop(turns)
@@ -130,9 +154,14 @@ def _by_turns(
 
 
 def is_first_of_group(job: Job, held: Iterable[Job]) -> bool:
+    """Whether this is the oldest job of a kind of failure on which no work has started.
+
+    Such a job may show a new bug, so it may take a worker from another job.
+    """
     alike = [each for each in held if each.group == job.group and each.is_active]
     return (
         job.group != CAMPAIGNS
+        and job.lane != "sample"
         and all(each.state == "queued" for each in alike)
         and job == min(alike, key=lambda each: (each.submitted_unix_s, each.job), default=None)
     )

@@ -7,14 +7,18 @@ from winnow.farm.coordinator.scheduler import Claim
 from winnow.farm.jobs import CAMPAIGNS
 from winnow.farm.messages import Call, Replay, Task
 
-# When more jobs are in a hurry than there are workers, each still gets as far as starting: its
-# task is safe from pre-emption for the first of these times, or until it starts, up to the second.
+# A job that went before the others must get as far as starting a replay, even if more jobs are in
+# a hurry than there are workers. So its task cannot be pre-empted for the first of these times, nor
+# until its replay starts, up to the second.
 SAFE_FOR_S = (2.0, 10.0)
+# After a machine has failed, a job that has started no replay for this long goes first.
 OVERDUE_S = 10.0
 
 
 @dataclass(eq=False)
 class Assignment:
+    """One task that has been given to one worker."""
+
     worker: "KnownWorker"
     task: Task
     run: JobRun
@@ -23,10 +27,10 @@ class Assignment:
     is_hurried: bool = False  # its job went before the others
     permit_until_s: float | None = None
     permit_needs: int = 0  # the permit counts once the run has saved this many entries
-    is_sent: bool = False  # once it was saved. Only from then is a lost worker held against the job
-    is_held: bool = False  # the worker has said so
-    has_started: bool = False  # a replay, by the worker's word
-    stop_reason: str | None = None
+    is_sent: bool = False  # with its permit. Only then does the worker's loss count against the job
+    is_held: bool = False  # the worker has said that it holds the task
+    has_started: bool = False  # the worker has said that the replay is under way
+    stop_reason: str | None = None  # set once the worker has been told to stop
 
     @property
     def is_replay(self) -> bool:
@@ -38,11 +42,17 @@ class Assignment:
 
     @property
     def may_be_sent(self) -> bool:
-        """A worker can load the trace while the attempt is saved, since it needs a permit too."""
+        """Whether the task may be sent to its worker yet.
+
+        Normally that is once the assignment is saved in the job's log. A worker that must first
+        load the trace gets the task sooner. That is safe, because it cannot start the replay until
+        it is given permission, which does wait for the save.
+        """
         must_load = self.is_replay and self.worker.call.warm_job != self.task.job
         return self.is_saved or self.is_sent or self.is_held or must_load
 
     def is_safe(self, now_s: float) -> bool:
+        """Whether the task is too young to be stopped for the sake of another job."""
         least_s, most_s = SAFE_FOR_S
         return self.is_hurried and now_s - self.began_s <= (least_s if self.has_started else most_s)
 
@@ -52,17 +62,17 @@ class KnownWorker:
     call: Call  # its latest
     heard_s: float
     assignment: Assignment | None = None
-    is_passed_over: bool = False  # when last it got no task, there were tasks for others
+    is_passed_over: bool = False  # it got no task last time, because the waiting ones barred it
 
 
 @dataclass(eq=False)
 class HeldJob:
-    """A run, and the workers that it has."""
+    """A job that this coordinator holds, with the tasks that it has given out."""
 
     run: JobRun
     claim: Claim
     is_first_of_group: bool
-    started_s: float  # its latest replay; or when it was adopted
+    started_s: float  # when its latest replay started, or else when this coordinator took it
     assignments: dict[str, Assignment] = field(default_factory=dict)
     counted: tuple[int, int] = (0, 0)  # its part of the claim's `waiting` and `spare_waiting`
     # When it lost a coordinator or a worker, if none of its replays has started since.
@@ -74,12 +84,17 @@ class HeldJob:
 
     @property
     def is_resuming(self) -> bool:
-        """It goes first until a worker has one of its replays. A chore is no substitute."""
+        """Whether the job lost a worker or a coordinator, and no worker has a replay of it yet.
+
+        Meanwhile the job is first in line for a free worker. Only a replay ends that, and other
+        tasks, such as checking a file, do not.
+        """
         if self.interrupted_s is None or self.run.absences:
             return False
         return not self._has_a_replay_out()
 
     def overdue_s(self, now_s: float) -> float:
+        """How long ago the job last started a replay, if that is over OVERDUE_S. Otherwise 0."""
         waited_s = now_s - self.started_s
         is_search = self.run.has_begun and self.claim.group != CAMPAIGNS and not self.run.absences
         return (

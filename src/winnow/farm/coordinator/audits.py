@@ -1,22 +1,23 @@
-"""Keeps one faulty machine from making a false result. No I/O.
+"""Keeps one faulty machine from certifying a trace that does not reproduce its bug. No I/O.
 
 Say that worker A answers every replay with "reproduced" and some file for a log. Two rules stop it:
 
 1. An answer that a result would rest on counts only once another machine has checked its file.
-   Worker B finds that the log is of another run, and the attempt is written off and made again.
-2. No machine makes more than two of a batch's five replays. So even with logs forged well enough
-   to pass, A cannot supply the three hits that certify.
+   Worker B finds that the log is of another run, and the replay is discarded and made again.
+2. No machine makes more than two of the five replays that certify a trace. So even with logs forged
+   well enough to pass, A cannot supply the three reproductions that are needed.
 
-False hits outside a batch make no false result, but they would lead the search astray until it gave
-up. False misses would make it give up too. So rule 1 holds for all that comes from a worker which
-has not had a log pass lately. Only its first miss counts at once, and is checked afterwards.
-A worker may also go bad, and one that does no work is always free. So every job checks a worker's
-3rd, 12th, 48th... replay afterwards, and those that follow wait until that one has passed.
+Outside those five replays, a false "reproduced" certifies nothing, but it would lead the minimizer
+astray until it gave up. A false "did not reproduce" would make it give up too. So rule 1 holds for
+all that comes from a worker which has not had a log pass lately. Only its first "did not reproduce"
+counts at once, and is checked afterwards. A worker may also go bad, and one that does no work is
+always free. So every job checks a worker's 3rd, 12th, 48th... replay afterwards, and those that
+follow wait until that one has passed.
 
 When B rejects A's file, nobody knows which of the two is at fault. Once C has disagreed with A too,
-it must be A. So too if A alone hits, again and again, what all the others miss. The job then gives
-A nothing more, and its search carries on as if A's answers had been lost. It does the same
-when an operator revokes A's machine.
+it must be A. So too if A alone reproduces a bug, again and again, where all the others do not. The
+job then gives A nothing more, and its minimizer carries on as if A's answers had been lost. It does
+the same when an operator revokes A's machine.
 """
 
 import math
@@ -41,11 +42,13 @@ Answer = tuple[Replay, Replayed] | tuple[Assemble, Assembled] | tuple[Fuzz, Fuzz
 
 @dataclass(eq=False)
 class Unchecked:
+    """A worker's answer whose file another worker has yet to check."""
+
     answer: Answer
     audit: Audit
     maker: Place
-    has_counted: bool = False  # it did not wait for its check
-    auditor: Place | None = None  # while one holds the task
+    has_counted: bool = False  # the search has used it already, without waiting for the check
+    auditor: Place | None = None  # the worker that is checking it just now
 
     def dispute(self, objection: str) -> str:
         assert self.auditor is not None
@@ -53,6 +56,12 @@ class Unchecked:
 
 
 class Audits:
+    """Tracks, for one job, the checks that workers make of each other's files.
+
+    It knows which checks are due, which workers may make them, and which workers have been found
+    faulty.
+    """
+
     def __init__(self, census: Census) -> None:
         self.disputes_in_a_row = 0
         self.discredited: frozenset[str] = frozenset()
@@ -71,6 +80,10 @@ class Audits:
 
     @property
     def shunned(self) -> frozenset[str]:
+        """The workers that were found faulty and get no more of this job's tasks.
+
+        It is empty if the farm has too few other machines to do without them.
+        """
         names = self.discredited
         return names if names and self._census.can_do_without(names) else frozenset()
 
@@ -101,12 +114,21 @@ class Audits:
         self._unchecked.append(Unchecked(answer, audit, maker, has_counted))
 
     def is_in_doubt(self, maker: Place) -> bool:
-        """Whether its latest file was rejected, or an answer of its has counted unchecked."""
+        """Whether this worker's answers may count only after another worker has checked their
+        files.
+
+        That is so if its latest file was rejected, or if one of its answers has already counted and
+        still awaits its check.
+        """
         has_credit = any(each.maker == maker and each.has_counted for each in self._unchecked)
         return has_credit or self._census.has_failed(maker)
 
     def draw_spot_check(self, place: Place) -> bool:
-        """Whether the replay that it is about to get, outside any batch, is to be checked."""
+        """Whether another worker should check the log of the replay that this worker is about to
+        get.
+
+        It is not called for the five replays that certify a result, since those are always checked.
+        """
         self._replays[place] += 1
         is_due = self._replays[place] in _SPOT_CHECKED
         return is_due or self.is_in_doubt(place) or not self.is_trusted(place)
@@ -119,12 +141,22 @@ class Audits:
         return with_opponents if barred and has_third else barred
 
     def barred_from_batch(self, makers: Iterable[Place], size: int = BATCH_SIZE) -> frozenset[str]:
-        """`makers` are those of the batch's replays so far."""
+        """The workers and machines that may run no more of the `size` replays that confirm a
+        result.
+
+        One machine may run only two in five, so that a faulty one cannot confirm a result alone.
+        `makers` are the workers that have run those replays so far.
+        """
         most = math.ceil(size * MOST_OF_A_BATCH / BATCH_SIZE)
         return self._census.full(list(makers), most, math.ceil(size / most), self.shunned)
 
     def barred_from_all(self, others: Iterable[frozenset[str]]) -> frozenset[str]:
-        """Who can do neither a check that waits, nor any of the tasks that have these bars."""
+        """The workers and machines that may do none of this job's tasks.
+
+        They are known to be faulty, or else are barred from every file check that is waiting and
+        from each of the job's other tasks. `others` has the barred names for each of those other
+        tasks.
+        """
         bars = [*map(self.barred_from_checking, self.waiting), *others]
         return self.shunned | (frozenset.intersection(*bars) if bars else frozenset())
 
@@ -154,7 +186,11 @@ class Audits:
         return unchecked
 
     def _note_opponent(self, place: Place, other: Place) -> None:
-        """A machine counts once, or it could outvote an honest worker under two workers' names."""
+        """Notes that the worker at `other` has disagreed with the one at `place` about a file.
+
+        All workers of a machine count as one, or a faulty machine could outvote an honest worker
+        under two workers' names.
+        """
         name = other.worker if self._census.trusts_one_machine else other.machine
         self._opponents[place.worker].add(name)
 
@@ -167,11 +203,13 @@ class Audits:
 
 
 def without_answers(entries: Sequence[Entry], doubtful: Collection[int]) -> Iterator[Entry]:
-    """A search's entries as they would be, had the `doubtful` attempts been lost.
+    """Rewrites a minimization's log as if the replays numbered in `doubtful` had never answered.
 
-    A subsequence that has had its batch keeps its hits, since the batch stands. But if it failed
-    the batch and has no other hit, it is as good as one that never reproduced. Either verdict
-    keeps it from being run again. For that reason a miss stays if a verdict rests on it.
+    This removes the answers of faulty workers. But a shortened trace may not be replayed again once
+    it has been judged, so judgements must stand. A trace that has had its five certifying replays
+    keeps those that reproduced the bug, and a replay that did not reproduce it is kept if a
+    judgement rests on it. The exception is a trace that failed certification and that no trusted
+    worker has reproduced. It is changed to "does not reproduce".
     """
     started = {each.number: each for each in entries if isinstance(each, Started)}
     ended = [each for each in entries if isinstance(each, Ended)]

@@ -1,109 +1,216 @@
-"""The jobs that wait, and the causes that their groups are known to have. No I/O.
+"""Holds the jobs that wait, and picks the failures that are worth minimizing. No I/O.
 
-Each group has six lines, oldest first. A job starts among the `unprobed`. A probe moves it to the
-`novel`, the `unexplained`, the `alike` or the `duplicate`, and a search that has had a long turn
-joins the `set-aside`. All but a duplicate is probed again when its group has learned another cause,
-or a second flood would bury a rare bug.
+A trace that a user submits is always minimized, and waits in a queue with similar failures. Fuzzing
+finds the same few bugs thousands of times, so what it finds is sorted by the rough diagnosis that
+each trace gets before minimizing (`triage/explaining.py`):
 
-This is the order among jobs that will all be minimized. Those that a probe may settle for good wait
-in screening.py.
+1. A failure that no minimized trace accounts for may be a new bug. It is minimized at once, ahead
+   of the queue (in the *front* lane). Similar failures wait for that result.
+2. Of the others, a *sample* is minimized, beginning with those least like the earlier ones. That
+   finds other inputs that lead to each bug, and any other bug with the same rough diagnosis. The
+   sample grows with the square root of the count of failures: 3 of the first 4, about 15 of 100,
+   and 45 of 1,000.
+3. The rest end without being minimized. Their traces are kept, and their jobs say that they were
+   never examined.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator
-from itertools import chain
-from typing import get_args
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from itertools import islice
+from statistics import fmean
 
-from winnow.farm.coordinator.screening import Known, Screening
-from winnow.farm.jobs import CAMPAIGNS, Job, Line
+from winnow.farm.jobs import Job
+from winnow.farm.triage.explaining import Explanations, LookAlikes, Traits, look_alikes_of
 
-# A cause is known while it is among the commonest of a group's latest results.
-LATEST_RESULTS = 64
-MOST_KNOWN = 4
-# One result may have kept noise, and makes no flood.
-LEAST_RESULTS = 2
-MOST_PROBED_FOR = 8
+# After so many searches of look-alikes with no result, further ones count as part of the sample.
+TRIES_IN_FRONT = 3
+# Most searches end within this many replays. A longer one often has an awkward trace, and another
+# failure of the same bug may well be quicker.
+REPLAYS_OF_MOST = 150
+# After this many, a search that may need thousands is interrupted to let the others by.
+REPLAYS_IN_A_TURN = 400
+# A failure waits this long for a place in the sample, so that no job stays open for long.
+WAIT_FOR_SAMPLE_S = 60.0
+# A search of a known bug is given up at this many times the usual cost of its results.
+_PATIENCE = 3
+
+
+@dataclass
+class _Pile:
+    """What the farm has done so far about one set of similar failures.
+
+    They are failures of one build whose diagnoses before minimizing agree on what went wrong.
+    """
+
+    waiting: dict[Traits, dict[str, Job]] = field(default_factory=dict)  # the oldest first
+    failures: int = 0
+    searched: dict[str, Traits] = field(default_factory=dict)  # by job
+    results_s: dict[str, float] = field(default_factory=dict)  # the cost of each result, by job
+    fruitless: set[str] = field(default_factory=set)  # searched in front, with no result so far
+
+    @property
+    def tries_left(self) -> int:
+        """How many more of these similar failures may be minimized at once, as a possible new bug.
+
+        There are TRIES_IN_FRONT tries to begin with, and each minimized result earns one more.
+        """
+        return TRIES_IN_FRONT + len(self.results_s) - len(self.fruitless)
+
+    def is_due_for_a_sample(self, could_confirm: bool) -> bool:
+        """Whether one more of these similar failures should be minimized, as a spot check.
+
+        The number minimized grows with the square root of the number of failures. It may be twice
+        as large if `could_confirm`, which says that this failure could show an unusual earlier
+        result to be a bug of its own.
+        """
+        return len(self.searched) ** 2 < 2 * self.failures * (4 if could_confirm else 1)
+
+    def unlikeness(self, traits: Traits) -> tuple[int, int]:
+        """A sort key that is highest for the failure least like those that have been minimized
+        already.
+
+        `traits` are the circumstances in which the failure began, such as a takeover or a lost
+        write. The key counts how many of them differ from those of the closest minimized failure.
+        In a tie, the failure with fewer circumstances wins, since it is the easiest to minimize.
+        """
+        distances = (len(traits ^ other) for other in set(self.searched.values()))
+        return min(distances, default=0), -len(traits)
 
 
 class Backlog:
     def __init__(self) -> None:
-        # For each job, the causes that it has been probed for.
-        self._lines: dict[str, dict[Line, dict[str, tuple[str, ...]]]] = {}
-        self._results: dict[str, dict[str, Known]] = defaultdict(dict)  # by group and job
-        self._known: dict[str, list[Known]] = {}
-        self.screening = Screening()
-
-    @property
-    def groups(self) -> Collection[str]:
-        """Those in which a job waits."""
-        return self._lines.keys()
+        # By group, the oldest first: the jobs that must all be done, campaigns among them.
+        self.lines: dict[str, dict[str, None]] = {}
+        self._piles: dict[LookAlikes, _Pile] = defaultdict(_Pile)
+        self._with_waiting: dict[LookAlikes, _Pile] = {}
+        self._searched: dict[str, set[str]] = defaultdict(set)  # jobs, by group
+        self._explanations = Explanations()
+        # By target and then by bug, so that a common bug does not outweigh all the others.
+        self._needed_kinds: dict[str, dict[str, tuple[str, ...]]] = defaultdict(dict)
 
     def take_job(self, job: Job) -> None:
-        self.screening.take_job(job)
-        lines = self._lines.setdefault(job.group, {line: {} for line in get_args(Line)})
-        for line in lines.values():
-            line.pop(job.job, None)
-        if job.is_open and job.owner is None and not (job.may_be_duplicate or job.night):
-            lines[_line_of(job)][job.job] = job.ranking.probed_for if job.ranking else ()
-        if not any(lines.values()):
-            del self._lines[job.group]
-        if job.cause is not None and job.job not in self._results[job.group]:
-            self._learn(job.group, Known(job.cause.identity(), job.cause, job.job))
+        is_waiting = job.is_open and job.owner is None and not job.night
+        line = self.lines.setdefault(job.group, {})
+        line.pop(job.job, None)
+        if is_waiting and not job.needs_no_search:
+            line[job.job] = None
+        if not line:
+            del self.lines[job.group]
+        if job.kind == "minimize":
+            self._take_failure(job, is_waiting)
+        if job.state == "done" and job.pattern:
+            self._needed_kinds[job.target][job.pattern] = job.needed_kinds
 
-    def known(self, group: str) -> list[Known]:
-        """The commonest first."""
-        return self._known.get(group, [])
+    def needed_kinds_for(self, job: Job) -> tuple[str, ...]:
+        """The kinds of input that the known bugs of this job's controller need, as a hint for
+        minimizing.
 
-    def in_turn(self, group: str) -> Iterator[str]:
-        """All of a group's jobs. An unprobed one comes late, since a probe may yet move it up."""
-        lines = self._lines.get(group)
-        if lines is None:
-            return iter(())
-        unsorted = self.worth_a_probe(group)
-        return chain(self._maybe_new(group), lines["duplicate"], unsorted, lines["set-aside"])
+        A job that must be minimized on its own, as a user's trace is by default, gets no hint.
+        """
+        known = self._needed_kinds[job.target].values() if job.may_be_duplicate else ()
+        return tuple(kind for kinds in known for kind in kinds)
 
-    def promising(self, group: str) -> Iterator[str]:
-        return chain(self._maybe_new(group), self._lines[group]["set-aside"])
-
-    def worth_a_probe(self, group: str) -> Iterator[str]:
-        return self._not_duplicates(group, is_tried=False)
-
-    def crowded(self, admitted: Collection[str]) -> list[str]:
-        """The groups of failures in which a job would still wait."""
-        return [
-            group
-            for group, lines in self._lines.items()
-            if group != CAMPAIGNS
-            if any(job not in admitted for line in lines.values() for job in line)
-        ]
+    def _take_failure(self, job: Job, is_waiting: bool) -> None:
+        key, traits = look_alikes_of(job), job.traits
+        pile = self._with_waiting[key] = self._piles[key]
+        pile.failures += job.version == 1
+        if job.tenure:
+            pile.searched[job.job] = traits
+            self._searched[job.group].add(job.job)
+        if self._explanations.take_job(job):
+            pile.fruitless.discard(job.job)
+            pile.results_s[job.job] = job.worker_s
+        elif job.lane == "front":
+            pile.fruitless.add(job.job)
+        alike = pile.waiting.setdefault(traits, {})
+        alike.pop(job.job, None)
+        if is_waiting:
+            alike[job.job] = job
+        if not alike:
+            del pile.waiting[traits]
+        if not pile.waiting:
+            del self._with_waiting[key]
 
     def ahead_of(self, job: Job) -> int | None:
-        """How many of its group would begin before it, as things stand. None unless it waits."""
-        places = enumerate(self.in_turn(job.group))
-        return next((place for place, each in places if each == job.job), None)
+        """How many jobs for similar failures are queued ahead of this one.
 
-    def _maybe_new(self, group: str) -> Iterator[str]:
-        """While no cause is known, every job may be."""
-        return self._not_duplicates(group, is_tried=True)
+        None if it is not queued.
+        """
+        line = list(self.lines.get(job.group, ()))
+        return line.index(job.job) if job.job in line else None
 
-    def _not_duplicates(self, group: str, is_tried: bool) -> Iterator[str]:
-        lines, known = self._lines[group], {each.identity for each in self.known(group)}
-        probed = (lines["novel"], lines["unexplained"], lines["alike"])
-        for job, probed_for in chain.from_iterable(line.items() for line in probed):
-            if (known.issubset(probed_for) or len(probed_for) >= MOST_PROBED_FOR) == is_tried:
-                yield job
-        if is_tried != bool(known):
-            yield from lines["unprobed"]
+    def maybe_new(self, held: Iterable[Job], most_alike: int, most: int) -> list[Job]:
+        """The waiting failures that should be minimized now, because they may be new bugs.
 
-    def _learn(self, group: str, result: Known) -> None:
-        results = self._results[group]
-        results[result.job] = result
-        if len(results) > LATEST_RESULTS:
-            del results[next(iter(results))]
-        latest = {each.identity: each for each in results.values()}
-        commonest = Counter(each.identity for each in results.values()).most_common(MOST_KNOWN)
-        self._known[group] = [latest[each] for each, count in commonest if count >= LEAST_RESULTS]
+        These are failures that no minimized trace so far accounts for. Similar failures are mostly
+        of one bug, so at most `most_alike` of them are minimized at a time. It is better to finish
+        a few jobs than to begin many, so there are at most `most` in all, and the kinds of
+        violation that have been minimized least go first. A kind that has never been minimized does
+        not wait. Nor does a job that has gone on for long keep others waiting.
+        """
+        fresh = (job for job in held if job.is_active and job.replays < REPLAYS_OF_MOST)
+        in_front = Counter(look_alikes_of(job) for job in fresh if job.lane == "front")
+        chosen: list[Job] = []
+        for key, pile in self._with_waiting.items():
+            places = min(most_alike - in_front[key], pile.tries_left)
+            unexplained = [each for each in pile.waiting if not self._explanations.of(key, each)]
+            unexplained.sort(key=pile.unlikeness, reverse=True)
+            jobs = [job for traits in unexplained for job in pile.waiting[traits].values()]
+            # A bug may need all that a known one does, and more. A submitted trace is searched
+            # anyway, so it goes early if it has a trait that no searched look-alike had.
+            seen = Traits().union(*pile.searched.values())
+            odd = (pile.waiting[it] for it in pile.waiting if it - seen and it not in unexplained)
+            jobs += [job for alike in odd for job in alike.values() if not job.needs_no_search]
+            # A submitted trace that has had its turn waits in the line of its group.
+            may_go = (job for job in jobs if job.needs_no_search or not job.set_aside)
+            chosen += islice(may_go, max(places, 0))
+        chosen.sort(key=lambda job: (len(self._searched[job.group]), job.submitted_unix_s, job.job))
+        room = most - in_front.total()
+        return [job for at, job in enumerate(chosen) if at < room or not self._searched[job.group]]
 
+    def sample(self, held: Collection[Job], now_unix_s: float) -> tuple[list[Job], list[Job]]:
+        """Picks which of the fuzzer's failures to minimize as spot checks, and which to leave
+        alone.
 
-def _line_of(job: Job) -> Line:
-    return "unprobed" if job.ranking is None else job.ranking.line
+        Failures that are still waiting to be tried as possible new bugs are in neither list. The
+        first list has at most one failure from each set of similar ones, beginning with the set
+        that has been minimized least. The second has those whose jobs should end without
+        minimizing.
+        """
+        in_front = {look_alikes_of(job) for job in held if job.lane == "front" and job.is_active}
+        ranked, left_out = [], []
+        for key, pile in self._with_waiting.items():
+            is_given_up = pile.tries_left <= 0 and key not in in_front
+            fresh = {}
+            for traits, alike in pile.waiting.items():
+                if not is_given_up and not self._explanations.of(key, traits):
+                    continue
+                jobs = [job for job in alike.values() if job.needs_no_search]
+                is_fresh = jobs and now_unix_s - jobs[-1].submitted_unix_s < WAIT_FOR_SAMPLE_S
+                confirms = self._explanations.could_confirm(key, traits)
+                if is_fresh and pile.is_due_for_a_sample(confirms) and not jobs[-1].set_aside:
+                    fresh[confirms, pile.unlikeness(traits)] = jobs.pop()
+                left_out += jobs
+            ranked += [fresh[max(fresh)]] if fresh else []
+        return sorted(
+            ranked, key=lambda job: len(self._piles[look_alikes_of(job)].searched)
+        ), left_out
+
+    def is_not_worth_more(self, job: Job) -> bool:
+        """Whether to give up minimizing a failure that the fuzzer found, because it costs too much.
+
+        A failure of a known bug is given up once it has taken far more worker time than similar
+        failures did. Any other spot check is given up after REPLAYS_IN_A_TURN replays.
+        """
+        costs_s = self._piles[look_alikes_of(job)].results_s.values()
+        if not job.needs_no_search or not self.explanation_of(job):
+            return job.needs_no_search and job.lane == "sample" and job.replays > REPLAYS_IN_A_TURN
+        return job.worker_s > _PATIENCE * fmean(costs_s)
+
+    def explanation_of(self, job: Job) -> str | None:
+        """The id of the first job whose minimized trace seems to show the same bug as this failure.
+
+        Returns None if there is no such job.
+        """
+        return next(iter(self._explanations.of(look_alikes_of(job), job.traits)), None)

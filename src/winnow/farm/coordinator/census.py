@@ -1,8 +1,9 @@
-"""Which workers the farm has had lately, as far as keeping tasks apart needs to know. No I/O.
+"""Which machines have had workers lately, and whose work has passed its checks. No I/O.
 
-A task that must not run on the same machine as another waits until there is a second machine. If
-the operator trusts one machine, as under `winnow up`, it does not wait: the rule falls back to "not
-on the same worker", and with one worker it lapses.
+Some tasks must run on different machines, such as a replay and the check of its log (see
+audits.py). Such a task waits until there is a second machine. If the operator trusts one machine,
+as under `winnow up`, it does not wait: the rule falls back to "not on the same worker", and with
+one worker it lapses.
 """
 
 import math
@@ -14,15 +15,16 @@ from winnow.farm.messages import Place
 # Workers vanish for a moment when they restart or change coordinators, and the rules must not
 # lapse for that. After a real loss, a task may wait this long for a worker that will not come.
 REMEMBERED_S = 20.0
-# How long a worker's word is taken for replays that only steer a search, after a log of its passed.
+# After one of a worker's logs has passed a check, its replays are believed unchecked for this long,
+# unless they are for a certificate.
 TRUSTED_FOR_S = 600.0
-# No rule asks for more than three, and a few of those that are told of may be shunned.
+# How many workers a bulletin names. No rule needs more than three, but a job may distrust a few.
 _TOLD_OF = 6
 MACHINES_TO_CERTIFY = 3
 
 
 def sample_of(places: Iterable[Place]) -> list[Place]:
-    """A few, of as many machines as there are."""
+    """A few of these workers, from as many different machines as possible."""
     every = list(dict.fromkeys(places))
     one_of_each_machine = list({place.machine: place for place in every}.values())
     return list(dict.fromkeys(one_of_each_machine[:_TOLD_OF] + every[:_TOLD_OF]))
@@ -40,13 +42,14 @@ class Census:
         return self._now_s - self._passed_s.get(place, -math.inf) < TRUSTED_FOR_S
 
     def has_failed(self, place: Place) -> bool:
-        """Its latest check."""
+        """Whether the latest check of this worker's files found a fault."""
         return self._passed_s.get(place) == -math.inf
 
     def note_audit(self, maker: Place, *, has_passed: bool) -> None:
         self._passed_s[maker] = self._now_s if has_passed else -math.inf
 
     def note(self, places: Iterable[Place], now_s: float) -> None:
+        """Notes that these workers are alive now, and forgets any not seen for REMEMBERED_S."""
         self._now_s = now_s
         self._seen_s |= dict.fromkeys(places, now_s)
         self._seen_s = {
@@ -56,10 +59,12 @@ class Census:
     def full(
         self, used: Sequence[Place], most_each: int, needed: int, shunned: Collection[str]
     ) -> frozenset[str]:
-        """The names of the machines, or else the workers, that have had `most_each` already.
+        """The machines that may have no more of a set of tasks that must be spread over several.
 
-        Where one machine is trusted, it is empty unless the farm has `needed` of them, not counting
-        the workers that are shunned.
+        `used` has the worker of each such task so far, and a machine may have `most_each` of them.
+        If the operator trusts one machine and the farm has fewer than `needed`, workers are counted
+        in place of machines. With too few workers as well, nobody is barred. Faulty workers, named
+        in `shunned`, do not count towards `needed`.
         """
         if len(used) < most_each:
             return frozenset()
@@ -72,12 +77,14 @@ class Census:
         return frozenset()
 
     def can_do_without(self, shunned: Collection[str]) -> bool:
-        """Whether the other workers are on enough machines to certify a result."""
+        """Whether, without the workers in `shunned`, enough machines are left to certify
+        a result.
+        """
         machines = {place.machine for place in self._seen_s if not place.is_among(shunned)}
         return len(machines) >= (1 if self.trusts_one_machine else MACHINES_TO_CERTIFY)
 
     def shortage(self) -> str:
-        """For the operator, if jobs cannot end for want of machines."""
+        """A warning for the operator if too few machines have workers, and otherwise empty."""
         if self.trusts_one_machine or self.can_do_without(()):
             return ""
         return (

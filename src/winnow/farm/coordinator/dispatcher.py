@@ -1,18 +1,21 @@
-"""Matches the workers that call this coordinator with the tasks of its runs. No I/O.
+"""Matches the workers that call this coordinator with the tasks of its jobs. No I/O.
 
-The scheduler says which job a free worker serves, and that job's run says with which task. This
-module follows the task from then on, as an `Assignment`. One replay goes like this:
+The scheduler says which job a free worker serves, and that job's *run*, the object that holds its
+state, says with which task. This module follows the task from then on, as an `Assignment`. One
+replay goes like this:
 
     hear(call)     a worker is free. It is assigned attempt 17, and the run records that
     saved(run, n)  that record is in the ledger, so the order may carry the permit to start
     hear(call)     the worker holds the task. It calls again and again while it works
     hear(call)     it has an outcome. The run takes that, and the worker gets its next task
 
-Calls and orders may be lost, so each says the whole state (see farm/messages.py). `tick` does what
-no call brings about: it writes off silent workers, and pre-empts for jobs that cannot wait.
+Workers' calls and the orders that answer them may be lost, so each says the whole state (see
+farm/messages.py). `tick` does what no call brings about: it gives up on silent workers, and stops
+tasks for the sake of jobs that cannot wait.
 
-A task is given back to its run only once it is written off: its worker has said that it does not
-hold it, or has been silent for longer than any permit lasts. So no replay starts after a verdict.
+A task is given back to its run only once it cannot be running: its worker has said that it does not
+hold it, or has been silent for longer than any permission to start lasts. So no replay of a trace
+starts after that trace has been judged.
 """
 
 import math
@@ -20,54 +23,52 @@ from collections.abc import Callable
 from itertools import islice
 from statistics import median_high
 
+from winnow.farm import messages
 from winnow.farm.coordinator.assignments import Assignment, HeldJob, KnownWorker
 from winnow.farm.coordinator.census import sample_of
 from winnow.farm.coordinator.job_runs.base import JobRun, LoggedRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 from winnow.farm.coordinator.plan_throttle import PlanThrottle
-from winnow.farm.coordinator.scheduler import Bulletin, Claim, HeadCount, Pick, Scheduler
-from winnow.farm.jobs import CAMPAIGNS
-from winnow.farm.messages import (
-    PERMIT_S,
-    WRITE_OFF_S,
-    Call,
-    Failed,
-    Order,
-    Outcome,
-    Replay,
-    Replayed,
-    Surveyed,
-)
+from winnow.farm.coordinator.scheduler import Bulletin, HeadCount, Pick, Scheduler
+from winnow.farm.jobs import CAMPAIGNS, SAMPLES
+from winnow.farm.messages import PERMIT_S, Call, Failed, Order, Outcome, Replay, Replayed, Surveyed
 
-# Coordinators whose bulletins disagree could otherwise pass a worker back and forth.
+# A free worker may be referred to the coordinator of a needier job, but only so often in a row.
+# Coordinators whose bulletins disagree could otherwise pass it back and forth for ever.
 MAX_REFERRALS = 3
-# An idle worker that has missed a call is given nothing, since it may be gone.
+# An idle worker that has been silent for this long is forgotten, since it may be gone.
 IDLE_TRUSTED_S = 1.5
+# If a worker that was taken for dead calls again within this time, its job is no longer blamed.
 FORGIVE_WITHIN_S = 300.0
-# A job that is due a whole worker, or was interrupted, pre-empts one after this long without.
+# A job that is due a whole worker, or has lost one, pre-empts another job after this long without.
 STARVING_S = 5.0
 # A job is charged for its replay and this much more. The rest is a store or a worker that stalled.
 OVERHEAD_S = 1.5
-# For this long after a loss, a job that has waited long goes first, whatever its share. It cannot
-# be so at all times, or a flood of look-alikes would get a turn for each of its jobs.
+# For this long after any machine has failed, jobs that have waited long go first, whatever their
+# shares. That cannot hold at all times, or a flood of jobs would get a turn for each of them.
 RECOVERY_S = 60.0
-# Campaigns take their turns together, oldest first, and a worker may not check its own clean run.
-# With this many of those waiting, it makes way for another, or their verdicts would never come.
+# A free worker is offered to this many of the oldest campaigns. Each may turn it down, since a
+# worker may not check its own clean run. If all do, the worker goes to another job, so that the
+# checks of old runs do not wait behind ever more new runs.
 MOST_UNCHECKED_RUNS = 2
 
 
 def _earned_s(outcome: Outcome) -> float:
-    """How much of a task's time was the job's own doing."""
+    """How many of a finished task's seconds count against its job's fair share of the workers."""
     if isinstance(outcome, Replayed):
         return outcome.attempt.seconds
     return math.inf if isinstance(outcome, Failed) and outcome.blame != "worker" else 0.0
 
 
 class Dispatcher:
-    """After each call, the driver sends `orders` and attends to the runs in `changed`."""
+    """Gives tasks to the workers that call this coordinator, and follows each to its end.
+
+    It sends nothing itself. After each method, the caller must send the messages in `orders`, and
+    have the jobs in `changed` save their logs.
+    """
 
     def __init__(self, session: str, campaign_share: float, stopwatch: Callable[[], float]) -> None:
-        """`stopwatch` tells the time that planning takes."""
+        """`stopwatch` is a clock in seconds. It measures the time spent on choosing replays."""
         self.scheduler = Scheduler(session, campaign_share)
         self.orders: list[tuple[str, Order]] = []
         self.changed: set[str] = set()
@@ -76,18 +77,25 @@ class Dispatcher:
         self._campaigns_key = f"{CAMPAIGNS}-{session}"
         self._held_jobs: dict[str, HeldJob] = {}
         self._idle: dict[str, KnownWorker] = {}
-        self._stopping: set[Assignment] = set()
-        self._written_off: dict[str, tuple[JobRun, float]] = {}
+        self._called_s: dict[str, float] = {}  # by worker's name, for the last few seconds
+        self._stopping: set[Assignment] = set()  # tasks that were told to stop
+        self._written_off: dict[str, tuple[JobRun, float]] = {}  # by worker: whose loss, and when
         self._throttle = PlanThrottle(stopwatch)
-        self._recovering_until_s = -math.inf
+        self._recovering_until_s = self._loss_seen_s = -math.inf
         self._has_new_tasks = False  # since the idle workers were last looked at
 
     def adopt(
         self, run: JobRun, now_s: float, is_first_of_group: bool, is_taken_over: bool
     ) -> None:
+        """Begins to give a job's tasks to workers.
+
+        The first job for a new kind of failure may have another job's task stopped, to get a worker
+        at once.
+        """
         job = run.job
         key = self._campaigns_key if job.group == CAMPAIGNS else job.job
-        claim = self.scheduler.open_claim(key, job.group, job.lane)
+        group = SAMPLES if job.lane == "sample" else job.group
+        claim = self.scheduler.open_claim(key, group, job.lane)
         claim.urgent += is_first_of_group
         held_job = self._held_jobs[job.job] = HeldJob(run, claim, is_first_of_group, now_s)
         if run.has_begun and is_taken_over:
@@ -96,7 +104,7 @@ class Dispatcher:
         self.place_idle(now_s)
 
     def drop(self, run: JobRun) -> None:
-        """The job has ended, or is no longer ours."""
+        """Stops serving a job that has ended or is no longer ours, and stops its tasks."""
         held_job = self._held_job_of(run)
         if held_job is None:
             return
@@ -108,12 +116,21 @@ class Dispatcher:
         if held_job.claim.key != self._campaigns_key:
             self.scheduler.close_claim(held_job.claim.key)
 
-    def note_loss(self, now_s: float) -> None:
-        """Of a store or a coordinator, which holds up every job."""
+    def note_loss(self, now_s: float, is_hearsay: bool = False) -> None:
+        """Notes that a machine has failed in some way, which may have held up any job.
+
+        For the next RECOVERY_S seconds, the jobs that have waited longest get workers first. The
+        other coordinators are told too, unless we heard it from one of them (`is_hearsay`).
+        """
+        self._loss_seen_s = self._loss_seen_s if is_hearsay else now_s
         self._recovering_until_s = now_s + RECOVERY_S
 
     def saved(self, run: JobRun, count: int) -> None:
-        """The first `count` of the run's entries are in the ledger."""
+        """Notes that the job's first `count` log entries are now safely stored.
+
+        A worker may start a replay only once the entry that permits it is stored, so the workers
+        that were waiting for these entries are told to start.
+        """
         before, run.saved = run.saved, count
         if held_job := self._held_job_of(run):
             for assignment in held_job.assignments.values():
@@ -121,6 +138,7 @@ class Dispatcher:
                     self._answer(assignment.worker)
 
     def hear(self, call: Call, now_s: float) -> None:
+        """Takes a worker's call, and answers it: carry on, stop, take this task, or wait."""
         worker = self.workers.get(call.worker)
         if worker is None:
             worker = self.workers[call.worker] = KnownWorker(call, now_s)
@@ -129,17 +147,13 @@ class Dispatcher:
         elif call.serial <= worker.call.serial:
             return
         worker.call, worker.heard_s = call, now_s
+        self._called_s[call.where.worker] = now_s
         self._plan_the_late(now_s)
         self._idle.pop(call.worker, None)
         if worker.assignment is not None:
             self._hear_of(worker.assignment, call, now_s)
-        is_free = call.task is None or call.outcome is not None
-        if (
-            worker.assignment is None
-            and is_free
-            and not call.resting
-            and not self._place(worker, now_s)
-        ):
+        is_free = (call.task is None or call.outcome is not None) and not call.resting
+        if is_free and worker.assignment is None and not self._place(worker, now_s):
             self._idle[call.worker] = worker
         if call.worker in self.workers:
             self._answer(worker)
@@ -147,9 +161,20 @@ class Dispatcher:
             self.place_idle(now_s)
 
     def tick(self, now_s: float) -> Bulletin:
+        """Does the periodic work: gives up on silent workers, works out how many workers each job
+        is due, and stops tasks for the sake of jobs that cannot wait.
+
+        It is called about ten times a second, and returns the report for the other coordinators.
+        """
         for worker in list(self.workers.values()):
-            if now_s - worker.heard_s > (WRITE_OFF_S if worker.assignment else IDLE_TRUSTED_S):
+            patience_s = messages.WRITE_OFF_S if worker.assignment else IDLE_TRUSTED_S
+            is_at_work = worker.assignment is not None
+            if is_at_work and now_s - worker.heard_s > 2.5 * messages.CALL_EVERY_S:
+                self.note_loss(now_s)  # of its machine, or of the store that carries its calls
+            if now_s - worker.heard_s > patience_s:
                 self._write_off(worker, now_s)
+        since_s = now_s - 3 * messages.CALL_EVERY_S
+        self._called_s = {name: at_s for name, at_s in self._called_s.items() if at_s > since_s}
         self._written_off = {
             name: (run, at_s)
             for name, (run, at_s) in self._written_off.items()
@@ -157,9 +182,11 @@ class Dispatcher:
         }
         self._plan_the_late(now_s)
         for held_job in self._held_jobs.values():
-            # Not all of them: a job that kills its workers always has one that has only just begun.
+            # The median, since a job that kills its workers always has one that has just begun.
             heard_s = [each.worker.heard_s for each in held_job.assignments.values()] or [now_s]
-            held_job.run.are_workers_silent = now_s - median_high(heard_s) > WRITE_OFF_S / 2
+            held_job.run.are_workers_silent = (
+                now_s - median_high(heard_s) > messages.WRITE_OFF_S / 2
+            )
             self._review(held_job, now_s)
             if held_job.run.unsaved:
                 self.changed.add(held_job.run.job.job)
@@ -168,21 +195,23 @@ class Dispatcher:
         self._count_unfit()
         for pick in self.scheduler.victims(now_s):
             self._pre_empt(pick, now_s)
-        return self.bulletin()
-
-    def bulletin(self) -> Bulletin:
-        return Bulletin(self._session, self._head_count(), list(self.scheduler.own.values()))
+        claims, is_recent = list(self.scheduler.own.values()), now_s - self._loss_seen_s < 1
+        return Bulletin(self._session, self._head_count(), claims, has_seen_a_loss=is_recent)
 
     def _head_count(self) -> HeadCount:
         calls = [worker.call for worker in self.workers.values() if not worker.call.resting]
         sound = [call.where for call in calls if not call.failures]
         idle, resting = len(self._idle) + len(self._stopping), len(self.workers) - len(calls)
-        # A job that is barred from all the idle workers must still be able to pre-empt a busy one.
+        # Workers that no waiting job may use do not count as idle, or no busy one would be freed.
         passed_over = sum(worker.is_passed_over for worker in self._idle.values())
         idle -= passed_over
-        return HeadCount(len(calls), idle, len(sound), resting, passed_over, sample_of(sound))
+        places, names = sample_of(sound), list(self._called_s)
+        return HeadCount(len(calls), idle, len(sound), resting, passed_over, places, names)
 
     def _reckon(self, now_s: float) -> None:
+        """Works out each job's share of the workers anew, and marks as urgent those that have
+        waited too long for one. An urgent job may stop another job's task.
+        """
         self.scheduler.reckon(self._head_count(), now_s)
         for claim in self.scheduler.own.values():
             is_starving = claim.share >= 1 and claim.owed_s > STARVING_S * claim.share
@@ -196,6 +225,8 @@ class Dispatcher:
                     claim.urgent = max(claim.urgent, 1)
 
     def _hear_of(self, assignment: Assignment, call: Call, now_s: float) -> None:
+        """Handles what a worker says of its task: that it has started, has ended, or was
+        dropped."""
         if call.task == assignment.task.id and call.has_started and not assignment.has_started:
             assignment.has_started = True
             if held_job := self._held_job_of(assignment.run):
@@ -206,14 +237,14 @@ class Dispatcher:
         elif call.outcome is not None:
             self._refund(assignment, _earned_s(call.outcome), now_s)
             held_job, outcome = self._release(assignment, now_s), call.outcome
-            # A broken worker fails whatever it gets. While there are others, ask them.
+            # A broken worker fails every task, so while sound ones exist, it takes the blame.
             is_suspect = call.is_suspect and self.scheduler.sound
             if isinstance(outcome, Failed) and outcome.blame == "task" and is_suspect:
                 outcome = Failed(outcome.reason, "worker")
             if held_job is not None:
                 if isinstance(outcome, Failed) and outcome.blame == "worker":
                     self._interrupt(held_job, assignment, now_s)
-                with held_job.run.taking_the_blame:
+                with held_job.run.taking_the_blame():
                     assignment.run.finish(assignment.task, outcome, assignment.began_s, now_s)
                 if held_job.is_first_of_group and isinstance(call.outcome, Surveyed):
                     held_job.claim.urgent = 1  # it has not really started before its first replay
@@ -224,6 +255,7 @@ class Dispatcher:
                 self._ask_permit(assignment)
 
     def _ask_permit(self, assignment: Assignment) -> None:
+        """Logs that the worker may start this task. It is told so once that entry is saved."""
         work, run = assignment.task.work, assignment.run
         if isinstance(work, Replay) and isinstance(run, LoggedRun):
             run.permit(work, assignment.worker.call.worker, assignment.worker.call.where)
@@ -232,6 +264,7 @@ class Dispatcher:
         self.changed.add(run.job.job)
 
     def _answer(self, worker: KnownWorker) -> None:
+        """Tells the worker which task it should hold. An order that names none means stop."""
         call, assignment = worker.call, worker.assignment
         order = Order(self._session, call.serial)
         if assignment is not None and assignment.stop_reason is None:
@@ -245,7 +278,10 @@ class Dispatcher:
         self.orders.append((call.worker, order))
 
     def _place(self, worker: KnownWorker, now_s: float) -> bool:
-        """Gives it a task, or sends it to another coordinator. False if nobody has use for it."""
+        """Gives a free worker a task, or sends it to another coordinator whose job needs it more.
+
+        Returns False if no job has a task for this worker.
+        """
         call = worker.call
         only_own = call.referrals >= MAX_REFERRALS
         while pick := self.scheduler.pick(call.warm_job, only_own, call.where):
@@ -261,6 +297,7 @@ class Dispatcher:
         return False
 
     def place_idle(self, now_s: float) -> None:
+        """Offers the idle workers to the jobs that are waiting for one."""
         self._has_new_tasks = False
         if not self._idle:
             return
@@ -269,10 +306,11 @@ class Dispatcher:
             return
 
         def cost(worker: KnownWorker) -> tuple[bool, ...]:
-            """A worker that has loaded a waiting job's trace goes before one that has another's.
+            """A sort key that says which idle worker is offered a task first.
 
-            One that keeps failing goes last all the same. Its failures are not held against a job,
-            so a job that is at fault would go back to it for ever.
+            A worker that has already loaded a waiting job's trace goes before one that has another
+            job's. A worker that keeps failing goes last all the same. Its failures are not held
+            against a job, so a job that is itself at fault would otherwise go back to it for ever.
             """
             warm_job = worker.call.warm_job
             return worker.call.is_suspect, warm_job not in waiting, warm_job in self._held_jobs
@@ -287,6 +325,10 @@ class Dispatcher:
                 self._answer(worker)
 
     def _assign(self, worker: KnownWorker, pick: Pick, now_s: float) -> bool:
+        """Gives the worker a task of the job that the scheduler picked.
+
+        Returns False if that job has no task which this worker is allowed to do.
+        """
         claim = pick.claim
         waiting = (
             each for each in self._held_jobs.values() if each.claim is claim and each.counted[0]
@@ -294,14 +336,14 @@ class Dispatcher:
         own = self._held_jobs.get(claim.key)
         for held_job in [own] if own else islice(waiting, MOST_UNCHECKED_RUNS):
             task = None
-            with held_job.run.taking_the_blame:
+            with held_job.run.taking_the_blame():
                 task = held_job.run.next_task(pick.speculative, worker.call.where)
             self._count_wants(held_job)
             if task is not None:
                 break
         else:
-            # Each of its tasks may bar the worker in another way, which one set of names cannot
-            # say. Without this, the scheduler would pick it again and again.
+            # The job had no task that this worker may do, although `barred` did not say so: each
+            # task may bar it for another reason. Note that, or the job would be picked again.
             claim.barred |= {worker.call.where.worker}
             return False
         is_hurried = claim.precedence > 0
@@ -309,13 +351,16 @@ class Dispatcher:
             worker, task, held_job.run, pick.speculative, now_s, is_hurried
         )
         held_job.assignments[task.id] = worker.assignment
-        self._count_running(claim, worker.assignment, +1)
+        claim.count_running(pick.speculative, +1)
         claim.served()
         claim.is_resuming = held_job.is_resuming
         self._ask_permit(worker.assignment)
         return True
 
     def _review(self, held_job: HeldJob, now_s: float) -> None:
+        """Lets a minimization job choose more replays if it is due to, and tells the scheduler how
+        many workers the job now wants.
+        """
         run = held_job.run
         run.tell_time(now_s)
         held_job.claim.is_resuming = held_job.is_resuming
@@ -324,25 +369,27 @@ class Dispatcher:
         )
         if isinstance(run, MinimizeRun):
             slots = self.scheduler.slots_for(held_job.claim)
-            with run.taking_the_blame:
-                if unwanted := self._throttle.review(run, slots, now_s, held_job.claim.urgent > 0):
-                    self._stop_unwanted(held_job, unwanted)
+            with run.taking_the_blame():
+                unwanted = self._throttle.review(run, slots, now_s, held_job.claim.urgent > 0)
+                for each in held_job.assignments.values() if unwanted else ():
+                    if isinstance(each.task.work, Replay) and each.task.work.number in unwanted:
+                        self._stop(each, "the search no longer wants it")
             held_job.claim.cost_s = run.cost_s
         self._count_wants(held_job)
         if run.has_news or run.failure is not None or run.is_standing_back:
             self.changed.add(run.job.job)
 
     def _plan_the_late(self, now_s: float) -> None:
+        """Lets minimization jobs choose their next replays, if they had to wait for CPU time to do
+        so.
+        """
         self._throttle.earn(now_s)
         while self._throttle.late and self._throttle.has_time:
             self._review(self._held_jobs[next(iter(self._throttle.late)).job.job], now_s)
 
-    def _stop_unwanted(self, held_job: HeldJob, numbers: list[int]) -> None:
-        for assignment in held_job.assignments.values():
-            if isinstance(assignment.task.work, Replay) and assignment.task.work.number in numbers:
-                self._stop(assignment, "the search no longer wants it")
-
     def _count_wants(self, held_job: HeldJob) -> None:
+        """Tells the scheduler how many more tasks this job has, and which workers may not do
+        them."""
         wants = held_job.run.wants()
         held_job.claim.waiting += wants[0] - held_job.counted[0]
         held_job.claim.spare_waiting += wants[1] - held_job.counted[1]
@@ -351,14 +398,11 @@ class Dispatcher:
         held_job.claim.barred, held_job.claim.shunned = barred, shunned
         held_job.counted = wants
 
-    @staticmethod
-    def _count_running(claim: Claim, assignment: Assignment, change: int) -> None:
-        if assignment.speculative:
-            claim.spare_running += change
-        else:
-            claim.running += change
-
     def _count_unfit(self) -> None:
+        """Counts each job's tasks that run on workers which no waiting job may use.
+
+        To stop such a task would help nobody, so the scheduler leaves it alone.
+        """
         for claim in self.scheduler.own.values():
             claim.unfit = 0
         barred = self.scheduler.barred_by_all()
@@ -370,6 +414,7 @@ class Dispatcher:
             )
 
     def _pre_empt(self, pick: Pick, now_s: float) -> None:
+        """Stops the youngest task of the job that was picked, which loses the least work."""
         barred = self.scheduler.barred_by_all()
         assignments = [
             assignment
@@ -385,14 +430,24 @@ class Dispatcher:
             self._stop(youngest, "it was pre-empted")
 
     def _stop(self, assignment: Assignment, reason: str) -> None:
+        """Tells a task's worker to stop it.
+
+        The job gets the task back only once it is known to have stopped.
+        """
         if assignment.stop_reason is None:
             assignment.stop_reason = reason
+            assignment.run.stopped_task = assignment.task.id
             self._stopping.add(assignment)
-            self._count_running(self._held_jobs[assignment.run.job.job].claim, assignment, -1)
+            self._held_jobs[assignment.run.job.job].claim.count_running(assignment.speculative, -1)
             call = assignment.worker.call
             self.orders.append((call.worker, Order(self._session, call.serial)))
 
     def _write_off(self, worker: KnownWorker, now_s: float) -> None:
+        """Forgets a worker that has been silent for too long, and gives its task back to the job.
+
+        The worker can no longer start that task, since permission to start lasts only a few
+        seconds.
+        """
         name, assignment = worker.call.worker, worker.assignment
         del self.workers[name]
         self._idle.pop(name, None)
@@ -401,9 +456,11 @@ class Dispatcher:
         reason = f"nothing more was heard from its worker, {name}"
         held_job = self._held_job_of(assignment.run)
         if held_job is not None and not assignment.speculative:
-            # Even if the task was pre-empted since: it may never have run.
+            # The job goes first even if this task had been told to stop, since it may never have
+            # run.
             held_job.interrupt(now_s)
-            # To pre-empt a worker that was dead already freed none, and its job still waits.
+            # The job may pre-empt another at once. That also holds if the dead worker itself was
+            # pre-empted, since doing so freed no worker.
             held_job.claim.urgent += assignment.is_sent and (
                 assignment.stop_reason is None or not assignment.has_started
             )
@@ -413,26 +470,32 @@ class Dispatcher:
         self._lose(assignment, reason, now_s)
 
     def _refund(self, assignment: Assignment, earned_s: float, now_s: float) -> None:
+        """Credits a job with the part of a task's time that was not spent on its replay.
+
+        So a stalled worker or store does not use up the job's fair share of the workers.
+        """
         held_job = self._held_job_of(assignment.run)
         is_charged = not assignment.speculative and assignment.stop_reason is None
         if held_job is not None and is_charged and held_job.claim.group != CAMPAIGNS:
             held_job.claim.owed_s += max(now_s - assignment.began_s - earned_s - OVERHEAD_S, 0)
 
     def _lose(self, assignment: Assignment, reason: str, now_s: float) -> None:
+        """Tells a job that one of its tasks will never be answered, so that it can ask again."""
         self._refund(assignment, 0, now_s)
         if held_job := self._release(assignment, now_s):
             self._interrupt(held_job, assignment, now_s)
-            with assignment.run.taking_the_blame:
+            with assignment.run.taking_the_blame():
                 assignment.run.lose(assignment.task, reason)
             self._review(held_job, now_s)
 
     @staticmethod
     def _interrupt(held_job: HeldJob, assignment: Assignment, now_s: float) -> None:
-        """The task came to nothing, through no fault of its job's."""
+        """Moves a job ahead of the others, since it lost a task through no fault of its own."""
         if assignment.stop_reason is None and not assignment.speculative:
             held_job.interrupt(now_s)
 
     def _release(self, assignment: Assignment, now_s: float) -> HeldJob | None:
+        """Frees a task's worker. Gives the task's job, unless that has been dropped meanwhile."""
         assignment.worker.assignment = None
         assignment.run.worker_s += now_s - assignment.began_s
         self._stopping.discard(assignment)
@@ -440,7 +503,7 @@ class Dispatcher:
         if held_job is not None:
             del held_job.assignments[assignment.task.id]
             if assignment.stop_reason is None:
-                self._count_running(held_job.claim, assignment, -1)
+                held_job.claim.count_running(assignment.speculative, -1)
             if not (assignment.is_replay and held_job.assignments):
                 self.changed.add(assignment.run.job.job)
         return held_job

@@ -1,27 +1,37 @@
-"""Drives one coordinator: the bus, the clock, and a tenure for each job that it holds."""
+"""One coordinator's main loops, which connect its parts to storage, messaging and the clock.
+
+One loop reads new job records from the ledger, the farm's replicated log, and takes the jobs that
+fall to this coordinator (admission.py). Each such job gets a `Tenure`, which saves its progress. A
+second loop passes the workers' calls to the dispatcher, which hands out tasks. A third has the
+dispatcher do its periodic work about ten times a second, and sends a report to the other
+coordinators. A fourth keeps overnight fuzzing jobs going.
+"""
 
 import asyncio
 import logging
+import math
 from collections.abc import Collection, Coroutine
-from contextlib import suppress
+from itertools import islice
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from winnow.farm import messages
-from winnow.farm.coordinator.admission import Peers, admit, home_of
+from winnow.farm.coordinator.admission import Peers, admit, home_of, room_for_samples
 from winnow.farm.coordinator.backlog import Backlog
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.scheduler import Bulletin
 from winnow.farm.coordinator.tenure import RETRY_S, Tenure
 from winnow.farm.coordinator.worker_time import WorkerTime
 from winnow.farm.frontend import Frontend
-from winnow.farm.jobs import Lane, Receipt
+from winnow.farm.jobs import Job, Lane, Receipt
 from winnow.farm.messages import Call, Found, Taken, ToCoordinator, ToWorker
 from winnow.farm.nights import Nights
 from winnow.farm.records.catalog import Catalog
 from winnow.farm.records.roster import Roster
 from winnow.farm.store.interface import EMPTY, NoSuchBlobError, Storage, StoreError
+from winnow.farm.tasks import never_ending
 from winnow.farm.triage.service import Triage
 from winnow.minimize.search import Limits
 from winnow.trace.errors import BadInputError
@@ -29,15 +39,19 @@ from winnow.trace.errors import BadInputError
 logger = logging.getLogger(__name__)
 
 TICK_S = 0.1
-# A tick looks at every job, so with very many it comes less often. Workers do not wait for it.
+# A tick goes through every job, so with very many jobs it comes less often.
 TICK_S_FOR_EACH_JOB, LONGEST_TICK_S = 0.001, 0.25
 # Calls that come faster than this are taken together, and so are the writes that follow from them.
 ANSWER_EVERY_S = 0.004
-ROLL_EVERY_S = 0.5
-# A read of the ledger costs a write, so without news it is only a safeguard against lost news.
+ROLL_EVERY_S = 0.5  # how often a coordinator tells the workers that it is there
+# A coordinator reads the ledger when a bulletin tells of a new write, and in any case this often.
 READ_EVERY_S = 2.0
 # A coordinator that cannot read the ledger for this long falls silent, so that others take over.
 STALE_S = 10.0
+# One that cannot read it for this long while another can is cut off, and resigns. Otherwise its
+# jobs, and every worker that it has given a task, would wait for writes that it cannot make.
+# After an election, all that are not cut off find the new leader within this time of each other.
+RESIGN_S = 4.0
 TEND_EVERY_S = 1.0
 MAX_CLAIMS_AT_ONCE = 50
 MAX_FINDINGS_AT_ONCE = 4
@@ -55,7 +69,10 @@ class Coordinator:
         limits: Limits,
         trusts_one_machine: bool = False,
     ) -> None:
-        """`session` is new for each start, so nothing meant for an earlier life reaches this."""
+        """`session` is this coordinator's name, with a suffix that is new at each start.
+
+        That way a message that was meant for it before a crash cannot be taken for a new one.
+        """
         self.session = session
         self.storage = storage
         self.catalog = Catalog(storage.ledger)
@@ -69,26 +86,28 @@ class Coordinator:
         self.census.trusts_one_machine = trusts_one_machine
         self.census.revoked = self.roster.revoked
         self.peers = Peers(session)
-        self.nights = Nights(storage, self.catalog, self.backlog.screening, self.triage.sorter)
+        self.nights = Nights(storage, self.catalog, self.triage.sorter)
         self.worker_time = WorkerTime(round(messages.CALL_EVERY_S / TICK_S))
         self._limits = limits
         self._tenures: dict[str, tuple[Tenure, asyncio.Task[None]]] = {}
+        self._ending: set[str] = set()  # the jobs that are being ended without a search
+        self._findings: set[str] = set()  # the workers' failing traces that are being given jobs
         self._calls: list[Call] = []
         self._has_calls = asyncio.Event()
-        self._findings: set[str] = set()
-        self._outgoing: list[tuple[str, bytes]] = []
-        self._has_outgoing = asyncio.Event()
+        self._outgoing: asyncio.Queue[tuple[str, bytes]] = asyncio.Queue()
         self._tasks = asyncio.TaskGroup()
-        self._read_s: float | None = None
-        self._newest_write = EMPTY  # of a job's record, by anyone
-        self._has_news = asyncio.Event()
-        self._announced = EMPTY
+        self._read_s = -math.inf  # when it last read the ledger
+        self._last_excused_s = 0.0  # when it last could read the ledger, or no other could either
+        self._other_read_s = -math.inf  # when another coordinator last said that it could
+        # The ledger's version, as far as the other coordinators have told us.
+        self._newest_write = EMPTY
         self._own_bulletin = b""  # the latest, which need not be decoded when it comes back
-        self._at_work: set[str] = set()  # coordinators and stores
+        self._at_work: set[str] = set()  # the coordinators and stores that were there last time
 
     @property
     def is_current(self) -> bool:
-        return self._read_s is not None and _now_s() - self._read_s < STALE_S
+        """Whether this coordinator has read the farm's job records in the last STALE_S seconds."""
+        return _now_s() - self._read_s < STALE_S
 
     @property
     def _tick_s(self) -> float:
@@ -100,30 +119,25 @@ class Coordinator:
         return self.peers.present(_now_s())
 
     async def serve(self) -> None:
-        """Until cancelled."""
+        """Runs the coordinator until it is cancelled."""
         bus = self.storage.bus
         self.catalog.on_claim = lambda owner: self.peers.claimed(owner, _now_s())
-        self.catalog.on_create = self._announce
         async with self._tasks:
             await bus.hear_machines(messages.coordinator_subject(self.session), self._on_call)
             await bus.subscribe(messages.BULLETINS, self._on_bulletin)
-            await bus.subscribe(messages.NEWS, self._on_news)
-            self._tasks.create_task(self._keep_reading())
-            self._tasks.create_task(self._keep_answering())
-            self._tasks.create_task(self._keep_ticking())
-            self._tasks.create_task(self._keep_nights_going())
+            self._tasks.create_task(never_ending(self._keep_reading()))
+            self._tasks.create_task(never_ending(self._keep_answering()))
+            self._tasks.create_task(never_ending(self._keep_ticking()))
+            self._tasks.create_task(never_ending(self._keep_nights_going()))
             while True:
-                await self._has_outgoing.wait()
-                self._has_outgoing.clear()
-                outgoing, self._outgoing = self._outgoing, []
-                for subject, data in outgoing:
-                    await bus.publish(subject, data)
+                await bus.publish(*await self._outgoing.get())
 
     async def _keep_reading(self) -> None:
         while True:
-            is_due = self._read_s is None or _now_s() - self._read_s > READ_EVERY_S
+            is_due = _now_s() - self._read_s > READ_EVERY_S
+            newest_write = max(self._newest_write, self.catalog.newest_write)
             try:
-                if is_due or self._newest_write > self.catalog.read_up_to:
+                if is_due or newest_write > self.catalog.read_up_to:
                     await self.catalog.refresh()
                     self._read_s = _now_s()
             except StoreError as error:
@@ -132,16 +146,7 @@ class Coordinator:
                 await asyncio.sleep(RETRY_S)
             else:
                 self._take_jobs()
-                await self._await_news(self._tick_s)
-
-    async def _await_news(self, least_s: float) -> None:
-        """Returns when there is news and the last read is so long ago, or soon in any case."""
-        await asyncio.sleep((self._read_s or 0.0) + least_s - _now_s())
-        if self._newest_write <= self.catalog.read_up_to:
-            self._has_news.clear()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(least_s):
-                    await self._has_news.wait()
+                await asyncio.sleep(self._tick_s)
 
     async def _keep_answering(self) -> None:
         while True:
@@ -163,47 +168,60 @@ class Coordinator:
             now_s = _now_s()
             scheduler = self.dispatcher.scheduler
             self.worker_time.look(sum(each.waiting for each in scheduler.claims), scheduler.idle)
-            bulletin = self.dispatcher.tick(now_s)
-            is_roll_due = now_s - rolled_s >= ROLL_EVERY_S
-            if self.is_current and is_roll_due:
+            bulletin = self._with_standing(self.dispatcher.tick(now_s), now_s)
+            has_resigned = bulletin.standing == "resigned"
+            if self.is_current and not has_resigned and now_s - rolled_s >= ROLL_EVERY_S:
                 self._look_for_losses(now_s)
                 rolled_s = now_s
                 self._publish(messages.ROLL, self.session.encode())
-            if self.is_current and (is_roll_due or self._tenures or self.dispatcher.workers):
+            if has_resigned or self.is_current:
+                bulletin = replace(bulletin, newest_write=self.catalog.newest_write)
                 self._own_bulletin = msgspec.msgpack.encode(bulletin)
                 self._publish(messages.BULLETINS, self._own_bulletin)
-            self._announce()
             self._act()
             await asyncio.sleep(self._tick_s)
+
+    def _with_standing(self, bulletin: Bulletin, now_s: float) -> Bulletin:
+        """Adds to this coordinator's report to the others whether it can read the farm's job
+        records.
+
+        If it has not been able to for RESIGN_S while another could, it gives up all its jobs.
+        """
+        is_reading = now_s - self._read_s < READ_EVERY_S + 1
+        if is_reading or now_s - self._other_read_s > 2 * ROLL_EVERY_S:
+            self._last_excused_s = now_s
+        if now_s - self._last_excused_s < RESIGN_S:
+            return replace(bulletin, standing="reading" if is_reading else "waiting")
+        for _, task in self._tenures.values():
+            task.cancel()
+        return replace(bulletin, standing="resigned")
 
     async def _keep_nights_going(self) -> None:
         while True:
             await asyncio.sleep(TEND_EVERY_S)
+            scheduler = self.dispatcher.scheduler
+            scheduler.night_share = self.nights.share_for_fuzzing(scheduler.workers)
             for night in list(self.nights.open):
-                present, workers = self.present(), self.dispatcher.scheduler.workers
+                present, workers = self.present(), scheduler.workers
                 if self.is_current and present and home_of(night, present) == self.session:
                     await self._spawn(self._tend(night, workers // max(len(self.nights.open), 1)))
 
     async def _tend(self, night: str, workers: int) -> None:
-        try:
-            await self.triage.refresh()
-            await self.nights.tend(night, workers, self.storage.ledger.unix_s())
-        except StoreError as error:
-            logger.warning("night %s must wait: %s", night, error)
+        await self.triage.refresh()
+        await self.nights.tend(night, workers, self.storage.ledger.unix_s())
 
     def _look_for_losses(self, now_s: float) -> None:
-        stores = self.storage.health().stores
-        at_work = {*self.present(), *(store.name for store in stores if store.state == "serving")}
+        """Tells the dispatcher if a coordinator has just gone, or a store is newly in trouble."""
+        serving = (store for store in self.storage.health().stores if store.state == "serving")
+        at_work = {*self.present(), *(store.name for store in serving if not store.detail)}
         if self._at_work - at_work:
             self.dispatcher.note_loss(now_s)
         self._at_work = at_work
 
-    def _announce(self) -> None:
-        if self.catalog.newest_write > self._announced:
-            self._announced = self.catalog.newest_write
-            self._publish(messages.NEWS, b"%d" % self._announced)
-
     def _take_jobs(self) -> None:
+        """Stops work on jobs that others have taken over, and starts the waiting jobs that are
+        ours.
+        """
         for tenure, task in self._tenures.values():
             if tenure.is_deposed:
                 task.cancel()
@@ -214,7 +232,11 @@ class Coordinator:
         owners = {job.owner for job in held.values() if job.owner is not None}
         gone = {owner for owner in owners if self.peers.is_gone(owner, now_s)}
         orphans = {job.job: job.lane for job in held.values() if job.owner in gone}
-        admitted = admit(held.values(), self.backlog, self.dispatcher.scheduler.workers)
+        workers, now_unix_s = self.dispatcher.scheduler.workers, self.storage.ledger.unix_s()
+        admitted = admit(held.values(), self.backlog, workers)
+        samples, left_out = self.backlog.sample(held.values(), now_unix_s)
+        for job in samples[: room_for_samples(held.values(), workers)]:
+            admitted[job.job] = "sample"
         ours = {job.job: job.lane for job in held.values() if job.owner == self.session}
         for job_id, lane in (orphans | admitted).items():
             if home_of(job_id, present) == self.session:
@@ -222,36 +244,57 @@ class Coordinator:
         for job_id in [each for each in ours if each not in self._tenures][:MAX_CLAIMS_AT_ONCE]:
             self._start_tenure(job_id, ours[job_id])
         self._set_long_searches_aside(admitted)
+        to_end = (job for job in left_out if home_of(job.job, present) == self.session)
+        for job in islice(to_end, MAX_CLAIMS_AT_ONCE):
+            if job.job not in self._ending and job.job not in self._tenures:
+                self._ending.add(job.job)
+                self._spawn(self._end_without_search(job))
+
+    async def _end_without_search(self, job: Job) -> None:
+        like, now_unix_s = self.backlog.explanation_of(job), self.storage.ledger.unix_s()
+        try:
+            await self.catalog.update(job.job, lambda latest: latest.left_out(like, now_unix_s))
+        except StoreError as error:
+            logger.warning("job %s cannot be ended yet: %s", job.job, error)
+            await asyncio.sleep(RETRY_S)
+        finally:
+            self._ending.discard(job.job)
 
     def _set_long_searches_aside(self, admitted: Collection[str]) -> None:
-        crowded = {*self.backlog.crowded(admitted), *self.backlog.screening.crowded(admitted)}
+        """Interrupts minimizations that are not worth finishing, or that keep users' traces
+        waiting.
+        """
         for job in self.catalog.held.values():
-            if job.group in crowded and job.job in self._tenures:
-                self._tenures[job.job][0].set_aside_if_long(job)
+            if job.kind == "minimize" and job.job in self._tenures:
+                line = self.backlog.lines.get(job.group, ())
+                is_in_the_way = not job.may_be_duplicate and any(it not in admitted for it in line)
+                is_needless = self.backlog.is_not_worth_more(job)
+                self._tenures[job.job][0].set_aside_if(job, is_in_the_way, is_needless)
 
     def _start_tenure(self, job_id: str, lane: Lane) -> None:
         job = self.catalog.get(job_id)
         assert job is not None
-        tenure = Tenure(
-            job, self.catalog, self.backlog, self.storage.ledger, self.dispatcher, self._act
-        )
-        task = self._spawn(tenure.keep(lane, self._limits))
+        tenure = Tenure(job, self.catalog, self.storage.ledger, self.dispatcher, self._act)
+        limits = replace(self._limits, needed_kinds=self.backlog.needed_kinds_for(job))
+        task = self._spawn(tenure.keep(lane, limits))
         self._tenures[job_id] = (tenure, task)
         task.add_done_callback(lambda _: self._tenures.pop(job_id))
 
     def _spawn(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Starts a background task whose errors are only logged, since the main loops will retry
+        it.
+        """
+
         async def contained() -> None:
             try:
                 await coroutine
+            except StoreError as error:
+                logger.warning("the stores could not be used, so some work must wait: %s", error)
             except Exception:
                 logger.exception("carrying on after an error")
                 await asyncio.sleep(STALE_S)
 
         return self._tasks.create_task(contained())
-
-    def _on_news(self, version: bytes) -> None:
-        self._newest_write = max(self._newest_write, int(version))
-        self._has_news.set()
 
     def _on_bulletin(self, data: bytes) -> None:
         if data == self._own_bulletin:
@@ -259,8 +302,15 @@ class Coordinator:
             return
         bulletin = _bulletin_decoder.decode(data)
         self.peers.heard(bulletin.session, _now_s())
+        self._newest_write = max(self._newest_write, bulletin.newest_write)
+        if bulletin.standing == "resigned":
+            self.peers.resigned(bulletin.session)
+        elif bulletin.standing == "reading" and bulletin.session != self.session:
+            self._other_read_s = _now_s()
         if bulletin.session != self.session:
             self.dispatcher.scheduler.hear(bulletin, _now_s())
+            if bulletin.has_seen_a_loss:
+                self.dispatcher.note_loss(_now_s(), is_hearsay=True)
             self.dispatcher.place_idle(_now_s())
             self._act()
 
@@ -280,18 +330,19 @@ class Coordinator:
             self._spawn(self._take_finding(message))
 
     async def _take_finding(self, found: Found) -> None:
+        """Gives a worker's failing trace a job. The worker asks again if it gets no answer."""
         try:
             receipt = await self.frontend.take_finding(found.campaign, found.trace)
         except (NoSuchBlobError, BadInputError) as error:
             self._send(found.worker, Taken(Receipt(found.trace, None), str(error)))
-        except StoreError as error:
-            logger.warning("a trace from %s must wait: %s", found.worker, error)
         else:
             self._send(found.worker, Taken(receipt))
         finally:
             self._findings.discard(found.trace)
 
     def _act(self) -> None:
+        """Sends the dispatcher's orders to the workers, and has each job that changed save its
+        log."""
         dispatcher = self.dispatcher
         for worker, order in dispatcher.orders:
             self._send(worker, order)
@@ -305,8 +356,7 @@ class Coordinator:
         self._publish(messages.worker_subject(worker), msgspec.msgpack.encode(message))
 
     def _publish(self, subject: str, data: bytes) -> None:
-        self._outgoing.append((subject, data))
-        self._has_outgoing.set()
+        self._outgoing.put_nowait((subject, data))
 
 
 def _now_s() -> float:

@@ -1,8 +1,10 @@
-"""Decides when each search plans, and how far ahead, so that planning cannot fill a coordinator.
+"""Keeps the choosing of replays from taking all of a coordinator's CPU time.
 
-A search plans as soon as an answer leaves it with nothing to ask for: a worker that had to wait
-would go to another job, and load another trace. When planning takes more than its part of the
-time, searches plan further ahead, and so less often. Only if that is not enough do they wait.
+Each minimization has to *plan*, that is, to choose its next replays, which takes milliseconds of
+CPU. It normally plans as soon as it has no replay left to ask for, since a worker that had to wait
+would go to another job and load another trace. When planning takes too much of the time, jobs
+choose more replays in advance, and so plan less often. Only if that is not enough do they have to
+wait for their turn.
 """
 
 import math
@@ -11,42 +13,44 @@ from collections.abc import Callable
 from winnow.farm.coordinator.job_runs.base import JobRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
 
-# Parts of a coordinator's time. Past the first, searches plan ahead; past the second, they wait.
+# When planning takes more than the first of these parts of a coordinator's time, searches plan
+# further ahead. At the second, they wait.
 EASY_PART, MOST_PART = 0.15, 0.4
-# How far planning may get behind its part, or ahead of it.
+# How many seconds of planning can be saved up, or borrowed.
 LEEWAY_S = 0.1
-
-
-class _Budget:
-    def __init__(self, part: float) -> None:
-        self.credit_s = LEEWAY_S
-        self._part = part
-
-    def earn(self, elapsed_s: float) -> None:
-        # Debts are forgiven too, or an hour's strain would be felt long after it was over.
-        self.credit_s = min(max(self.credit_s + self._part * elapsed_s, -2 * LEEWAY_S), LEEWAY_S)
 
 
 class PlanThrottle:
     def __init__(self, stopwatch: Callable[[], float]) -> None:
-        """`stopwatch` tells the time that planning takes."""
-        self.late: dict[JobRun, None] = {}  # in the order in which they began to wait
+        """`stopwatch` is a clock in seconds. It measures the time spent on choosing replays."""
+        self.late: dict[JobRun, None] = {}  # the runs that wait to plan, the longest wait first
         self._stopwatch = stopwatch
-        self._easy, self._most = _Budget(EASY_PART), _Budget(MOST_PART)
+        self._credit_s = {EASY_PART: LEEWAY_S, MOST_PART: LEEWAY_S}  # what is left of each part
         self._earned_until_s = -math.inf
 
     @property
     def has_time(self) -> bool:
-        return self._most.credit_s > -LEEWAY_S
+        return self._credit_s[MOST_PART] > -LEEWAY_S
 
     def earn(self, now_s: float) -> None:
-        for budget in (self._easy, self._most):
-            budget.earn(now_s - self._earned_until_s)
+        """Adds to the CPU time that jobs may spend on choosing replays, for the time that has
+        passed.
+
+        Both savings and debt are capped. Otherwise an hour of overload would slow jobs down long
+        after it was over.
+        """
+        for part, credit_s in self._credit_s.items():
+            credit_s += part * (now_s - self._earned_until_s)
+            self._credit_s[part] = min(max(credit_s, -2 * LEEWAY_S), LEEWAY_S)
         self._earned_until_s = now_s
 
     def review(self, run: MinimizeRun, slots: int, now_s: float, is_urgent: bool) -> list[int]:
-        """Has it plan, if it should and may. Gives the attempts that should stop."""
-        strain = min(max(-self._easy.credit_s / LEEWAY_S, 0.0), 1.0)
+        """Lets a minimization choose its next replays, if it needs to and there is CPU time for
+        that.
+
+        Returns the numbers of the running replays that it no longer wants.
+        """
+        strain = min(max(-self._credit_s[EASY_PART] / LEEWAY_S, 0.0), 1.0)
         if not run.should_plan(slots, now_s, strain):
             self.late.pop(run, None)
             return []
@@ -58,6 +62,5 @@ class PlanThrottle:
         began_s = self._stopwatch()
         unwanted = run.plan(slots, now_s, strain)
         spent_s = self._stopwatch() - began_s
-        self._easy.credit_s -= spent_s
-        self._most.credit_s -= spent_s
+        self._credit_s = {part: left_s - spent_s for part, left_s in self._credit_s.items()}
         return unwanted

@@ -1,21 +1,25 @@
 """Decides which job a free worker serves, and which replay gives way to a job that cannot wait.
 
-Shares are max-min: first among groups of look-alike failures, then among a group's lanes, and then
-among jobs. Campaigns keep a set part.
+Each job has a *share*, which is the number of workers that it is due. Fuzzing jobs keep a fixed
+part of the farm. The rest is divided equally among groups of similar failures, a group's share
+among its priority classes (lanes), and a lane's among its jobs. What one of them cannot use goes to
+the others (max-min fairness).
 
-A job is owed the worker-seconds by which it has fallen behind its share, and a
-free worker goes where it evens that out most. Speculation gets only what no job needs, and
-campaigns get what is left after that.
+A job that has had less than its share is *owed* the difference, in worker-seconds, and a free
+worker goes to the job that is owed most. Speculative replays, whose answers may not be needed, get
+only the workers that no job needs, and fuzzing gets whatever is left after that.
 
-Each coordinator keeps the claims of its own jobs, and hears the others' in bulletins. All of them
-work out the same shares, so none is in charge. A stale bulletin costs a little fairness, which the
-debts then make up.
+Each coordinator keeps a *claim* for each of its own jobs, which says what the job has and wants,
+and sends them to the others in a *bulletin* several times a second. All work out the same shares
+from these, so none is in charge. A stale bulletin makes the shares a little unfair, and the debts
+then make up for it.
 """
 
 import math
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 from itertools import islice
+from typing import Literal
 
 from msgspec import Struct
 
@@ -23,32 +27,37 @@ from winnow.farm.coordinator.census import Census
 from winnow.farm.jobs import CAMPAIGNS, Lane
 from winnow.farm.messages import Place
 
-# Debts fade, so that time which nobody got (a worker between two jobs) does not pile up.
+# Debts fade, so that time which no job got (while a worker changes jobs) does not pile up.
 DEBT_FADES_S = 300.0
-# A worker stays with the trace that it has parsed, unless another job is owed this much more.
-# It is as slow to leave its coordinator, to whom a referral costs as much as a task.
+# A worker stays with the job whose trace it has loaded, unless another job is owed this much more.
+# It is as slow to change coordinators, since a referral costs them as much as a task.
 STAY_FOR_S = 6.0
-# With many jobs to a worker it stays for less, so that staying holds none up for longer than this.
+# With more jobs than workers it stays less long, so that no job waits longer than this for it.
 LONGEST_TURN_S = 8.0
-# A replay cheaper than this is priced at this, or a small debt would draw every free worker.
+# Shorter replays count as this long, or a job that is owed a little would draw every free worker.
 LEAST_COST_S = 2.0
 BULLETIN_LASTS_S = 3.0
 PRE_EMPT_AGAIN_S = 0.5
-# A free worker is offered to its own job, and to so many of those that were neediest a moment ago.
+# To sort all jobs for each free worker would be slow. Only this many are compared, from the top of
+# the order that they had a moment ago.
 SHORTLIST = 3
-# More hardly shorten a search, and would use up its budget of attempts in a few rounds.
+# The most workers that one search plans for. More would hardly shorten it, and would use up its
+# budget of attempts in a few rounds.
 MOST_SLOTS = 64
 
 
 class Claim(Struct, array_like=True, gc=False):
-    """What one job, or all of a coordinator's campaigns, has and could use."""
+    """How many workers one job has, could use, and is due.
 
-    key: str
-    session: str
+    All the fuzzing jobs of one coordinator are counted together, as if they were one job.
+    """
+
+    key: str  # the job's id
+    session: str  # of its coordinator
     group: str
-    running: int = 0
-    waiting: int = 0
-    spare_running: int = 0  # speculative
+    running: int = 0  # tasks that it needs, and that have a worker
+    waiting: int = 0  # tasks that it needs, and that have none yet
+    spare_running: int = 0  # the same two counts for speculative tasks
     spare_waiting: int = 0
     cost_s: float = 0.0  # of its next task
     owed_s: float = 0.0
@@ -57,7 +66,8 @@ class Claim(Struct, array_like=True, gc=False):
     share: float = 0.0
     lane: Lane = "ordinary"
     overdue_s: float = 0.0  # after a loss, how long it has gone without a replay, if too long
-    # Workers and machines that may have none of the tasks it needs; or no guess either (audits.py).
+    # The workers and machines that may have none of the tasks that it needs, and those that may
+    # have no speculative task either. audits.py says why.
     barred: frozenset[str] = frozenset()
     shunned: frozenset[str] = frozenset()
     unfit: int = 0  # of its running tasks, those on workers that no waiting job could use
@@ -67,6 +77,10 @@ class Claim(Struct, array_like=True, gc=False):
 
     @property
     def precedence(self) -> int:
+        """The job's priority, from 0 to 3.
+
+        The highest gets the next free worker, whatever its share.
+        """
         if self.urgent:
             return 3
         return 2 if self.is_resuming else int(self.overdue_s > 0)
@@ -75,7 +89,15 @@ class Claim(Struct, array_like=True, gc=False):
     def demand(self) -> int:
         return self.running + self.waiting
 
+    def count_running(self, speculative: bool, change: int) -> None:
+        if speculative:
+            self.spare_running += change
+        else:
+            self.running += change
+
     def served(self) -> None:
+        """Notes that the job has been given a worker, so that it no longer goes before the
+        others."""
         self.urgent = max(self.urgent - 1, 0)
         self.is_resuming, self.overdue_s = False, 0.0
 
@@ -83,29 +105,45 @@ class Claim(Struct, array_like=True, gc=False):
         return self.precedence, self.overdue_s, self.hunger()
 
     def must_yield_to(self, other: "Claim | None") -> bool:
-        """Whether a worker that is at hand for this claim should go to the other."""
+        """Whether a free worker should go to the other job although it is ready to serve this one.
+
+        To change jobs costs the time to load a trace, so the other must be owed clearly more.
+        """
         stay_s = min(STAY_FOR_S, self.share * LONGEST_TURN_S) * (self.group != CAMPAIGNS)
         need = self.precedence, self.overdue_s, self.hunger() + stay_s
         return other is not None and other.need() > need
 
     def hunger(self) -> float:
-        """What it would be owed half-way through one more task."""
+        """How far the job is behind its fair share of the workers, in worker-seconds.
+
+        It is reckoned as of half-way through one more task. A free worker goes to the job that is
+        furthest behind.
+        """
         return self.owed_s + (self.share - self.running - 0.5) * max(self.cost_s, LEAST_COST_S)
 
 
 class HeadCount(Struct, frozen=True):
+    """How many workers call one coordinator."""
+
     workers: int
     idle: int = 0
     sound: int = 0  # their last task did not fail
     resting: int = 0  # these take no task for now, and are not among the others
-    passed_over: int = 0  # idle, though there are tasks for others; not among the `idle`
-    places: list[Place] = []  # of some that are sound
+    passed_over: int = 0  # idle because the waiting tasks bar them; not among the `idle`
+    places: list[Place] = []  # a few of the sound workers, for the census
+    names: list[str] = []  # of every worker that has called lately, even if it has since moved on
 
 
 class Bulletin(Struct, frozen=True):
+    """The report on its workers and jobs that a coordinator sends the others at every tick."""
+
     session: str
     heads: HeadCount
     claims: list[Claim]
+    # Whether its coordinator can read the ledger, is waiting to, or has given up its jobs.
+    standing: Literal["reading", "waiting", "resigned"] = "reading"
+    has_seen_a_loss: bool = False  # of any machine, within the last second
+    newest_write: int = 0  # the ledger's version after its coordinator last changed a job
 
 
 class Pick(Struct, frozen=True):
@@ -114,7 +152,7 @@ class Pick(Struct, frozen=True):
 
 
 def fill(capacity: float, demands: Sequence[float]) -> list[float]:
-    """Max-min shares: equal, except that nobody gets more than it asks for."""
+    """Divides `capacity` equally, but gives nobody more than its demand (max-min fairness)."""
     shares = [0.0] * len(demands)
     modest_first = sorted(range(len(demands)), key=demands.__getitem__)
     for served, index in enumerate(modest_first):
@@ -127,25 +165,20 @@ class Scheduler:
     def __init__(self, session: str, campaign_share: float) -> None:
         self.session = session
         self.own: dict[str, Claim] = {}
-        self.workers = 0
-        self.idle = 0
-        self.sound = 0
-        self.resting = 0
+        self.claims: list[Claim] = []  # ours, and those in the others' latest bulletins
+        # The counts of HeadCount, for the whole farm.
+        self.workers = self.idle = self.sound = self.resting = self._passed_over = 0
+        self._counts: list[HeadCount] = []  # each coordinator's latest
         self.census = Census()
-        self._passed_over = 0
+        self.night_share = 0.0  # what campaigns keep while a night is open, if that is more
         self._campaign_share = campaign_share
         self._bulletins: dict[str, tuple[Bulletin, float]] = {}
-        self._claims: list[Claim] = []
-        self._even_split: dict[tuple[str, Lane], float] = {}
-        self._unclaimed_each = 0.0
+        self._even_split: dict[str, float] = {}  # each claim's share, if all wanted more
+        self._unclaimed_each = 0.0  # the workers that no job wants, for each job
         self._reckoned_s: float | None = None
-        # Our own claims and the others': the neediest first, when last we looked.
+        # Our own claims (True) and the others' (False), the neediest first as of the last bulletin.
         self._ranked: dict[bool, list[Claim]] = {}
         self._pre_empted_s: dict[str, float] = {}
-
-    @property
-    def claims(self) -> list[Claim]:
-        return self._claims
 
     def open_claim(self, key: str, group: str, lane: Lane = "ordinary") -> Claim:
         if key not in self.own:
@@ -162,7 +195,10 @@ class Scheduler:
         self._gather()
 
     def reckon(self, own: HeadCount, now_s: float) -> None:
-        """Brings the debts up to date, and divides the farm anew."""
+        """Works out each job's fair share of the workers, and how far it has fallen behind that.
+
+        `own` counts the workers that call this coordinator.
+        """
         elapsed_s = 0.0 if self._reckoned_s is None else min(now_s - self._reckoned_s, 1.0)
         self._reckoned_s = now_s
         for claim in self.own.values():
@@ -174,6 +210,7 @@ class Scheduler:
             if now_s - heard_s < BULLETIN_LASTS_S
         }
         counts = [own, *(bulletin.heads for bulletin, _ in self._bulletins.values())]
+        self._counts = counts
         self.workers = sum(heads.workers for heads in counts)
         self.idle = sum(heads.idle for heads in counts)
         self.sound = sum(heads.sound for heads in counts)
@@ -183,18 +220,28 @@ class Scheduler:
         self._gather()
         self._divide()
 
+    def count_by_name(self) -> int:
+        """How many workers the farm has, for display.
+
+        `workers` misses a worker, or counts it twice, while it moves between two coordinators.
+        """
+        return len({name for heads in self._counts for name in heads.names})
+
     def slots_for(self, claim: Claim) -> int:
-        """How many workers a job should plan for: a little more than it can expect."""
-        even_split = self._even_split.get((claim.group, claim.lane), 0.0)
-        expected = max(claim.share, even_split) + self._unclaimed_each
+        """How many replays a minimization should have ready: a little more than its
+        likely workers.
+        """
+        expected = max(claim.share, self._even_split.get(claim.key, 0.0)) + self._unclaimed_each
         return max(1, min(math.floor(expected) + 1, self.workers, MOST_SLOTS))
 
     def pick(
         self, warm_job: str | None, only_own: bool = False, place: Place | None = None
     ) -> Pick | None:
+        """The job that a free worker should serve. `warm_job` is the one whose trace it has loaded.
+
+        With `only_own`, the jobs of other coordinators are left out.
+        """
         warm = self.own.get(warm_job or "")
-        if warm is not None and warm.waits_for(place) and warm.lane == "probing":
-            return Pick(warm)  # it is nearly over, and loading the trace was most of its cost
         chosen = self._neediest(place, is_own=True)
         if warm is not None and warm.waits_for(place) and not warm.must_yield_to(chosen):
             chosen = warm
@@ -205,7 +252,7 @@ class Scheduler:
             return Pick(chosen)
         claims = [
             claim
-            for claim in (self.own.values() if only_own else self._claims)
+            for claim in (self.own.values() if only_own else self.claims)
             if not (claim.shunned and place and place.is_among(claim.shunned))
         ]
         if speculating := _best_speculation(claims, warm_job):
@@ -214,7 +261,7 @@ class Scheduler:
 
     def _neediest(self, place: Place | None, *, is_own: bool) -> Claim | None:
         if is_own not in self._ranked:
-            claims = (each for each in self._claims if (each.session == self.session) == is_own)
+            claims = (each for each in self.claims if (each.session == self.session) == is_own)
             self._ranked[is_own] = sorted(claims, key=Claim.need, reverse=True)
         entitled = (
             claim
@@ -224,39 +271,46 @@ class Scheduler:
         return max(islice(entitled, SHORTLIST), key=Claim.need, default=None)
 
     def bars(self, place: Place) -> bool:
-        """Whether some job has a task, but not for a worker there."""
+        """Whether some job has a task that the worker at `place` may not have."""
         return any(
             place.is_among(claim.barred if claim.waiting else claim.shunned)
-            for claim in self._claims
+            for claim in self.claims
             if claim.barred or claim.shunned
         )
 
     def barred_by_all(self) -> frozenset[str]:
-        """The workers and machines that no waiting job could use, so that to free one is futile."""
-        bars = [each.barred for each in self._claims if each.waiting and each.group != CAMPAIGNS]
+        """The workers and machines that no waiting job may use.
+
+        To stop a task on one of them would free a worker that helps nobody.
+        """
+        bars = [each.barred for each in self.claims if each.waiting and each.group != CAMPAIGNS]
         return frozenset.intersection(*bars) if bars and all(bars) else frozenset()
 
     def count_on(self, pick: Pick) -> None:
-        """Notes a worker sent to another coordinator's job, until its next bulletin says so."""
+        """Notes that we sent a worker to another coordinator's job, so that we do not send too
+        many.
+
+        That coordinator's next report replaces this estimate.
+        """
         claim = pick.claim
+        claim.count_running(pick.speculative, +1)
         if pick.speculative:
             claim.spare_waiting -= 1
-            claim.spare_running += 1
         else:
             claim.waiting -= 1
-            claim.running += 1
             claim.served()
 
     def victims(self, now_s: float) -> list[Pick]:
-        """One entry for each task of our own that should stop now, for the sake of another job.
+        """Picks the tasks of this coordinator that should stop now, to free workers for other jobs.
 
-        Every coordinator goes through the same list, and acts on its own part of it.
+        It returns the job of each such task. Every coordinator works out the same list for the
+        whole farm, and acts on its own part of it.
         """
         self._pre_empted_s = {
             key: at_s for key, at_s in self._pre_empted_s.items() if now_s - at_s < PRE_EMPT_AGAIN_S
         }
         short = [
-            claim for claim in self._claims if claim.waiting and claim.key not in self._pre_empted_s
+            claim for claim in self.claims if claim.waiting and claim.key not in self._pre_empted_s
         ]
         urgent = sum(min(claim.urgent, claim.waiting) for claim in short)
         lacking = sum(
@@ -272,24 +326,31 @@ class Scheduler:
         return [pick for pick in chosen if pick.claim.session == self.session]
 
     def _dispensable(self) -> list[Pick]:
-        """Tasks that hold a worker only because nobody needed it."""
+        """The running tasks that can best be spared, in the order in which to stop them.
+
+        First come fuzzing tasks beyond fuzzing's share of the workers, and then speculative
+        replays, whose answers may never be needed.
+        """
         ranked = []
-        for claim in self._claims:
+        for claim in self.claims:
             speculative = claim.group != CAMPAIGNS
             count = claim.spare_running if speculative else claim.running - math.ceil(claim.share)
             count = count if speculative else min(count, claim.running - claim.unfit)
             ranked += [(speculative, rank, claim.key, claim) for rank in range(count)]
-        # Campaigns first: they lose more when they are stopped, but somebody waits for a guess.
+        # Campaigns go first. They lose more work, but a user may be waiting for a search.
         ranked.sort(key=lambda each: (not each[0], *each[1:3]), reverse=True)
         return [Pick(claim, speculative) for speculative, _, _, claim in ranked]
 
     def _most_ahead(self, count: int) -> list[Pick]:
+        """Picks `count` running tasks to stop, from the jobs that are furthest above their
+        shares."""
         if count <= 0:
             return []
-        # Rounded: coordinators differ in the last bit of a share, and each might pick another's.
+        # Shares are rounded, or coordinators that differ in the last bit could each leave it to the
+        # other to stop a task.
         ranked = [
             ((round(claim.running - taken - claim.share, 6), -claim.owed_s), claim.key, claim)
-            for claim in self._claims
+            for claim in self.claims
             for taken in range(min(count, claim.running - claim.unfit))
             if claim.running - taken > claim.share and not claim.urgent
         ]
@@ -298,35 +359,56 @@ class Scheduler:
 
     def _gather(self) -> None:
         self._ranked.clear()
-        self._claims = list(self.own.values())
+        self.claims = list(self.own.values())
         for bulletin, _ in self._bulletins.values():
-            self._claims += bulletin.claims
+            self.claims += bulletin.claims
 
     def _divide(self) -> None:
-        groups: dict[str, list[Claim]] = defaultdict(list)
-        for claim in self._claims:
-            groups[claim.group].append(claim)
-        campaigns = groups.pop(CAMPAIGNS, [])
-        demands = [sum(claim.demand for claim in claims) for claims in groups.values()]
-        guesses = sum(claim.spare_running + claim.spare_waiting for claim in self._claims)
-        wanted = sum(claim.demand for claim in campaigns)
-        kept = min(wanted, self._campaign_share * self.workers)
-        spare = self.workers - self._passed_over - sum(demands) - guesses
-        _share_out(max(kept, spare), campaigns)
-
-        capacity = self.workers - kept
-        shares = fill(capacity, demands)
+        """Works out how many workers each job is due, by the rules at the top of this file."""
+        campaigns = [claim for claim in self.claims if claim.group == CAMPAIGNS]
+        jobs = [claim for claim in self.claims if claim.group != CAMPAIGNS]
+        guesses = sum(claim.spare_running + claim.spare_waiting for claim in jobs)
+        # A night keeps its larger share only of the workers that users' own jobs leave over.
+        for_users = _demand_of([claim for claim in jobs if claim.lane == "ordinary"])
+        for_night = self.night_share * (self.workers - for_users)
+        kept = min(_demand_of(campaigns), max(self._campaign_share * self.workers, for_night))
+        spare = self.workers - self._passed_over - _demand_of(jobs) - guesses
         self._even_split = {}
-        for (group, claims), share in zip(groups.items(), shares, strict=True):
-            lanes = _share_among_lanes(share, claims)
-            for lane, in_lane in lanes.items():
-                self._even_split[group, lane] = capacity / len(groups) / len(lanes) / len(in_lane)
-        unclaimed = capacity - sum(shares)
-        self._unclaimed_each = unclaimed / max(sum(map(len, groups.values())), 1)
+        self._share_out(max(kept, spare), 0.0, campaigns, "key")
+        capacity = self.workers - kept
+        self._share_out(capacity, capacity, jobs, "group", "lane", "key")
+        self._unclaimed_each = max(capacity - _demand_of(jobs), 0) / max(len(jobs), 1)
+
+    def _share_out(self, capacity: float, even: float, claims: list[Claim], *fields: str) -> None:
+        """Divides `capacity` workers fairly among jobs, level by level, and sets each job's
+        `share`.
+
+        `fields` names the levels. With "group", "lane" and "key", the workers are divided among the
+        groups of similar failures, then among each group's priority classes, then among single
+        jobs. `even` is what these jobs would get together if every job wanted more than its share.
+        """
+        parts: dict[str, list[Claim]] = defaultdict(list)
+        for claim in claims:
+            parts[getattr(claim, fields[0])].append(claim)
+        shares = fill(capacity, [_demand_of(part) for part in parts.values()])
+        for part, share in zip(parts.values(), shares, strict=True):
+            if fields[1:]:
+                self._share_out(share, even / len(parts), part, *fields[1:])
+            else:
+                part[0].share, self._even_split[part[0].key] = share, even / len(parts)
+
+
+def _demand_of(claims: list[Claim]) -> int:
+    return sum(claim.demand for claim in claims)
 
 
 def _best_speculation(claims: Collection[Claim], warm_job: str | None) -> Claim | None:
-    """A guess is seldom worth the loading of another trace, so these are shared only roughly."""
+    """Picks the job for which a spare worker runs a speculative replay, one that may not be needed.
+
+    That is the job whose trace the worker has loaded (`warm_job`), since such a replay is seldom
+    worth the time that it takes to load another. But if that job has none to run, or has far more
+    running than others, the job with the fewest is picked.
+    """
     speculating = (claim for claim in claims if claim.spare_waiting)
     least = min(speculating, key=lambda each: each.spare_running, default=None)
     warm = next((claim for claim in claims if claim.key == warm_job), None) if least else None
@@ -335,20 +417,3 @@ def _best_speculation(claims: Collection[Claim], warm_job: str | None) -> Claim 
     return (
         warm if warm.spare_waiting and warm.spare_running <= 2 * least.spare_running + 3 else least
     )
-
-
-def _share_among_lanes(capacity: float, claims: list[Claim]) -> dict[Lane, list[Claim]]:
-    """Gives the claims in each."""
-    lanes: dict[Lane, list[Claim]] = defaultdict(list)
-    for claim in claims:
-        lanes[claim.lane].append(claim)
-    demands = [sum(claim.demand for claim in lane) for lane in lanes.values()]
-    for lane, share in zip(lanes.values(), fill(capacity, demands), strict=True):
-        _share_out(share, lane)
-    return lanes
-
-
-def _share_out(capacity: float, claims: list[Claim]) -> None:
-    shares = fill(capacity, [claim.demand for claim in claims])
-    for claim, share in zip(claims, shares, strict=True):
-        claim.share = share

@@ -1,14 +1,16 @@
-"""One tenure of one job: takes it, saves what its run records, and keeps its status up to date.
+"""A *tenure* is the time for which one coordinator holds one job. This module takes the job, saves
+its progress in its log, and keeps its status up to date.
 
-Say that coordinator 1 has gone silent in the middle of a search, with attempt 17 under way.
+Say that coordinator 1 has gone silent in the middle of a minimization, with replay 17 under way.
 Coordinator 2 then
 
 1. claims the job's record by compare-and-set, which makes this the job's second tenure;
 2. reads the job's log and appends to it. That is the lease: every later write of coordinator 1
-   fails, so it can give no more permits;
-3. gives the log's entries to a new run, which is then where the old one was;
-4. waits until any permit for attempt 17 must have run out, and writes that attempt off;
-5. from then on saves the run's new entries, and only afterwards shows what follows from them.
+   fails, so it can let no more replays start;
+3. rebuilds the job's state from the log's entries;
+4. waits until any worker's permission to start replay 17 must have run out, and records it as lost;
+5. from then on saves the job's new log entries, and only afterwards shows clients what follows from
+   them.
 """
 
 import asyncio
@@ -21,14 +23,13 @@ from typing import TypeVar
 from msgspec.structs import asdict, replace
 
 from winnow.farm.coordinator.admission import is_first_of_group
-from winnow.farm.coordinator.backlog import Backlog
+from winnow.farm.coordinator.backlog import REPLAYS_IN_A_TURN
 from winnow.farm.coordinator.dispatcher import Dispatcher
 from winnow.farm.coordinator.job_runs.base import JobProgress, JobRun, LoggedRun
 from winnow.farm.coordinator.job_runs.campaign_run import CampaignRun
 from winnow.farm.coordinator.job_runs.minimize_run import MinimizeRun
-from winnow.farm.coordinator.job_runs.probe_run import ProbeRun
 from winnow.farm.coordinator.job_runs.replay_run import ReplayRun
-from winnow.farm.jobs import OPEN_STATES, Job, Lane, Ranking
+from winnow.farm.jobs import OPEN_STATES, Job, Lane
 from winnow.farm.messages import PERMIT_S
 from winnow.farm.records import history
 from winnow.farm.records.catalog import Catalog
@@ -42,13 +43,14 @@ Result = TypeVar("Result")
 
 RETRY_S = 0.5
 PAGE = 2000
-# Room for clocks that run at different rates.
+# Added to the life of a permit, since a worker's clock may run at another rate than ours.
 PERMIT_MARGIN_S = 0.5
-# The ledger keeps every record for good, so a mere count of replays is saved ever more seldom.
+# The shortest and the longest time between two saves of a job's count of replays. The older the
+# tenure is, the longer the time, which keeps a long search from filling the ledger.
 COUNT_EVERY_S = (2.0, 30.0)
-# Most searches need a quarter of this. One that may need thousands lets the others by.
-REPLAYS_IN_A_TURN = 400
-LEAST_TURN_S = 90.0  # a search with hundreds of workers has that many in a few rounds
+# No search is set aside sooner than this. With hundreds of workers, one would otherwise use up its
+# REPLAYS_IN_A_TURN in a few seconds.
+LEAST_TURN_S = 90.0
 
 
 class Tenure:
@@ -56,18 +58,16 @@ class Tenure:
         self,
         job: Job,
         catalog: Catalog,
-        backlog: Backlog,
         ledger: Ledger,
         dispatcher: Dispatcher,
         act: Callable[[], None],
     ) -> None:
-        """`act` carries out whatever the dispatcher has decided."""
+        """`act` is called after each change, to send the dispatcher's new orders to the workers."""
         self.wake = asyncio.Event()
         self._job = job
         self._session = dispatcher.scheduler.session
         self._tenure = job.tenure + 1
         self._catalog = catalog
-        self._backlog = backlog
         self._ledger = ledger
         self._dispatcher = dispatcher
         self._act = act
@@ -78,24 +78,28 @@ class Tenure:
 
     @property
     def is_deposed(self) -> bool:
+        """Whether the job was ours, and its record now names another owner or none."""
         return self._is_claimed and not self._is_ours(self._catalog.held.get(self._job.job))
 
-    def set_aside_if_long(self, job: Job) -> None:
-        """`job` is its latest record."""
+    def set_aside_if(self, job: Job, is_in_the_way: bool, is_needless: bool) -> None:
+        """Makes the minimization give up its place, if it is needless or keeps other jobs waiting.
+
+        In the second case it first gets REPLAYS_IN_A_TURN replays and LEAST_TURN_S seconds. `job`
+        is the job's latest record.
+        """
         run = self._run
         is_long = job.replays - self._job.replays >= REPLAYS_IN_A_TURN
         is_long &= asyncio.get_running_loop().time() - self._began_s >= LEAST_TURN_S
-        if is_long and job.is_open and isinstance(run, MinimizeRun) and run.ranking is None:
-            why = f"it has had {job.replays:,} replays, and others that look like it are waiting"
-            run.ranking = Ranking("set-aside", why)
+        is_due = is_needless or (is_in_the_way and is_long)
+        if is_due and job.is_open and isinstance(run, MinimizeRun) and not run.set_aside:
+            run.set_aside = f"it has had {job.replays:,} replays, and other failures are waiting"
             self.wake.set()
 
     async def keep(self, lane: Lane, limits: Limits) -> None:
-        """Returns once the job is over, back in line or someone else's.
+        """Takes the job and works on it until it ends, gives way to other jobs, or is taken over.
 
-        After an error it is simply retaken.
+        After an error of the stores this returns too, and the coordinator takes the job again.
         """
-        run: JobRun | None = None
         try:
             job = await self._catalog.update(self._job.job, partial(self._claim, lane))
             if not self._is_ours(job):
@@ -103,12 +107,11 @@ class Tenure:
             self._is_claimed = True
             is_first = is_first_of_group(job, self._catalog.held.values())
             census = self._dispatcher.scheduler.census
-            run = (
+            run = self._run = (
                 CampaignRun(job, self._catalog.get, census, self._ledger.unix_s)
                 if job.campaign
                 else await self._resume(job, limits)
             )
-            self._run = run
             now_s = asyncio.get_running_loop().time()
             self._dispatcher.adopt(run, now_s, is_first, is_taken_over=self._job.owner is not None)
             self._act()
@@ -120,24 +123,26 @@ class Tenure:
             logger.warning("job %s cannot be taken up yet: %s", self._job.job, error)
             await asyncio.sleep(RETRY_S)
         finally:
-            if self._lease is not None:
-                self._lease.close()
-            if run is not None:
-                self._dispatcher.drop(run)
+            if self._run is not None:
+                self._dispatcher.drop(self._run)
                 self._act()
 
     def _is_ours(self, job: Job | None) -> bool:
         return job is not None and (job.owner, job.tenure) == (self._session, self._tenure)
 
     def _claim(self, lane: Lane, job: Job) -> Job:
+        """Makes the record ours, unless the job has ended or was taken since we chose it."""
         if job.tenure != self._job.tenure or (job.owner is None and not job.is_open):
             return job
         return replace(job, owner=self._session, tenure=self._tenure, lane=lane)
 
     async def _resume(self, job: Job, limits: Limits) -> LoggedRun:
+        """Takes over the job's log, and rebuilds from it the state that the last coordinator
+        had."""
         entries = await self._take_lease(history.log_name(job.job))
         taken_s = asyncio.get_running_loop().time()
-        run = self._new_run(job, limits)
+        census = self._dispatcher.scheduler.census
+        run = ReplayRun(job, census) if job.replaying else MinimizeRun(job, limits, census)
         try:
             for start in range(0, len(entries), 200):
                 run.restore(entries[start : start + 200])
@@ -147,25 +152,21 @@ class Tenure:
             run.failure = f"its log cannot be taken up again: {error!r}"
             return run
         if orphans := run.orphans:
-            # The last permit that the old owner gave out was asked for before we took the lease.
+            # Every permit of the old owner was asked for before we took the log. Once those have
+            # run out, its unanswered replays can no longer start, and may be given up.
             while asyncio.get_running_loop().time() < taken_s + PERMIT_S + PERMIT_MARGIN_S:
                 await asyncio.sleep(0.1)
             run.write_off(orphans)
         return run
 
-    def _new_run(self, job: Job, limits: Limits) -> LoggedRun:
-        census = self._dispatcher.scheduler.census
-        if job.kind == "replay":
-            return ReplayRun(job, census)
-        if job.lane == "probing":
-            queue = self._backlog.screening if job.may_be_duplicate else self._backlog
-            return ProbeRun(job, queue.known(job.group), census)
-        return MinimizeRun(job, limits, census)
-
     async def _take_lease(self, log: str) -> list[history.Entry]:
+        """Reads the job's whole log, and appends an entry that names us as its owner.
+
+        Every write is a compare-and-set, so after that no earlier owner can add to the log.
+        """
         claim = history.encode(history.Claimed(self._session, self._tenure), self._ledger.unix_s())
         entries: list[history.Entry] = []
-        if self._tenure == 1:  # there is hardly ever a log to read
+        if self._tenure == 1:  # the log is nearly always empty, so a read is saved
             with suppress(ConflictError):
                 self._lease = await Lease.take(self._ledger, log, EMPTY, claim)
                 return entries
@@ -188,19 +189,24 @@ class Tenure:
                     return entries
 
     async def _follow(self, run: JobRun) -> None:
+        """Until the job ends: waits for a change, saves it in the job's log, then updates the
+        status.
+
+        The order matters, since a client must never see something that a crash could undo.
+        """
         loop = asyncio.get_running_loop()
         began_s = counted_s = loop.time()
         shown: JobProgress | None = None
         while True:
             self.wake.clear()
-            # Taken together with the entries, so that it tells of nothing that is not yet saved.
+            # The progress is read before the save, so that it shows nothing which is still unsaved.
             progress, is_over = run.progress(), run.is_over
             if run.is_standing_back and progress.state in OPEN_STATES:
-                progress, is_over = replace(progress, ranking=run.ranking), True
+                progress, is_over = replace(progress, set_aside=run.set_aside), True
             await self._save(run)
             least_s, most_s = COUNT_EVERY_S
             is_due = loop.time() - counted_s >= min(max((counted_s - began_s) / 2, least_s), most_s)
-            # These two change all the time, so they are shown only now and then.
+            # These two change with every replay, so they alone are not worth a write.
             counts = {"replays": progress.replays, "lead": progress.lead}
             is_news = shown is None or replace(shown, **counts) != progress
             if is_over or is_news or (is_due and progress != shown):
@@ -237,6 +243,7 @@ class Tenure:
 
 
 async def _insist(request: Callable[[], Awaitable[Result]], what: str) -> Result:
+    """Repeats a request until the stores answer it, and logs each new reason why they do not."""
     complaint = ""
     while True:
         try:
@@ -249,9 +256,15 @@ async def _insist(request: Callable[[], Awaitable[Result]], what: str) -> Result
 
 
 def advance(job: Job, progress: JobProgress, worker_s: float, unix_s: float) -> Job:
+    """Returns the job's record, updated with this progress.
+
+    What a client has seen never goes back: an ended job stays as it is, its counts never fall, and
+    its result is never replaced by a larger one.
+    """
     if not job.is_open:
         return job
-    # After a restore, a job's log may end before the reports that clients have already seen.
+    # After a restore from a backup, the job's log may lack a result that clients have already seen.
+    # That result then stays, unless the search finds a smaller one.
     sizes = ((progress.inputs, job.inputs), (progress.orderings, job.orderings))
     if job.result is not None and any(new is None or new > (old or 0) for new, old in sizes):
         state = "done" if progress.state == "not-certified" else progress.state
@@ -265,6 +278,7 @@ def advance(job: Job, progress: JobProgress, worker_s: float, unix_s: float) -> 
 
 
 def _batches(encoded: list[bytes]) -> Iterator[list[bytes]]:
+    """Splits encoded log entries into lists that are each small enough for one write to the log."""
     batch: list[bytes] = []
     size_bytes = 0
     for data in encoded:

@@ -1,4 +1,7 @@
-"""Adds up what workers say of their time, and whether any task wanted a worker meanwhile."""
+"""The metric `winnow_worker_seconds_total`: what workers did, and whether tasks waited meanwhile.
+
+Time that a worker spends idle or loading a trace is wasted only if some task was waiting for it.
+"""
 
 from collections import defaultdict, deque
 from collections.abc import Mapping
@@ -7,24 +10,35 @@ from typing import Literal
 
 from winnow.farm.messages import Activity
 
-# "outnumbered" is for idle workers beyond the number of waiting tasks: had those been placed at
-# once, these would still have been idle.
+# With ten idle workers and two waiting tasks, two of the workers count as "waiting" and the other
+# eight as "outnumbered": they would have been idle even if both tasks had started at once.
 Tasks = Literal["waiting", "outnumbered", "none"]
 
 
 class WorkerTime:
     def __init__(self, looks_per_call: int) -> None:
-        """A call tells of the time since the one before, so it is set against that many looks."""
+        """`looks_per_call` is how often `look` samples the farm between two reports of one worker.
+
+        A worker reports how it spent its time about once a second. The average of that many samples
+        decides how much of the time counts as spent while tasks were waiting.
+        """
         self.seconds: dict[tuple[Activity, Tasks], float] = defaultdict(float)
         self._wanted_parts: deque[float] = deque(maxlen=looks_per_call)
         self._told_s: dict[Activity, float] = defaultdict(float)
 
     def count(self, spent_s: Mapping[Activity, float]) -> None:
+        """Adds up the seconds that a worker says it has spent on each activity, for the next
+        `look`.
+        """
         for activity, seconds in spent_s.items():
             self._told_s[activity] += seconds
 
     def look(self, waiting_tasks: int, idle_workers: int) -> None:
-        """Both are of the whole farm."""
+        """Samples how many tasks are waiting and how many workers are idle, and updates the metric.
+
+        The seconds that workers have reported since the last sample are split by whether tasks were
+        waiting meanwhile.
+        """
         self._wanted_parts.append(min(waiting_tasks / max(idle_workers, 1), 1.0))
         waiting_part = fmean(part > 0 for part in self._wanted_parts)
         for activity, seconds in self._told_s.items():

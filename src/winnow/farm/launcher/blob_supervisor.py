@@ -1,4 +1,8 @@
-"""Keeps a store's blob server running, whether or not the store may vote, and asks how it is."""
+"""Keeps a store's blob server running, and polls its health.
+
+That server holds traces and other files. It runs whether or not the store is taking part in the
+replicated log.
+"""
 
 import asyncio
 import logging
@@ -8,8 +12,7 @@ from pathlib import Path
 
 from winnow.farm.blobs.remote import CallFailedError, Stock, remote_stores
 from winnow.farm.config import Access
-from winnow.farm.launcher.server import child
-from winnow.farm.launcher.watchdog import STUCK_S
+from winnow.farm.launcher.watchdog import STUCK_S, child
 
 ASK_EVERY_S = 0.5
 ANSWER_S = 3.0
@@ -19,6 +22,8 @@ logger = logging.getLogger(__name__)
 
 
 class BlobSupervisor:
+    """Starts a store's blob server, and starts it again when it exits or hangs."""
+
     def __init__(self, access: Access, config_path: Path, name: str, folder: Path) -> None:
         self._access = access
         self._name = name
@@ -28,6 +33,7 @@ class BlobSupervisor:
         self._silence = "its blob server is starting"
 
     def complaint(self) -> str:
+        """Why this store cannot yet be counted on to hold all its stored files, or "" if it can."""
         if self.stock is None:
             return self._silence
         if self.stock.is_jammed:
@@ -45,7 +51,9 @@ class BlobSupervisor:
         return "" if self.stock.is_checked else "it is reading its blobs back, to check them"
 
     def warning(self) -> str:
-        """What the operator must see to, though it does not keep the store from being whole."""
+        """A warning for the operator about lost files or a machine's used-up disk quota, or else
+        "".
+        """
         if self.stock is not None and self.stock.greedy and not self.stock.lost:
             return f"OVER QUOTA: the workers of {', '.join(self.stock.greedy)} write too much"
         if self.stock is None or not self.stock.lost:
@@ -63,7 +71,10 @@ class BlobSupervisor:
             await asyncio.sleep(RESTART_S)
 
     async def _outlast(self, process: Process) -> None:
-        """Returns once it has exited or hangs. It may take as long as it needs to start."""
+        """Returns once the blob server has exited, or has stopped answering for STUCK_S.
+
+        One that has never answered is still starting, and may take as long as it needs.
+        """
         silent_s, has_answered = 0.0, False
         while process.returncode is None and silent_s < STUCK_S:
             await asyncio.sleep(ASK_EVERY_S)

@@ -1,15 +1,16 @@
-"""One store's copy of the ledger: an SQLite file, of which every change is one synced transaction.
+"""One store's copy of the ledger, the farm's replicated log, in an SQLite file.
 
-The copy has a row for each append, and a head with the digest of all the rows. The digest is the
-XOR of their hashes, so it can be kept up as rows come and go, and two copies with the same digest
-hold the same. Say that a copy is at version 40, and another store's at 55:
+Every change is one synced transaction. The copy has a row for each append, and a head with the
+digest of all the rows. The digest is the XOR of their hashes, so it can be kept up as rows come and
+go, and two copies with the same digest hold the same. Say that a copy is at version 40, and another
+store's at 55:
 
     other.snapshot(after=40)   its head (55, digest d), and its rows 41 to 55
     copy.take(those frames)    adds the rows, and commits only if its own digest is now d
 
-If it is not, this copy was no beginning of the other, and it takes `snapshot(after=0)` instead,
-once it has set aside what it held. So a catch-up is whole or has not happened, wherever the power
-is cut, and it never destroys a write.
+If it is not, this copy was not simply an earlier state of the other, and it takes
+`snapshot(after=0)` instead, once it has saved what it held in a separate file. So a catch-up is
+complete or has not happened, wherever the power is cut, and it never destroys a write.
 """
 
 import asyncio
@@ -47,21 +48,30 @@ CREATE INDEX IF NOT EXISTS by_first_word ON appends ({_FIRST_WORD}, version);
 CREATE TABLE IF NOT EXISTS head (id INTEGER PRIMARY KEY, record BLOB, checksum INTEGER);
 COMMIT;
 """
-# These say nothing about the file, which may be the only one that has the last writes.
+# These errors do not show that the file is damaged. It must be kept, since it may be the only one
+# with the last writes.
 _NO_VERDICT = ("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_CANTOPEN", "SQLITE_BUSY", "SQLITE_NOMEM")
 
 Row = tuple[int, str, int | None, bytes]
-Snapshots = Callable[[int], AsyncGenerator[bytes, None]]  # of one source, above a given version
+# streams one ledger's rows above a given version
+Snapshots = Callable[[int], AsyncGenerator[bytes, None]]
 
 logger = logging.getLogger(__name__)
 
 
 class DamagedCopyError(Exception):
+    """A store's file of the replicated log cannot be read, or its rows do not match their saved
+    hash.
+    """
+
     pass
 
 
 class SnapshotHeader(Struct, frozen=True):
-    """The first frame of a snapshot. Pages of rows follow."""
+    """The first record sent when one store copies the replicated log to another.
+
+    It says how far the sender's copy has got. Pages of the log's rows follow it.
+    """
 
     head: Head
     sequence: int  # the last message of the epoch's stream that the source had applied
@@ -69,17 +79,24 @@ class SnapshotHeader(Struct, frozen=True):
 
 
 class Copy:
+    """One store's copy of the farm's replicated log, in an SQLite file. Call `open` before use."""
+
     def __init__(self, path: Path) -> None:
         self.path = path
         self.head: Head | None = None  # None while it is closed, or lost to damage
-        self.sequence = 0  # not saved: it means nothing once the store has stopped
+        # The last message of the epoch's stream that it has applied. That is not saved, since a
+        # store that restarts catches up from another store.
+        self.sequence = 0
         self._damaged_path = path.with_suffix(".damaged")
         self._database: sqlite3.Connection | None = None
         self._inode = 0
         self._digest = 0  # of the rows, inside a transaction
 
     async def open(self) -> None:
-        """Checks all that is on the disk. A damaged file is quarantined."""
+        """Opens the file, after checking every row of it.
+
+        A damaged file is renamed, and a new one begun.
+        """
         self.close()
         try:
             head = await asyncio.to_thread(verify, self.path, pulse)
@@ -105,13 +122,18 @@ class Copy:
         self._database = self.head = None
 
     def condemn(self) -> None:
+        """Renames the file as damaged, so that it is never used again."""
         self.close()
         for suffix in ("", "-wal", "-shm"):
             with contextlib.suppress(FileNotFoundError):
                 Path(f"{self.path}{suffix}").replace(f"{self._damaged_path}{suffix}")
 
     def reserved(self) -> Epoch:
-        """The last that anyone was about to start here. Other stores remember it too."""
+        """The latest epoch that anyone has tried to start on this store.
+
+        An epoch is the replicated log's life from one cold start to the next. A new one must be
+        later than this, even if that try failed.
+        """
         saved = self._run("SELECT record, checksum FROM head WHERE id = 2").fetchone()
         if saved is None or not isinstance(saved[0], bytes) or zlib.crc32(saved[0]) != saved[1]:
             return Epoch()
@@ -122,13 +144,17 @@ class Copy:
         self._run("REPLACE INTO head VALUES (2, ?, ?)", record, zlib.crc32(record))
 
     def is_in_place(self) -> bool:
-        """False if it is closed, or if its disk was wiped or swapped under it."""
+        """Whether the file is open and still on the disk, which may have been wiped or swapped."""
         with contextlib.suppress(FileNotFoundError):
             return self._database is not None and self.path.stat().st_ino == self._inode
         return False
 
     def apply(self, batches: Sequence[Sequence[Write | Read]]) -> list[Reply]:
-        """The next messages of the stream. If none adds anything, nothing is written."""
+        """Carries out the writes and reads that Raft has committed, in one SQLite transaction.
+
+        Each item of `batches` is one committed message, and gets one reply. If none of them appends
+        anything, nothing is written to the disk.
+        """
         assert self.head is not None
         head, replies = self.head, []
         with self._transaction():
@@ -184,7 +210,12 @@ class Copy:
         return Answer(found=tuple(found))
 
     def _compact(self, old_version: int, new_version: int) -> None:
-        """Drops what has come due between the two. Every copy drops the same at one version."""
+        """Deletes log rows that later writes have replaced, once COMPACTION_LAG versions have
+        passed.
+
+        It deletes those that fall due between the two versions. That depends on version numbers
+        alone, so all the stores delete the same rows at the same point.
+        """
         due = "SELECT log, keep_up_to, version FROM appends WHERE version > ? AND version <= ?"
         drop = "DELETE FROM appends WHERE log = ? AND version > ? AND version < ? RETURNING *"
         window = (old_version - COMPACTION_LAG, new_version - COMPACTION_LAG)
@@ -193,7 +224,10 @@ class Copy:
                 self._digest ^= _hash_of(row)
 
     async def snapshot(self, after: int) -> AsyncGenerator[bytes, None]:
-        """As the copy is at the first frame, whatever is applied while the rest are read."""
+        """Streams the log's rows above version `after`, behind a header, for another store to copy.
+
+        They show the log as it was at the header, whatever is appended while they are read.
+        """
         if self.head is None:
             raise MismatchError("it has no sound copy of the ledger")
         with contextlib.closing(sqlite3.connect(self.path)) as database:
@@ -211,16 +245,18 @@ class Copy:
     async def take(
         self, frames: AsyncIterator[bytes], epoch: Epoch, is_new: bool = False, at_least: int = 0
     ) -> None:
-        """Becomes what a snapshot shows, or stays as it is.
+        """Updates this copy of the replicated log to equal another store's, which `frames` streams.
 
-        The source must be in `epoch`, unless that is a new one, which this snapshot starts. It must
-        have reached the version `at_least`.
+        If it cannot, it raises and leaves the copy unchanged. The sender must have reached the
+        version `at_least`. It must also be in `epoch`, the log's life since one cold start, unless
+        `is_new` says that this transfer starts that epoch.
         """
         cover = _cover_in(await anext(frames))
         own, head = self.head or Head(), structs.replace(cover.head, epoch=epoch)
         if cover.head.epoch != epoch and not is_new:
             raise MismatchError("it was offered a copy of the ledger from another epoch")
-        # A source that has applied nothing is not running, and may itself have an old disk.
+        # A source that has applied no message of this epoch is not running, and may itself have an
+        # old disk.
         if epoch < own.epoch or (cover.sequence < max(self.sequence, 1) and not is_new):
             raise MismatchError("it was offered a copy of the ledger that may be behind its own")
         if head.version < at_least:
@@ -243,7 +279,11 @@ class Copy:
         self.head, self.sequence = head, 0 if is_new else cover.sequence
 
     def set_aside(self) -> None:
-        """Keeps a copy that is no beginning of the others', and so has writes that they lack."""
+        """Saves this store's copy of the replicated log as a separate file before it is
+        overwritten.
+
+        It has writes that the other stores lack, and the operator may want them.
+        """
         assert self.head is not None
         name = f"set-aside-{self.head.epoch.number}-{self.head.version}-{self.head.digest[:8]}"
         draft = self.path.with_name("draft.sqlite")
@@ -285,7 +325,10 @@ class Copy:
 async def send(
     source: Snapshots, held: Head | None, take: Callable[[AsyncIterator[bytes]], Awaitable[None]]
 ) -> None:
-    """Brings a copy that is at `held` level with a source: by what it lacks, or else whole."""
+    """Brings a store's copy of the replicated log, which has got as far as `held`, up to `source`.
+
+    It sends only the missing rows if that works, and otherwise the whole log.
+    """
     if held is not None and held.version:
         with contextlib.suppress(MismatchError):
             async with contextlib.aclosing(source(held.version)) as frames:
@@ -296,7 +339,11 @@ async def send(
 
 
 def only_at(head: Head, source: Snapshots) -> Snapshots:
-    """Fails if the source holds anything else by the time it is read: its disk may have changed."""
+    """Wraps a stream of a store's replicated log, so that it fails unless the log is still at
+    `head`.
+
+    The store's disk may have been swapped since it said how far it had got.
+    """
 
     async def snapshot(after: int) -> AsyncGenerator[bytes, None]:
         async with contextlib.aclosing(source(after)) as frames:
@@ -316,7 +363,12 @@ def _cover_in(frame: bytes) -> SnapshotHeader:
 
 
 def verify(path: Path, on_progress: Callable[[], None] | None = None) -> Head | None:
-    """Reads every row afresh, and gives the head that they add up to, or None if there is none."""
+    """Checks every row of a store's file of the replicated log, and returns how far the log has
+    got.
+
+    Returns None if the file is absent or new. Raises DamagedCopyError if the rows do not match the
+    hash that is saved with them.
+    """
     if not path.exists():
         return None
     try:

@@ -1,7 +1,8 @@
-"""Starting an epoch: what happens when no quorum is running for a store to return to.
+"""How the stores restart the replicated log when no majority is running that they could rejoin.
 
-An acknowledged write is on three disks, of which two may since have gone bad. Only by hearing all
-five can anyone be sure to hear the third. Say that the power comes back, and the copies are:
+Each such cold start begins a new *epoch*. An acknowledged write is on three disks, of which two may
+since have gone bad. Only by hearing all five can anyone be sure to hear the third. Say that the
+power comes back, and the copies are:
 
     store1  epoch 4, version 900      store4  epoch 4, version 610  (it had been down)
     store2  epoch 4, version 650      store5  epoch 4, version 610  (so had this)
@@ -11,14 +12,15 @@ Four of them could elect a leader, and lose 250 writes. So nobody votes yet:
 
 1. Fence. Each store stops its NATS server if it has one, checks its copy, and says where it is.
    That is final: the old epoch can confirm nothing more.
-2. Reserve. Each notes that epoch 5 is taken. If this try fails, the next one gets 6 and no lower
-   decree, so a disk that is left over from this one can never outrank the epoch that did run.
+2. Reserve. Each notes that epoch 5 is taken. If this try fails, the next one gets 6 and ranks no
+   lower, so a disk that is left over from this one can never outrank the epoch that did run.
 3. Adopt. Each takes the most advanced copy, store1's, and saves it as that of epoch 5; but only if
    store1 still has what it had when it was fenced.
 4. Start. Once all have, they start a new NATS cluster, which no server of epoch 4 can join.
 
-The first store does this by itself. An operator's word or a restore does the same with as few as
-three stores, and raises the epoch's decree, so that no disk that was absent can ever outrank it.
+The first store does this by itself. An operator's order or a restore does the same with as few as
+three stores, and raises the epoch's *decree*, the number by which epochs are ranked first, so that
+no disk that was absent can ever outrank it.
 """
 
 import asyncio
@@ -35,12 +37,13 @@ from msgspec import Struct
 
 from winnow.farm.config import QUORUM, REPLICAS, Access, StoreAddress
 from winnow.farm.launcher.copy import Copy, Snapshots, only_at, send
-from winnow.farm.store.bus import stop
 from winnow.farm.store.calls import Caller, Epoch, Head, Report, framed
 from winnow.farm.store.interface import UnavailableError
+from winnow.farm.tasks import stop
 
-# A step may have to read or copy the whole ledger. A store that is not at it is given up sooner,
-# and one that is stuck in it is killed by its watchdog.
+# The time limit of one step, which may have to copy the whole ledger. A store that has stopped
+# working on its step is given up after a few reports that say so, and one that is stuck in it is
+# killed by its watchdog.
 STEP_S = 3600.0
 SILENT_REPORTS = 4
 
@@ -48,18 +51,31 @@ Result = TypeVar("Result")
 
 
 class Fence(Struct, frozen=True):
+    """Tells a store to stop voting on writes, so that the stores can safely make a new
+    cold start.
+    """
+
     token: str
     is_decreed: bool
 
 
 class Fenced(Struct, frozen=True):
+    """A store's answer when it is told to stop voting: how far its copy of the log has
+    finally got.
+    """
+
     head: Head | None
     reserved: Epoch
-    hears: tuple[str, ...] = ()  # the stores that answer it. Only asked for an operator's word
+    # The stores that it can reach. It finds that out only if an operator started the epoch.
+    hears: tuple[str, ...] = ()
     unix_s: float = 0.0  # by its own clock
 
 
 class Start(Struct, frozen=True):
+    """Tells a store to start a new NATS cluster for the replicated log, with the stores in
+    `founders`.
+    """
+
     epoch: Epoch
     founders: tuple[str, ...]
 
@@ -71,7 +87,11 @@ class EpochStarted(Struct, frozen=True):
 
 
 def obstacle(voters: Sequence[str], heads: Mapping[str, Head | None]) -> str | None:
-    """Why no epoch may start without an operator. `heads` are of the stores that answer."""
+    """Why the stores may not restart the replicated log without an operator, or None if they may.
+
+    They may not while a store is absent or too many disks are bad, since the latest writes could
+    then be lost. `heads` says how far the log has got on each store that answers.
+    """
     if absent := [name for name in voters if name not in heads]:
         return (
             f"no quorum is running, so all {REPLICAS} stores are needed to tell which has the last"
@@ -88,7 +108,11 @@ def obstacle(voters: Sequence[str], heads: Mapping[str, Head | None]) -> str | N
 
 
 def most_advanced(heads: Mapping[str, Head | None]) -> str | None:
-    """By epoch and then version. Should copies differ even then, the content that most have."""
+    """Names the store that has the most up-to-date copy of the replicated log.
+
+    That is the copy from the latest cold start (epoch), with the highest version. If several such
+    copies differ in content, it picks the content that most stores have.
+    """
     held = {name: head for name, head in heads.items() if head is not None}
     holders = collections.Counter(held.values())
 
@@ -99,8 +123,11 @@ def most_advanced(heads: Mapping[str, Head | None]) -> str | None:
 
 
 def founders_among(fenced: Mapping[str, Fenced]) -> tuple[str, ...]:
-    """The most that all hear each other. An operator may reach both sides of a partition, and a new
-    NATS cluster elects nobody until it has met every founder."""
+    """The largest group of these stores that can all reach each other, to start a new NATS cluster.
+
+    An operator may reach both sides of a partition, and a new cluster elects no leader until all
+    the stores that start it have met.
+    """
     for size in range(len(fenced), QUORUM - 1, -1):
         for group in itertools.combinations(fenced, size):
             if all(set(group) <= set(fenced[name].hears) for name in group):
@@ -109,7 +136,10 @@ def founders_among(fenced: Mapping[str, Fenced]) -> tuple[str, ...]:
 
 
 def has_voting_quorum(reports: Mapping[str, Report]) -> bool:
-    """In the latest epoch. A store that is still joining does not count: it may need the others."""
+    """Whether three stores, a majority, are serving the replicated log since its latest cold start.
+
+    A store that is still catching up does not count, since it may need the others to finish.
+    """
     epochs = {name: report.head.epoch for name, report in reports.items() if report.head}
     latest = max(epochs.values(), default=None)
     voting = [
@@ -119,7 +149,11 @@ def has_voting_quorum(reports: Mapping[str, Report]) -> bool:
 
 
 async def decree(access: Access, backup: Copy | None = None) -> EpochStarted:
-    """The operator's word: an epoch with whichever stores answer, from their best or a backup."""
+    """Restarts the replicated log on an operator's order, with whichever stores answer.
+
+    It starts from `backup` if that is given, and otherwise from the most up-to-date copy that those
+    stores have.
+    """
     async with contextlib.aclosing(Caller(access)) as caller:
         reports = await caller.reports(access.voters)
         present = [store for store in access.voters if store.name in reports]
@@ -129,7 +163,12 @@ async def decree(access: Access, backup: Copy | None = None) -> EpochStarted:
 async def start_epoch(
     caller: Caller, stores: Sequence[StoreAddress], is_decreed: bool, backup: Copy | None = None
 ) -> EpochStarted:
-    """Raises a StoreError if any of the stores fails. It is always safe to try again."""
+    """Makes a cold start of the replicated log on these stores.
+
+    It stops them voting, reserves a number for the new start (the epoch), gives each the most
+    up-to-date copy or else `backup`, and starts a new NATS cluster. It raises a StoreError if any
+    step fails, and it is always safe to try again.
+    """
     if len(stores) < QUORUM:
         raise UnavailableError(
             f"only {len(stores)} stores answer, and an epoch needs {QUORUM}: start others, with"
@@ -149,8 +188,9 @@ async def start_epoch(
 
     taken = [each.reserved for each in fenced] + [head.epoch for head in heads.values() if head]
     latest = max(each.decree for each in taken)
-    # The time, since an absent disk may have had a decree that those present know nothing of. It is
-    # the stores' median: a word that one clock had dated a year ahead would outrank later ones.
+    # A new decree is the current time, since an absent disk may have a decree that these stores
+    # know nothing of. The time is the stores' median, since a decree that one clock had dated a
+    # year ahead would outrank all later ones.
     farm_time = int(statistics.median_low(each.unix_s for each in fenced))
     in_force = max(latest + 1, farm_time) if is_decreed else latest
     epoch = Epoch(in_force, max(each.number for each in taken) + 1, token)
@@ -172,7 +212,8 @@ async def start_epoch(
 
     await ask_each("reserve", epoch, bool)
     await _from_each(caller, stores, map(adopt, stores))
-    # The rest return to the epoch once they can, like any store that was away.
+    # Only the founders are started now. The other stores return to the epoch once they can reach
+    # it, like any store that was away.
     founders = founders_among(dict(zip(names, fenced, strict=True))) if is_decreed else names
     stores = [store for store in stores if store.name in founders]
     await ask_each("start", Start(epoch, founders), bool)
@@ -182,13 +223,17 @@ async def start_epoch(
 async def _from_each(
     caller: Caller, stores: Sequence[StoreAddress], steps: Iterable[Awaitable[Result]]
 ) -> list[Result]:
+    """Waits for each store to finish one step of a cold start, and fails if one stops working on
+    it.
+    """
     tasks = [asyncio.ensure_future(step) for step in steps]
     silences: collections.Counter[str] = collections.Counter()
     try:
         while (await asyncio.wait(tasks, timeout=1))[1]:
             reports = await caller.reports(stores)
             for store, task in zip(stores, tasks, strict=True):
-                # One that has rebooted answers again, and has forgotten what it was asked.
+                # A store that has rebooted answers again, but has forgotten the step. It is then no
+                # longer fenced.
                 is_at_it = store.name in reports and reports[store.name].is_fenced
                 is_silent = not is_at_it and not task.done()
                 silences[store.name] = silences[store.name] + 1 if is_silent else 0
@@ -203,7 +248,11 @@ async def _from_each(
 
 @contextlib.asynccontextmanager
 async def _after(first: bytes, rest: AsyncIterator[bytes]) -> AsyncIterator[AsyncIterator[bytes]]:
-    """aiohttp reads a body in a task that outlives a failed call, and `rest` is closed next."""
+    """Gives `first` and then `rest` as the body of a request, and stops its reader at the end.
+
+    aiohttp reads a body in a task that outlives a failed call, and `rest` cannot be closed while
+    that task reads it.
+    """
     readers = set()
 
     async def frames() -> AsyncIterator[bytes]:

@@ -1,4 +1,4 @@
-"""A running store: NATS puts calls in order, and each store applies them to its own copy.
+"""How a write is committed: NATS puts requests in order, and each store applies them to its copy.
 
 A coordinator calls store2 with an append:
 
@@ -34,16 +34,19 @@ from winnow.farm.launcher.watchdog import pulse
 from winnow.farm.launcher.witnesses import Greeting, WentBackError, Witnesses
 from winnow.farm.store.calls import Caller, Read, Reply, Write
 from winnow.farm.store.interface import StoreError, UnavailableError, UnknownOutcomeError
+from winnow.farm.tasks import never_ending
 
 HELLO_EVERY_S = 0.25
-# A store that hears too few others publishes nothing. A leader that is cut off would take its
-# messages and never commit them, and NATS takes 2 s to undo each such message afterwards.
+# A store proposes nothing unless it has heard two others within this time. A leader that is cut off
+# would take its messages and never commit them, and NATS takes 2 s to undo each such message
+# afterwards.
 HEARD_WITHIN_S = 1.5
 COMMIT_S = 3.0
 # A store that has nothing to commit proves this often that it still agrees with the others.
 CONFIRM_EVERY_S = 0.5
 CONFIRMED_FOR_S = 3.0
-# Missing messages come from the stream one by one. For more than this, another's copy is quicker.
+# A store fetches the messages that it has missed from the stream, one by one. If it has missed more
+# than this, a snapshot from another store is quicker.
 LONGEST_GAP = 50
 MOST_UNAPPLIED = 2000
 RETRY_S = 0.1
@@ -52,11 +55,14 @@ logger = logging.getLogger(__name__)
 
 
 class DivergedError(Exception):
-    """Three other stores agree with each other, and not with this one."""
+    """Three other stores agree on the replicated log, and this store's copy differs from theirs."""
 
 
 class MisledError(Exception):
-    """This store's server may have made a quorum with one that had gone back in time."""
+    """This store had a majority only by counting a store that was reverted to an earlier state.
+
+    What its NATS server committed may be wrong, so it must stop, and rejoin as after a restart.
+    """
 
 
 class _Proposal(Struct, frozen=True, array_like=True):
@@ -74,12 +80,17 @@ class _Receipt(Struct, frozen=True, array_like=True):
 class _Hello(Struct, frozen=True, array_like=True):
     store: str
     sequence: int
-    greeting: Greeting | None  # None is the last word of a store that has gone back in time
+    # None if the store has found that it went back in time, and is stopping
+    greeting: Greeting | None
 
 
 @dataclass
 class _Round:
-    """One proposal of ours."""
+    """One set of requests that this store is committing, and the hash of each store's answer so
+    far.
+
+    The requests are answered once three stores have given the same hash.
+    """
 
     key: str = field(default_factory=lambda: uuid.uuid4().hex)
     reply: Reply | None = None
@@ -88,6 +99,12 @@ class _Round:
 
 
 class Replica:
+    """Commits coordinators' reads and writes through NATS's Raft log, on one store.
+
+    It proposes the requests that this store receives, and applies every committed request, in
+    order, to the store's own copy of the data.
+    """
+
     def __init__(self, name: str, copy: Copy, client: Client, caller: Caller) -> None:
         self._name = name
         self._copy = copy
@@ -98,23 +115,29 @@ class Replica:
         self._has_calls = asyncio.Event()
         self._round = _Round()
         self._unapplied: dict[int, bytes] = {}
-        self._newest = copy.sequence  # that anyone is known to have committed
+        self._newest = copy.sequence  # the highest sequence number known to be committed
         self._is_behind = asyncio.Event()
         self._confirmed_at_s = -CONFIRMED_FOR_S
         # For each other store, when it last said hello, and how far it had got.
         self.heard: dict[str, tuple[float, int]] = {}
-        self.echoes = 0  # of its own hellos, which show that its server is alive
+        # how many of its own hellos NATS has passed back, which shows that NATS is alive
+        self.echoes = 0
         self._witnesses = Witnesses(name, copy.sequence, time.monotonic())
         self._reason_to_leave: WentBackError | MisledError | None = None
 
     @property
     def reach(self) -> int:
-        """How many stores it hears, itself included."""
+        """How many stores are in touch with this one, counting itself."""
         since_s = time.monotonic() - HEARD_WITHIN_S
         return 1 + sum(at_s > since_s for at_s, _ in self.heard.values())
 
     @property
     def is_confirmed(self) -> bool:
+        """Whether two other stores have lately given the same answer as this one to a committed
+        request.
+
+        That shows that a majority is running, and that this store's data agrees with theirs.
+        """
         return time.monotonic() - self._confirmed_at_s < CONFIRMED_FOR_S
 
     async def call(self, requests: list[Write | Read]) -> Reply:
@@ -131,9 +154,8 @@ class Replica:
         await self._client.subscribe(server.COMMITTED, cb=self._on_committed)
         await self._client.subscribe(f"receipt.{self._name}", cb=self._on_receipt)
         await self._client.subscribe("hello", cb=self._on_hello)
-        tasks.create_task(self._keep_greeting())
-        tasks.create_task(self._keep_proposing())
-        tasks.create_task(self._keep_applying())
+        for loop in (self._keep_greeting, self._keep_proposing, self._keep_applying):
+            tasks.create_task(never_ending(loop()))
 
     async def _keep_greeting(self) -> None:
         while self._reason_to_leave is None:
@@ -143,7 +165,12 @@ class Replica:
         raise self._reason_to_leave
 
     async def _keep_proposing(self) -> None:
-        """One proposal at a time, with every call that fits."""
+        """Commits the reads and writes that coordinators have sent to this store, and answers them.
+
+        It puts several waiting requests into one message for NATS's Raft log, and has only one such
+        message under way at a time. When none are waiting it commits an empty one, to prove that
+        this store still agrees with the others.
+        """
         task = asyncio.current_task()
         assert task is not None
         while not task.cancelling():
@@ -202,7 +229,8 @@ class Replica:
             if copy.sequence >= self._newest:
                 self._is_behind.clear()
                 await self._is_behind.wait()
-            # Without a quorum of its own, NATS may have got one from a store that has gone back.
+            # Nothing is applied while fewer than three stores are in touch. NATS may have counted a
+            # store that has gone back in time towards its own quorum.
             while self.reach < QUORUM:
                 await asyncio.sleep(RETRY_S)
             proposals: list[_Proposal] = []
@@ -211,7 +239,8 @@ class Replica:
             if not proposals:
                 await self._fill_gap()
                 continue
-            # The sync holds up this whole process, which is what gathers the next batch.
+            # Syncing blocks this whole process. The messages that arrive meanwhile are applied
+            # together next time, with one sync.
             replies = copy.apply([proposal.requests for proposal in proposals])
             for proposal, reply in zip(proposals, replies, strict=True):
                 reply_hash = hashlib.sha256(msgspec.msgpack.encode(reply)).digest()
@@ -223,7 +252,11 @@ class Replica:
                     await self._tell(f"receipt.{proposal.proposer}", receipt)
 
     async def _fill_gap(self) -> None:
-        """NATS tells of each message only once, so a pause or a change of leader leaves a gap."""
+        """Fetches the committed messages that this store has missed, from NATS or from another
+        store.
+
+        NATS announces each message only once, so a pause or a change of leader leaves a gap.
+        """
         copy, wanted = self._copy, self._copy.sequence + 1
         if self._newest - wanted > LONGEST_GAP or not await self._fetch(wanted):
             source = self._store_that_has(wanted)
@@ -238,7 +271,9 @@ class Replica:
         return sequence in self._unapplied
 
     def _store_that_has(self, sequence: int) -> StoreAddress | None:
-        """The one that spoke last."""
+        """Picks a store to catch up from: the latest heard of those that have applied message
+        `sequence`.
+        """
         ahead = [(at_s, name) for name, (at_s, got) in self.heard.items() if got >= sequence]
         voters = {store.name: store for store in self._caller.access.voters}
         return voters[max(ahead)[1]] if ahead else None
@@ -292,7 +327,8 @@ class Replica:
             if self.reach < QUORUM:
                 raise MisledError(f"it had no quorum but with {hello.store}, which has gone back")
         elif self._witnesses.hear(hello.store, hello.greeting, time.monotonic()):
-            # The hello before this one, since what is new in this may still be on its way to us.
+            # We go by the sequence number in that store's previous hello. The messages that are new
+            # in this one may still be on their way to us.
             self._learn_of(self.heard.get(hello.store, (0.0, 0))[1])
             self.heard[hello.store] = (time.monotonic(), hello.sequence)
 

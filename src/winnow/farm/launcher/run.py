@@ -1,4 +1,6 @@
-"""One run of a store's NATS server, and the watches that can end it."""
+"""Runs a store's NATS server once, with the checks that stop it when the store's data is
+in doubt.
+"""
 
 import asyncio
 import contextlib
@@ -17,11 +19,14 @@ from winnow.farm.launcher.replica import CONFIRMED_FOR_S, DivergedError, Replica
 from winnow.farm.launcher.watchdog import pulse
 from winnow.farm.store.bus import BEACON, BEACON_EVERY_S, dial, hang_up
 from winnow.farm.store.calls import Caller, Head, Report
+from winnow.farm.tasks import never_ending
 
 WATCH_EVERY_S = 0.25
-# Founders try to create the stream one after another, so that it needs no particular one of them.
+# The stores that start an epoch are its founders. Each tries to create the ledger's stream this
+# much later than the one before, so that any one of them can fail.
 FOUNDERS_STAGGER_S = 2.0
-# How long they wait for one another. The stream grows when a straggler comes.
+# How long a founder waits for all the others before it creates the stream with three. The stream
+# gets more replicas as the others come.
 STRAGGLERS_S = 5.0
 # A server that stays behind or silent for this long, though the others commit, is started afresh.
 BEHIND_S = 30.0
@@ -33,10 +38,16 @@ logger = logging.getLogger(__name__)
 
 
 class LeaveError(Exception):
-    """The store must stop its server, and come back in as any other would."""
+    """Something is wrong with a store, so it must stop its NATS server, and rejoin as after a
+    restart.
+    """
 
 
 class ServerRun:
+    """Runs a store's NATS server once, with the code that applies its commits, until
+    either fails.
+    """
+
     def __init__(
         self,
         config: StoreConfig,
@@ -45,7 +56,10 @@ class ServerRun:
         caller: Caller,
         founders: tuple[str, ...],
     ) -> None:
-        """`founders` is empty for a store that returns to a running epoch."""
+        """`founders` names the stores that make a cold start of the NATS cluster together.
+
+        It is empty for a store that rejoins a cluster that is running.
+        """
         assert copy.head is not None
         self._config = config
         self._address = address
@@ -63,6 +77,9 @@ class ServerRun:
         return self.replica is not None and self.replica.is_confirmed
 
     def describe(self, report: Report) -> Report:
+        """Adds to the store's health report whether it has a majority in reach and is up
+        to date.
+        """
         in_touch = self.replica is not None and self.replica.reach >= QUORUM
         detail = ""
         if not in_touch:
@@ -82,26 +99,29 @@ class ServerRun:
         )
 
     async def run(self, scratch: Path) -> None:
-        """Never returns. Once it has raised, the server is gone."""
+        """Runs the NATS server until something fails, and raises that once the server is gone."""
         peers = self._founders or [store.name for store in self._config.access.voters]
         try:
             async with (
                 server.running(self._config, self._address, self._epoch, peers, scratch) as process,
                 contextlib.AsyncExitStack() as connections,
-                # One group for all, so that whatever fails also stops the replica's pulses.
+                # All the tasks are in one group. If one fails, the replica stops too, and with it
+                # the pulses that keep the watchdog content.
                 asyncio.TaskGroup() as tasks,
             ):
-                tasks.create_task(self._serve(connections, tasks))
-                tasks.create_task(self._keep_scrubbing())
-                tasks.create_task(self._leave_an_old_epoch())
-                tasks.create_task(self._leave_a_hung_server())
+                tasks.create_task(never_ending(self._serve(connections, tasks)))
+                tasks.create_task(never_ending(self._keep_scrubbing()))
+                tasks.create_task(never_ending(self._leave_an_old_epoch()))
+                tasks.create_task(never_ending(self._leave_a_hung_server()))
                 raise LeaveError(f"its NATS server exited with status {await process.wait()}")
         except* (DivergedError, DamagedCopyError) as errors:
-            # A copy that adds up may be the right one, if three others have gone astray.
+            # A copy that differs from three others but passes its own check may be the right one,
+            # so it is kept for the operator.
             with contextlib.suppress(DamagedCopyError):
                 if errors.subgroup(DivergedError) and verify(self._copy.path, pulse):
                     self._copy.set_aside()
-            # It may look sound again later, and must never be taken for the most advanced.
+            # The copy is quarantined in any case. It may look sound again later, and must never be
+            # taken for the most advanced one at the start of an epoch.
             self._copy.condemn()
             logger.warning("its copy is damaged, and will be fetched afresh: %r", errors)
             raise LeaveError("its copy of the ledger is damaged") from None
@@ -117,7 +137,7 @@ class ServerRun:
         self.replica = replica = Replica(self._address.name, self._copy, ledger, self._caller)
         await replica.start(tasks)
         tasks.create_task(self._found_the_stream(replica, ledger))
-        tasks.create_task(self._watch_the_server(replica, ledger, system))
+        tasks.create_task(never_ending(self._watch_the_server(replica, ledger, system)))
         while True:
             if replica.reach >= QUORUM:
                 with contextlib.suppress(nats.errors.Error):
@@ -167,12 +187,21 @@ class ServerRun:
             await asyncio.sleep(max(SCRUB_EVERY_S, cpu_s / SCRUB_SHARE))
 
     def _scrub(self) -> tuple[Head | None, float]:
-        """With its CPU time. By the clock, a stall of the disk would put the next far off."""
+        """Checks this store's file of the replicated log for damage.
+
+        Returns how far the log has got, and the CPU time that the check took. The pause before the
+        next check is based on CPU time, so that a stalled disk does not put that check far off.
+        """
         began_s = time.thread_time()
         return verify(self._copy.path), time.thread_time() - began_s
 
     async def _leave_a_hung_server(self) -> None:
-        """Only while three others can let it back in. Counted, so our own stall is not blamed."""
+        """Stops a NATS server that has passed no message on for BEHIND_S.
+
+        It does so only while three other stores commit, since the store needs them in order to
+        rejoin. Seconds are counted and not read off a clock, so a pause of this machine is not
+        blamed on the server.
+        """
         silent_s, echoes = 0, 0
         while True:
             await asyncio.sleep(1)
@@ -184,7 +213,9 @@ class ServerRun:
                 raise LeaveError("its NATS server does not answer")
 
     async def _leave_an_old_epoch(self) -> None:
-        """This is how a store that was paused or cut off learns of an operator's word."""
+        """Stops this store's NATS server if the others have started a new cluster while it was
+        away.
+        """
         while True:
             await asyncio.sleep(1)
             reports = (

@@ -1,10 +1,8 @@
 """The NATS server: its configuration, its process, and the public calls that we make of it."""
 
-import asyncio
 import base64
 import contextlib
 import json
-import os
 import shutil
 import sysconfig
 from asyncio.subprocess import Process
@@ -18,9 +16,10 @@ from msgspec import Struct
 from nats.aio.client import Client
 
 from winnow.farm.config import StoreAddress, StoreConfig, host_and_port
-from winnow.farm.launcher.watchdog import die_with_parent
+from winnow.farm.launcher.watchdog import child
 from winnow.farm.machines.gatekeeper import issuer_of
-from winnow.farm.store.bus import BEACON
+from winnow.farm.service import MemoryFiles
+from winnow.farm.store.bus import BEACON, LOGIN_S
 from winnow.farm.store.calls import Epoch
 from winnow.farm.store.interface import MAX_APPEND_BYTES
 from winnow.trace.errors import BadInputError
@@ -30,8 +29,6 @@ PROPOSED = "proposed"
 COMMITTED = "committed"
 APPENDS_IN_A_MESSAGE = 3
 API_S = 2.0
-# A leader that is stopped in good order hands over, which saves the others an election.
-STOP_S = 2.0
 
 
 def find_binary(config: StoreConfig) -> str:
@@ -49,9 +46,9 @@ def find_binary(config: StoreConfig) -> str:
 async def running(
     config: StoreConfig, store: StoreAddress, epoch: Epoch, peers: Sequence[str], folder: Path
 ) -> AsyncIterator[Process]:
-    """It starts with nothing, so no old or damaged file of its own can mislead it.
+    """Runs a NATS server with an empty folder, so that no old or damaged file can mislead it.
 
-    It dials its `peers`, and a new cluster elects no leader until that many servers have met.
+    It connects to its `peers`, and a new cluster elects no leader until that many servers have met.
     """
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir()
@@ -60,41 +57,6 @@ async def running(
         command = [find_binary(config), "--config", files.path_of(settings)]
         async with child(command, files.descriptors) as process:
             yield process
-
-
-@contextlib.asynccontextmanager
-async def child(command: Sequence[str], descriptors: Sequence[int] = ()) -> AsyncIterator[Process]:
-    """It dies with the launcher. A server that did not would go on voting, and escape a fence."""
-    process = await asyncio.create_subprocess_exec(
-        *command, pass_fds=descriptors, preexec_fn=die_with_parent
-    )
-    try:
-        yield process
-    finally:
-        try:
-            with contextlib.suppress(ProcessLookupError, TimeoutError):
-                process.terminate()
-                async with asyncio.timeout(STOP_S):
-                    await process.wait()
-        finally:
-            with contextlib.suppress(ProcessLookupError):
-                process.kill()
-            await process.wait()
-
-
-class MemoryFiles(contextlib.ExitStack):
-    """Settings and keys reach the server this way, so that a store's disk holds no secret."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.descriptors: list[int] = []
-
-    def path_of(self, text: str) -> str:
-        descriptor = os.memfd_create("settings")
-        self.callback(os.close, descriptor)
-        self.descriptors.append(descriptor)
-        os.write(descriptor, text.encode())
-        return f"/proc/self/fd/{descriptor}"
 
 
 def _settings(
@@ -120,11 +82,12 @@ def _settings(
         "accounts": _accounts(config),
         # Whoever is none of these users is a worker, and the gatekeeper is asked about it.
         "authorization": {
+            "timeout": LOGIN_S,
             "auth_callout": {
                 "issuer": issuer_of(access),
                 "account": "system",
                 "auth_users": ["store-system", "store-ledger", "store-bus", "coordinator-bus"],
-            }
+            },
         },
         "cluster": {
             "name": cluster,
@@ -158,7 +121,11 @@ def _settings(
 
 
 def _accounts(config: StoreConfig) -> dict[str, object]:
-    """Only stores can reach JetStream. Everyone else has the bus, which is an account apart."""
+    """NATS's accounts and their users.
+
+    Only stores can reach the stream that orders writes to the replicated log. Coordinators and
+    workers can only send each other messages, in a separate account.
+    """
 
     def store(account: str) -> dict[str, object]:
         return {"user": f"store-{account}", "password": config.access.password}
@@ -172,7 +139,12 @@ def _accounts(config: StoreConfig) -> dict[str, object]:
 
 
 async def set_up_stream(client: Client, verb: str, replicas: int) -> bool:
-    """`verb` is CREATE or UPDATE. Says whether it is known to have worked."""
+    """Creates the NATS stream that orders writes, or changes its number of replicas.
+
+    `verb` is CREATE or UPDATE.
+
+    Returns False if that is not known to have worked.
+    """
     settings = {
         "name": STREAM,
         "subjects": [PROPOSED],
@@ -187,7 +159,9 @@ async def set_up_stream(client: Client, verb: str, replicas: int) -> bool:
 
 
 async def publish(client: Client, data: bytes, within_s: float) -> int:
-    """Gives the sequence number under which Raft committed it."""
+    """Publishes to the NATS stream that orders writes, and returns the committed
+    sequence number.
+    """
     answer = json.loads((await client.request(PROPOSED, data, within_s)).data)
     if "error" in answer:
         raise nats.errors.Error(answer["error"]["description"])
@@ -195,12 +169,15 @@ async def publish(client: Client, data: bytes, within_s: float) -> int:
 
 
 async def fetch(client: Client, sequence: int) -> bytes | None:
+    """Fetches a committed message from NATS by its sequence number. None if it cannot be had."""
     answer = await _ask(client, f"$JS.API.STREAM.MSG.GET.{STREAM}", {"seq": sequence})
     return base64.b64decode(answer["message"]["data"]) if "message" in answer else None
 
 
 class StreamStatus(Struct, frozen=True):
-    """One server's own replica of the stream."""
+    """How far one NATS server has got in the stream that orders writes, and who the Raft
+    leader is.
+    """
 
     sequence: int
     leader: str | None
@@ -208,6 +185,10 @@ class StreamStatus(Struct, frozen=True):
 
 
 async def standing(system: Client, name: str) -> StreamStatus | None:
+    """Asks a NATS server how far it has got in the stream that orders writes, and who leads that.
+
+    Returns None if the server has no replica of the stream, or does not answer.
+    """
     wanted = {"accounts": True, "streams": True, "config": True, "exact_match": True}
     answer = await _ask(system, "$SYS.REQ.SERVER.PING.JSZ", wanted | {"server_name": name})
     for account in (answer.get("data") or {}).get("account_details") or []:
@@ -222,7 +203,7 @@ async def standing(system: Client, name: str) -> StreamStatus | None:
 async def _ask(
     client: Client, subject: str, request: Mapping[str, object], within_s: float = API_S
 ) -> dict[str, Any]:
-    """Empty if there is no answer."""
+    """Makes a request of NATS's API. Gives an empty answer if none comes in time."""
     with contextlib.suppress(TimeoutError, nats.errors.Error):
         reply = await client.request(subject, json.dumps(request).encode(), within_s)
         answer: dict[str, Any] = json.loads(reply.data)

@@ -1,28 +1,32 @@
-"""A store's program: its HTTP port, and what runs behind it."""
+"""The main program of a store.
+
+It serves the HTTP port for the farm's replicated log, takes part in that log's consensus, and runs
+the server that holds traces and other files.
+"""
 
 import asyncio
 import contextlib
 import hmac
 import logging
 import os
-import signal
-import ssl
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
 
-from winnow.farm.config import Identity, StoreAddress, StoreConfig, load_config
+from winnow.farm.config import StoreAddress, StoreConfig, load_config
 from winnow.farm.launcher import server
 from winnow.farm.launcher.blob_supervisor import BlobSupervisor
 from winnow.farm.launcher.epochs import Fence, Start
 from winnow.farm.launcher.voter import Voter, free_bytes
 from winnow.farm.launcher.watchdog import Watchdog, pulse
 from winnow.farm.operate.ports import require_free
+from winnow.farm.service import tls_context, until_signalled
 from winnow.farm.store.calls import (
+    PROTOCOL,
     SILENCE_S,
     STATUS_OF,
     Caller,
@@ -32,6 +36,7 @@ from winnow.farm.store.calls import (
     frames_in,
 )
 from winnow.farm.store.interface import MAX_APPEND_BYTES, StoreError
+from winnow.farm.tasks import keep_running
 from winnow.trace.errors import BadInputError
 
 Body = TypeVar("Body")
@@ -46,7 +51,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     address, folder = addresses[name], folder.absolute()
     host = config.listen or address.host
     server.find_binary(config)
-    # The ports are also what keeps a second launcher off this store.
+    # This check also keeps a second launcher from running on the same store.
     require_free(host, address)
     os.umask(0o077)
     async with contextlib.AsyncExitStack() as stack:
@@ -58,16 +63,19 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(blobs.keep_running())
-            tasks.create_task(blobs.keep_asking())
-            tasks.create_task(voter.run() if voter else _keep_pulsing())
-            tls = _tls(config.identity) if config.identity else None
-            await web.TCPSite(runner, host, address.ledger_port, ssl_context=tls).start()
+        tls = tls_context(config.identity)
+        await web.TCPSite(runner, host, address.ledger_port, ssl_context=tls).start()
+        await keep_running(
+            blobs.keep_running(), blobs.keep_asking(), voter.run() if voter else _keep_pulsing()
+        )
 
 
 async def _keep_pulsing() -> None:
-    """A store that holds only blobs has no steps to finish."""
+    """Tells the watchdog once a second that this store is alive, so that it is not killed as stuck.
+
+    It is for a store that holds only files. One that holds the replicated log reports its progress
+    as it works on that.
+    """
     while True:
         pulse()
         await asyncio.sleep(1)
@@ -103,6 +111,7 @@ def _application(
             is_whole=not blobs.complaint(),
             takes_blobs=blobs.stock is not None and not blobs.stock.is_jammed,
             unix_s=time.time(),
+            protocol=PROTOCOL,
         )
         return _answer(voter.describe(own) if voter else own)
 
@@ -116,9 +125,17 @@ def _application(
 def _routes_of(voter: Voter) -> web.RouteTableDef:
     routes = web.RouteTableDef()
 
-    @routes.post("/call")
-    async def call(request: web.Request) -> web.Response:
-        return _answer(await voter.call(await _body(request, LedgerCall)))
+    steps: dict[str, tuple[type, Callable[[Any], Awaitable[object]]]] = {
+        "call": (LedgerCall, voter.call),
+        "fence": (Fence, voter.fence),
+        "reserve": (Epoch, voter.reserve),
+        "start": (Start, voter.start),
+    }
+
+    @routes.post("/{step:call|fence|reserve|start}")
+    async def take_step(request: web.Request) -> web.Response:
+        kind, step = steps[request.match_info["step"]]
+        return _answer(await step(await _body(request, kind)) or True)
 
     @routes.post("/snapshot")
     async def snapshot(request: web.Request) -> web.StreamResponse:
@@ -131,24 +148,10 @@ def _routes_of(voter: Voter) -> web.RouteTableDef:
                     await response.write(frame)
         return response
 
-    @routes.post("/fence")
-    async def fence(request: web.Request) -> web.Response:
-        return _answer(await voter.fence(await _body(request, Fence)))
-
-    @routes.post("/reserve")
-    async def reserve(request: web.Request) -> web.Response:
-        await voter.reserve(await _body(request, Epoch))
-        return _answer(True)
-
     @routes.post("/adopt")
     async def adopt(request: web.Request) -> web.Response:
         frames = frames_in(request.content)
         await voter.adopt(msgspec.msgpack.decode((await anext(frames))[4:], type=Epoch), frames)
-        return _answer(True)
-
-    @routes.post("/start")
-    async def start(request: web.Request) -> web.Response:
-        await voter.start(await _body(request, Start))
         return _answer(True)
 
     return routes
@@ -162,25 +165,8 @@ def _answer(record: object) -> web.Response:
     return web.Response(body=msgspec.msgpack.encode(record))
 
 
-def _tls(identity: Identity) -> ssl.SSLContext:
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    with server.MemoryFiles() as files:
-        context.load_cert_chain(files.path_of(identity.certificate), files.path_of(identity.key))
-    return context
-
-
 def run_store(config_path: Path, name: str, folder: Path) -> None:
-    """Returns after SIGTERM or SIGINT."""
-
-    async def until_signalled() -> None:
-        serving = asyncio.create_task(serve(config_path, name, folder))
-        for number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(
-                number, lambda: serving.cancelling() or serving.cancel()
-            )
-        with contextlib.suppress(asyncio.CancelledError):
-            await serving
-
+    """Runs a store under its watchdog, and returns after SIGTERM or SIGINT."""
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name}: %(message)s")
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    Watchdog(lambda: asyncio.run(until_signalled())).run()
+    Watchdog(lambda: asyncio.run(until_signalled(serve(config_path, name, folder)))).run()

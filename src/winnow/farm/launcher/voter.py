@@ -1,11 +1,13 @@
-"""The life of one of the five stores that hold the ledger: wait, run, and wait again.
+"""Decides when one of the five stores that hold the replicated log may vote on writes.
 
-A store that starts cannot know whether its disk is the one that it had. It never tries to. There
-are two ways in, and in both it is brought level with a copy that is known to lack nothing:
+A store that starts cannot know whether its disk is the one that it had. It never tries to. It may
+begin to vote in two ways, and in both it first catches up with a copy that is known to lack
+nothing:
 
-- It returns to a running epoch. Three others commit a fresh write while its own server is down, so
-  they hold all that it ever acknowledged, and every election from then on includes one of them.
-- It is there at the start of a new epoch (see `epochs`).
+- It rejoins the stores that are running. Three others commit a fresh write while its own server is
+  down, so they hold all that it ever acknowledged, and every election from then on includes one of
+  them.
+- It is there when the stores make a cold start together (see `epochs`).
 """
 
 import asyncio
@@ -30,19 +32,28 @@ from winnow.farm.launcher.replica import MisledError
 from winnow.farm.launcher.run import LeaveError, ServerRun
 from winnow.farm.launcher.watchdog import pulse
 from winnow.farm.launcher.witnesses import WentBackError
-from winnow.farm.store.bus import stop
-from winnow.farm.store.calls import Caller, Epoch, LedgerCall, ReplacedError, Reply, Report
+from winnow.farm.store.calls import (
+    OTHER_RELEASE,
+    Caller,
+    Epoch,
+    LedgerCall,
+    ReplacedError,
+    Reply,
+    Report,
+)
 from winnow.farm.store.interface import StoreError, UnavailableError
+from winnow.farm.tasks import start_watched, stop
 from winnow.trace.errors import BadInputError
 
 LOOK_EVERY_S = 0.2
 RETURN_S = 4.0
-# How long a fenced store leaves the initiative to whoever fenced it.
+# After each step of starting an epoch, a store waits this long for the next before it tries to
+# return to a running epoch by itself.
 FENCE_S = 5.0
 # With all five there, a cluster that commits nothing for this long is replaced by a new one. An
 # election takes 4 to 9 s, and may have to be repeated.
 STALL_S = 20.0
-# A store does not return with less room than this, or it would only fail again.
+# A store with less free room than this does not begin to vote, since it would only fail again.
 LEAST_FREE_BYTES = 16 * 2**20
 
 _CHECKING = "it is checking its disk"
@@ -51,6 +62,8 @@ logger = logging.getLogger(__name__)
 
 
 class Voter:
+    """Decides when a store may safely vote on writes to the replicated log, and runs NATS then."""
+
     def __init__(
         self, config: StoreConfig, address: StoreAddress, folder: Path, caller: Caller
     ) -> None:
@@ -70,7 +83,7 @@ class Voter:
         self._step = asyncio.Lock()
 
     async def run(self) -> None:
-        self._life = asyncio.create_task(self._live())
+        self._life = start_watched(self._live())
         try:
             if self._address == self._voters[0]:
                 await self._keep_convening()
@@ -80,6 +93,9 @@ class Voter:
             self.copy.close()
 
     def describe(self, report: Report) -> Report:
+        """Adds to the store's health report the state of its replicated log, or why it may not yet
+        vote.
+        """
         is_fenced = self._step.locked() or time.monotonic() < self._fenced_until_s
         report = structs.replace(report, head=self.copy.head, is_fenced=is_fenced)
         if not report.detail and (names := self.copy.set_aside_names()):
@@ -119,7 +135,7 @@ class Voter:
 
     async def start(self, start: Start) -> None:
         async with self._between_lives(start.epoch):
-            self._fence = None  # an epoch's server is started on this word only once
+            self._fence = None  # so that a repeated request cannot start the server again
             logger.info("starting epoch %d with %s", start.epoch.number, ", ".join(start.founders))
             self._run = ServerRun(
                 self._config, self._address, self.copy, self._caller, start.founders
@@ -127,7 +143,12 @@ class Voter:
 
     @contextlib.asynccontextmanager
     async def _between_lives(self, epoch: Epoch | None = None) -> AsyncIterator[None]:
-        """For a step of starting an epoch. It must be the epoch that this store was fenced for."""
+        """Keeps the store from voting during one step of a cold start, and lets it go on
+        afterwards.
+
+        If `epoch` is given, the step is refused unless the store was told to stop voting by that
+        same attempt at a cold start.
+        """
         async with self._step:
             if epoch is not None and (self._fence is None or self._fence.token != epoch.token):
                 raise UnavailableError(f"{self._address.name} is not fenced for that epoch")
@@ -142,9 +163,12 @@ class Voter:
                 raise UnavailableError(f"{self._address.name} cannot do it: {error!r}") from error
             finally:
                 self._fenced_until_s = time.monotonic() + FENCE_S
-                self._life = asyncio.create_task(self._live())
+                self._life = start_watched(self._live())
 
     async def _live(self) -> None:
+        """Rejoins the running stores, votes on writes until something fails, and then
+        begins again.
+        """
         if self._run is None:
             await asyncio.sleep(self._fenced_until_s - time.monotonic())
         while True:
@@ -158,7 +182,8 @@ class Voter:
             except* (LeaveError, MisledError) as reasons:
                 self._wait_for(str(_first(reasons)))
             except* Exception as errors:
-                # Whatever went wrong, the way back is safe, and begins by checking the disk.
+                # Whatever went wrong, it is safe to return as after a restart, which begins by
+                # checking the disk.
                 logger.exception("the ledger has failed here")
                 self._wait_for(f"it has failed: {_first(errors)!r}")
             self._run = None
@@ -166,6 +191,7 @@ class Voter:
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def _return(self) -> ServerRun:
+        """Waits until other stores are committing, and then catches up with one of them."""
         while True:
             pulse()
             if free_bytes(self._folder) < LEAST_FREE_BYTES:
@@ -196,9 +222,12 @@ class Voter:
         await send(partial(self._caller.snapshot, source), self.copy.head, take)
 
     def _why_it_waits(self, reports: Mapping[str, Report]) -> str:
+        if others := [name for name, each in reports.items() if each.detail == OTHER_RELEASE]:
+            return f"{others[0]} will not do: {OTHER_RELEASE}"
         if epochs.has_voting_quorum(reports):
             return f"it may not vote until {QUORUM} other stores have committed a fresh write"
-        # One that has no head yet must not be reported to the operator as damaged.
+        # A store that is still checking its disk has no head yet, and must not be reported as
+        # damaged.
         heads = {
             name: each.head
             for name, each in reports.items()
@@ -214,7 +243,12 @@ class Voter:
         self._waiting_for = reason
 
     async def _keep_convening(self) -> None:
-        """Only the first store does this. All five are needed, so it is sure to be there."""
+        """Makes a cold start of the replicated log whenever all five stores answer and none can
+        commit.
+
+        Only the first store does this. Such a start needs all five, so that store is sure to be
+        there.
+        """
         names = [store.name for store in self._voters]
         stalled_since_s = time.monotonic()
         while True:

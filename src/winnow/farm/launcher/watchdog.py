@@ -10,6 +10,8 @@ Seconds are counted here, and not read off a clock, so a pause of the whole mach
 the launcher.
 """
 
+import asyncio
+import contextlib
 import ctypes
 import faulthandler
 import logging
@@ -19,15 +21,15 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Callable
+from asyncio.subprocess import Process
+from collections.abc import AsyncIterator, Callable, Sequence
 from multiprocessing.process import BaseProcess
 
-from winnow.trace.errors import BadInputError
+from winnow.farm.service import BAD_INPUT_STATUS, exit_on_bad_input
 
 STUCK_S = 30
 STOP_S = 10
 
-_BAD_INPUT = 2
 _PR_SET_PDEATHSIG = 1
 _ENDINGS = (signal.SIGTERM, signal.SIGINT)
 _libc = ctypes.CDLL(None)
@@ -38,11 +40,38 @@ logger = logging.getLogger(__name__)
 
 
 def pulse() -> None:
+    """Tells the watchdog that the store's main process has made progress, and so is not stuck."""
     _has_pulsed[0] = 1
 
 
 def die_with_parent() -> None:
     _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+@contextlib.asynccontextmanager
+async def child(
+    command: Sequence[str], descriptors: Sequence[int] = (), stop_s: float = 2.0
+) -> AsyncIterator[Process]:
+    """Runs a program until the block ends. It then gets SIGTERM, and SIGKILL after `stop_s`.
+
+    It also dies with this process. A NATS server that outlived the store that started it would go
+    on voting on writes, unwatched.
+    """
+    process = await asyncio.create_subprocess_exec(
+        *command, pass_fds=descriptors, preexec_fn=die_with_parent
+    )
+    try:
+        yield process
+    finally:
+        try:
+            with contextlib.suppress(ProcessLookupError, TimeoutError):
+                process.terminate()
+                async with asyncio.timeout(stop_s):
+                    await process.wait()
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
 
 
 class Watchdog:
@@ -51,7 +80,10 @@ class Watchdog:
         self._is_ending = False
 
     def run(self) -> None:
-        """Returns after SIGTERM or SIGINT."""
+        """Keeps the store's main process running, and replaces it if it dies or gets stuck.
+
+        Returns after SIGTERM or SIGINT.
+        """
         for number in _ENDINGS:
             signal.signal(number, self._end)
         has_ever_pulsed = False
@@ -61,15 +93,20 @@ class Watchdog:
             has_ever_pulsed |= self._watch(launcher)
             launcher.kill()
             launcher.join(STOP_S)
-            # Later on, this only means that the last launcher's servers still hold their ports.
-            if launcher.exitcode == _BAD_INPUT and not has_ever_pulsed:
-                sys.exit(_BAD_INPUT)
+            # A launcher that cannot start at all is misconfigured, and the store exits. If an
+            # earlier one did run, the same status only means that its servers still hold their
+            # ports.
+            if launcher.exitcode == BAD_INPUT_STATUS and not has_ever_pulsed:
+                sys.exit(BAD_INPUT_STATUS)
             if not self._is_ending:
                 logger.warning("the launcher ended with %s, and starts again", launcher.exitcode)
                 time.sleep(1)
 
     def _watch(self, launcher: BaseProcess) -> bool:
-        """Returns once it has ended, or must be killed. Says whether it has ever pulsed."""
+        """Watches the store's main process until it has ended or must be killed.
+
+        Returns whether it ever reported progress.
+        """
         assert launcher.pid is not None
         silent_s, has_ever_pulsed = 0, False
         while launcher.is_alive() and not self._is_ending and silent_s < STUCK_S:
@@ -94,8 +131,4 @@ class Watchdog:
         for number in _ENDINGS:
             signal.signal(number, signal.SIG_DFL)
         faulthandler.register(signal.SIGUSR1)  # so that the log shows where it was stuck
-        try:
-            self._launch()
-        except BadInputError as error:
-            print(error, file=sys.stderr)
-            sys.exit(_BAD_INPUT)
+        exit_on_bad_input(self._launch)

@@ -20,11 +20,13 @@ from msgspec import Struct
 
 from winnow.farm.config import QUORUM
 
-# An answer that takes longer than this is stale, and a longer silence may hide a jump.
+# A peer counts as in touch only if it has heard a greeting that we sent within this time. If we
+# ourselves send none for longer, we may have been reverted meanwhile.
 LAPSE_S = 3.0
 # Greetings are this far apart at most, when all is well.
 SLACK_S = 1.0
-# A store that mistakes a difference in the clocks' rates for a jump only returns once too often.
+# How much the rates of two clocks may differ. A larger difference is mistaken for a revert, which
+# only costs the store a needless restart.
 DRIFT = 0.01
 
 
@@ -33,18 +35,33 @@ class WentBackError(Exception):
 
 
 class Stamp(Struct, frozen=True, order=True, array_like=True):
+    """When a store sent a heartbeat: in which run of its NATS server, and at what time on its
+    clock.
+    """
+
     run: int  # how far the stream had got when the store returned, which is further each time
     clock_s: float  # monotonic
 
 
 class Greeting(Struct, frozen=True, array_like=True):
+    """The heartbeat that a store sends the others several times a second.
+
+    It repeats the heartbeats last heard from them, so that a store whose VM was reverted to a
+    snapshot can notice that.
+    """
+
     stamp: Stamp
-    is_sure: bool  # that it has not gone back
+    is_sure: bool  # False while it doubts whether it has gone back in time
     echoes: dict[str, Stamp]  # each peer's last greeting
-    memories: dict[str, Stamp]  # each peer's last greeting that counted
+    memories: dict[str, Stamp]  # the last from each peer that showed it to be in touch
 
 
 class Witnesses:
+    """Detects, from the stores' heartbeats, that this store was reverted to an earlier state.
+
+    It remembers the heartbeats that this store has sent and heard. It does no I/O.
+    """
+
     def __init__(self, name: str, run: int, now_s: float) -> None:
         self._name = name
         self._run = run
@@ -53,8 +70,10 @@ class Witnesses:
         self._memories: dict[str, Stamp] = {}
         # Of each peer: a greeting that it sent, and the one of ours that it had heard by then.
         self._exchanges: dict[str, tuple[Stamp, Stamp]] = {}
-        self._silence_s = (now_s, now_s)  # the last one, from when until when
-        # While in doubt: how recently a peer must have heard us, and since when others have not.
+        self._silence_s = (now_s, now_s)  # our latest long silence: its start and its end
+        # After a long silence of ours, a peer that remembers this greeting or a later one shows
+        # that it was a mere pause. None while there is no doubt. Then, for each peer that remembers
+        # too little, since when it has said so.
         self._wanted: Stamp | None = None
         self._ignorant_since_s: dict[str, float] = {}
 
@@ -65,7 +84,11 @@ class Witnesses:
         return Greeting(Stamp(self._run, now_s), is_sure, dict(self._echoes), dict(self._memories))
 
     def hear(self, peer: str, greeting: Greeting, now_s: float) -> bool:
-        """Says whether the peer counts as in touch, or raises WentBackError."""
+        """Takes another store's heartbeat, and returns whether that store counts as in touch.
+
+        Raises WentBackError if the heartbeat shows that this store was reverted to an earlier
+        state, as a restored VM is.
+        """
         self._notice_a_silence(now_s)
         memory, echo = greeting.memories.get(self._name), greeting.echoes.get(self._name)
         if memory is not None and self._was_never_sent(memory):
@@ -88,7 +111,12 @@ class Witnesses:
         return is_from_the_silence or stamp > Stamp(self._run, self._greeted_at_s)
 
     def _leap_s(self, peer: str, stamp: Stamp, now_s: float) -> float:
-        """By how much, at least, the peer's clock has outrun ours. A delay only makes it less."""
+        """How many seconds, at least, the peer's clock has gained on ours since the last
+        heartbeats.
+
+        A large gain shows that our own machine was reverted to a snapshot. A delay in the network
+        only makes the number smaller, so it cannot cause a false alarm.
+        """
         if peer not in self._exchanges or self._exchanges[peer][0].run != stamp.run:
             return 0.0
         theirs, ours = self._exchanges[peer]
@@ -101,7 +129,8 @@ class Witnesses:
             self._silence_s = (self._silence_s[0], now_s)
             return
         self._silence_s = (self._greeted_at_s, now_s)
-        # A witness must have heard us for as long as we had a quorum.
+        # To clear the doubt, a peer must have heard us up to the last moment at which we had a
+        # quorum.
         heard_s = sorted((ours.clock_s for _, ours in self._exchanges.values()), reverse=True)
         if len(heard_s) >= QUORUM - 1:
             self._wanted = Stamp(self._run, heard_s[QUORUM - 2] - SLACK_S)
@@ -110,7 +139,8 @@ class Witnesses:
     def _weigh_the_doubt(self, peer: str, memory: Stamp | None, now_s: float) -> None:
         if self._wanted is None:
             return
-        # One that remembers nothing of us has returned since, and so has caught up with the rest.
+        # A peer that remembers nothing of us has restarted since, and so has caught up with the
+        # other stores.
         if memory is None or memory >= self._wanted:
             self._wanted = None
             return

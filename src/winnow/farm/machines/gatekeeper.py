@@ -1,7 +1,8 @@
-"""A store's judge of workers' keys, for its blob server and for its NATS server.
+"""Checks workers' keys for one store's blob server and its NATS server.
 
-Stores learn from the ledger which machines have been revoked. One that has not been able to read
-that list lately lets no worker in, so that neither a restart nor a partition undoes a revocation.
+Stores learn from the farm's replicated log which machines have been revoked. One that has not been
+able to read that list lately lets no worker in, so that neither a restart nor a partition undoes a
+revocation.
 
 NATS asks this module about each worker that logs in (its "auth callout"). The answer confines the
 connection to the subjects that carry its own machine's identity. So a coordinator can tell from the
@@ -21,30 +22,33 @@ import time
 from typing import Any
 
 import msgspec
-import nats.errors
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from nats.aio.client import Client
 from nats.aio.msg import Msg
 
 from winnow.farm.config import Access, StoreAddress
 from winnow.farm.machines.keys import REVOKED_LOG, machine_proved_by
-from winnow.farm.store.bus import BEACON, dial, hang_up
+from winnow.farm.store.bus import BEACON, CONNECTION_ERRORS, dial, hang_up
 from winnow.farm.store.calls import Caller, LedgerCall, Read, Reply, Write
 from winnow.farm.store.interface import EMPTY, StoreError
+from winnow.farm.tasks import keep_running
 
 READ_EVERY_S = 2.0
 RETRY_S = 0.2
-# Longer than an election, during which the ledger cannot be read and workers should carry on.
+# A store lets workers in for this long after it last read the list of revoked machines. That is
+# longer than an election, during which the list cannot be read and workers should carry on.
 LIST_LASTS_S = 30.0
 
 logger = logging.getLogger(__name__)
 
 
 class NotAdmittedError(Exception):
-    """The text says why."""
+    """A worker's key is refused. The error's text says why."""
 
 
 class Gatekeeper:
+    """Decides which workers may connect to one store, for its files and for its NATS messaging."""
+
     def __init__(self, access: Access, store: StoreAddress) -> None:
         self._access = access
         self._store = store
@@ -52,7 +56,7 @@ class Gatekeeper:
         self._read_s = -math.inf
 
     def admit(self, key: str) -> str:
-        """Gives the identity of the machine."""
+        """Gives the identity of the machine that has this key, or raises NotAdmittedError."""
         machine = machine_proved_by(self._access, key)
         if machine is None:
             raise NotAdmittedError("that password does not allow this")
@@ -63,22 +67,23 @@ class Gatekeeper:
         return machine
 
     async def run(self) -> None:
-        """Until cancelled."""
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._keep_reading())
-            if self._store in self._access.voters:
-                tasks.create_task(self._keep_guarding_the_bus())
+        """Keeps the list of revoked machines fresh and answers NATS's logins, until cancelled."""
+        for_bus = [self._keep_guarding_the_bus()] if self._store in self._access.voters else []
+        await keep_running(self._keep_reading(), *for_bus)
 
     async def _keep_reading(self) -> None:
         call = LedgerCall(requests=(Read(REVOKED_LOG, EMPTY, None),))
-        source = random.choice(self._access.voters)
+        voters = self._access.voters
+        source = random.choice(voters)
         async with contextlib.aclosing(Caller(self._access)) as caller:
             while True:
                 asked_s = time.monotonic()
                 try:
                     reply = await caller.ask(source, "call", call, Reply, READ_EVERY_S)
                 except StoreError:
-                    source = random.choice(self._access.voters)
+                    # Every other try goes to its own store, which is not among any that are frozen.
+                    is_own_turn = self._store in voters and source != self._store
+                    source = self._store if is_own_turn else random.choice(voters)
                     await asyncio.sleep(RETRY_S)
                     continue
                 for _, record in reply.answers[0].found:
@@ -88,9 +93,13 @@ class Gatekeeper:
                 await asyncio.sleep(READ_EVERY_S)
 
     async def _keep_guarding_the_bus(self) -> None:
-        """The NATS server comes and goes with the store's vote."""
+        """Answers the logins of this store's NATS server, and disconnects revoked machines.
+
+        It connects again and again, since that server runs only while the store may vote on the
+        replicated log.
+        """
         while True:
-            with contextlib.suppress(OSError, nats.errors.Error):
+            with contextlib.suppress(*CONNECTION_ERRORS):
                 client = await dial(self._access, self._store, "system")
                 try:
                     await client.subscribe("$SYS.REQ.USER.AUTH", cb=self._answer_login)
@@ -138,7 +147,7 @@ def _permissions_of(machine: str) -> dict[str, Any]:
 
 
 def issuer_of(access: Access) -> str:
-    """The public key by which NATS knows our answers, in its own format for an account's key."""
+    """The public key with which NATS checks our answers to logins, in NATS's own encoding."""
     raw = b"\0" + _signing_key(access).public_key().public_bytes_raw()
     return base64.b32encode(raw + binascii.crc_hqx(raw, 0).to_bytes(2, "little")).decode()
 
@@ -149,7 +158,10 @@ def _signing_key(access: Access) -> Ed25519PrivateKey:
 
 
 def _signed(access: Access, kind: str, about: dict[str, str], content: dict[str, Any]) -> str:
-    """A JSON web token. It has no dates, so no clock can make it invalid."""
+    """Makes a signed JSON web token for NATS.
+
+    It has no dates, so a wrong clock cannot expire it.
+    """
 
     def encoded(data: bytes) -> str:
         return base64.urlsafe_b64encode(data).decode().rstrip("=")

@@ -21,7 +21,9 @@ IDENTITY = re.compile(r"[A-Za-z0-9_-]{1,50}-[0-9a-f]{6}")
 
 
 def stem_of(host: str) -> str:
-    """How the identities of that host begin. They must be safe as a word of a subject."""
+    """The first part of a machine's identity: its host name, in characters that NATS subjects
+    allow.
+    """
     return re.sub("[^A-Za-z0-9_-]", "-", host)[:50]
 
 
@@ -30,7 +32,10 @@ def new_key(access: Access, host: str) -> str:
 
 
 def key_for(access: Access, machine: str) -> str:
-    """`access` is a store's or a coordinator's."""
+    """Makes the key with which a worker's machine proves that it has this identity.
+
+    It needs a secret that workers lack, so `access` must be a store's or a coordinator's.
+    """
     assert access.ledger_secret
     proof = hmac.new(access.ledger_secret.encode(), f"machine {machine}".encode(), "sha256")
     return f"{machine}.{proof.hexdigest()}"
@@ -41,6 +46,7 @@ def machine_named_in(key: str) -> str:
 
 
 def machine_proved_by(access: Access, key: str) -> str | None:
+    """The identity in a key, or None if the key's proof of that identity is wrong."""
     machine = machine_named_in(key)
     if not IDENTITY.fullmatch(machine):
         return None
@@ -49,7 +55,7 @@ def machine_proved_by(access: Access, key: str) -> str | None:
 
 
 def load_worker_config(path: Path) -> WorkerConfig:
-    """The file that all workers share, with this machine's key from the file beside it."""
+    """Reads the configuration that all workers share, and this machine's key from beside it."""
     config, key_path = load_config(path, WorkerConfig), path.with_name(KEY_FILE)
     try:
         key = config.access.password or key_path.read_text(errors="replace").strip()

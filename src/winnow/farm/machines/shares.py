@@ -9,7 +9,8 @@ from collections.abc import AsyncIterator
 
 from winnow.farm.store.interface import UnavailableError
 
-# One machine may have this part of the workers' slots, and so many calls in line for each of them.
+# One machine may hold this part of the slots that are for workers. For each of those slots it may
+# have this many calls under way or waiting, and more are refused.
 SHARE_OF_SLOTS = 1 / 4
 CALLS_FOR_A_SLOT = 16
 # One machine may fill this part of a store's free room in a day.
@@ -18,10 +19,10 @@ DAY_S = 86_400
 
 
 class Slots:
-    """Bounds the calls of one kind that are served at once. More wait for their turn.
+    """Limits how many calls of one kind a blob server serves at once. More wait for their turn.
 
-    Coordinators and stores have slots of their own, which no worker can take. Workers have as many
-    again, of which no one machine can take all.
+    Coordinators and stores have `count` slots, which no worker can take. Workers have as many
+    again, and one machine can take only a quarter of those.
     """
 
     def __init__(self, count: int) -> None:
@@ -32,15 +33,23 @@ class Slots:
             lambda: asyncio.Semaphore(self._each)
         )
         self._calls: Counter[str] = Counter()
-        self._last_given_s = 0.0  # one of the farm's own
+        self._last_given_s = 0.0  # when a coordinator or a store last got a slot
 
     def is_jammed(self, for_s: float) -> bool:
-        """Whether all of the farm's own slots are taken, and none has come free for so long."""
+        """Whether calls from coordinators and stores are stuck at the limit of how many may run at
+        once.
+
+        That is so if the limit is reached, and no call has been let in for `for_s` seconds.
+        """
         return self._of_the_farm.locked() and time.monotonic() - self._last_given_s > for_s
 
     @contextlib.asynccontextmanager
     async def taken_by(self, machine: str | None) -> AsyncIterator[None]:
-        """`machine` is None for a coordinator or a store."""
+        """Waits until this caller may have one more call under way, and counts it until the block
+        ends.
+
+        `machine` is the calling worker's machine, or None for a coordinator or a store.
+        """
         if machine is None:
             async with self._of_the_farm:
                 self._last_given_s = time.monotonic()
@@ -57,10 +66,11 @@ class Slots:
 
 
 class DiskQuotas:
-    """A write is charged as a part of the room that is left at that moment.
+    """Limits how much each workers' machine may write to one store in a day.
 
-    So the quota needs no setting, whatever the size of the disks, and a machine is not held up by
-    what it wrote while there was plenty of room. Charges fade over a day.
+    A write is charged as a part of the room that is free at that moment. So the quota needs no
+    setting, whatever the size of the disks, and what a machine wrote while there was plenty of room
+    counts for little. Charges fade over a day.
     """
 
     def __init__(self) -> None:

@@ -5,9 +5,10 @@ A backup is a folder:
     ledger.sqlite   the ledger at one moment, in the form in which a store keeps it
     blobs/ab/ab...  every trace, log and build, each under its hash
 
-Everything that the ledger names was saved before it was named, so the ledger is copied first and
-the blobs afterwards. It takes its place in the folder last: a backup that is interrupted leaves the
-one before it whole. A later backup to the same folder fetches only the blobs that are new.
+The ledger is the farm's replicated log of jobs and bugs. Every file (blob) that it names was saved
+before it was named, so the ledger is copied first and the blobs afterwards. The ledger's copy is
+moved into the folder last, so a backup that is interrupted leaves the earlier one whole. A later
+backup to the same folder fetches only new blobs.
 """
 
 import asyncio
@@ -35,13 +36,16 @@ from winnow.trace.hashing import digest, is_blob_id, manifest_of
 
 LEDGER_FILE = "ledger.sqlite"
 BLOBS_AT_ONCE = 8
-# Longer than it takes a farm to get over the loss of two machines.
+# How long a failed call is repeated. It is longer than it takes a farm to get over the loss of two
+# machines.
 PATIENCE_S = 30.0
 
 Item = TypeVar("Item")
 
 
 class Transfer(Struct):
+    """What a backup or a restore has copied."""
+
     version: int  # of the ledger
     blobs: int = 0
     copied_bytes: int = 0
@@ -68,7 +72,10 @@ async def back_up(access: Access, folder: Path) -> Transfer:
 
 
 async def _fetch_ledger(caller: Caller, draft: Copy) -> None:
-    """From a store that has just proved itself current, so it holds all that was acknowledged."""
+    """Copies the farm's replicated log from a store that is up to date, for a backup.
+
+    Such a store holds every write that has been acknowledged.
+    """
     await draft.open()
     reports = await caller.reports(caller.access.voters)
     for store in caller.access.voters:
@@ -109,7 +116,11 @@ async def _save(chunks: AsyncIterator[bytes], path: Path) -> None:
 
 
 async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
-    """`source` is a backup, or a superseded ledger of a store. The farm's own blobs stay."""
+    """Restores the farm from a backup, or from a copy of the replicated log that a store has kept.
+
+    Traces and other files that the farm already has are kept. Without `may_replace`, the farm must
+    be unused.
+    """
     with tempfile.TemporaryDirectory() as scratch:
         backup = Copy(Path(scratch) / LEDGER_FILE)
         transfer = Transfer(_copy_ledger(source, backup.path).version)
@@ -137,7 +148,11 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
 
 
 def _copy_ledger(source: Path, draft: Path) -> Head:
-    """SQLite writes beside a file that it reads, and a backup may be read-only."""
+    """Copies a backup's SQLite file to `draft`, checks it, and returns how far its log had got.
+
+    It checks a copy and leaves the backup untouched, because SQLite writes beside any file that it
+    opens.
+    """
     path = source / LEDGER_FILE if source.is_dir() else source
     if not path.is_file():
         raise BadInputError(f"{source} holds no backup (`winnow backup` makes one)")
@@ -159,10 +174,12 @@ async def _require_unused(access: Access) -> None:
 
 
 def _is_sound(path: Path) -> bool:
+    """Whether the file exists, and its content has the hash that its name says."""
     return path.exists() and digest(manifest_of(path).encode()) == path.name
 
 
 async def _for_each(items: Iterable[Item], act: Callable[[Item], Awaitable[None]]) -> None:
+    """Acts on the items, BLOBS_AT_ONCE at a time, and stops at the first lasting error."""
     shared = iter(items)
 
     async def work() -> None:
@@ -178,6 +195,7 @@ async def _for_each(items: Iterable[Item], act: Callable[[Item], Awaitable[None]
 
 
 async def _patiently(act: Callable[[], Awaitable[Item]]) -> Item:
+    """Repeats a call that fails for want of the stores, for up to PATIENCE_S."""
     deadline_s = time.monotonic() + PATIENCE_S
     while True:
         try:

@@ -1,4 +1,4 @@
-"""Certificates for a farm's servers: from an authority of its own, or the operator's."""
+"""Makes TLS certificates for a farm's servers, and checks those that an operator brings."""
 
 import contextlib
 import datetime
@@ -18,7 +18,10 @@ _PEM = r"-----BEGIN ({0})-----.*?-----END \1-----\n?"
 
 
 class Authority(NamedTuple):
-    """As PEM. `trustme` is imported late, since it takes a fifth of a second."""
+    """The farm's own certificate authority (CA), as PEM.
+
+    `trustme` is imported only when it is needed, since that takes a fifth of a second.
+    """
 
     certificate: str
     key: str
@@ -49,7 +52,7 @@ def read_pem(path: Path) -> str:
 
 
 def read_identity(path: Path) -> Identity:
-    """From one file that has a key and its chain."""
+    """Reads a PEM file that holds both a private key and its chain of certificates."""
     text = read_pem(path)
     chain, key = (
         "".join(found[0] for found in re.finditer(_PEM.format(kind), text, re.DOTALL))
@@ -75,7 +78,11 @@ def is_signed_by(identity: Identity, authority: str | None) -> bool:
 
 
 def require_fit_for_stores(identity: Identity, authority: str, hosts: Collection[str]) -> None:
-    """The stores show it to their callers, and also as callers to each other."""
+    """Raises BadInputError unless the stores could use this certificate for TLS.
+
+    It must name every host, and be valid for both servers and clients, since stores call each
+    other.
+    """
     for host in sorted(hosts):
         try:
             _shake_hands(identity, authority, host, both_ways=True)
@@ -89,6 +96,7 @@ def require_fit_for_stores(identity: Identity, authority: str, hosts: Collection
 def _shake_hands(
     identity: Identity, authority: str, host: str | None, both_ways: bool = False
 ) -> None:
+    """Makes a TLS handshake in memory, with this certificate. Raises SSLError if that fails."""
     server = _context(ssl.Purpose.CLIENT_AUTH, identity, authority)
     server.verify_mode = ssl.CERT_REQUIRED if both_ways else ssl.CERT_NONE
     client = _context(ssl.Purpose.SERVER_AUTH, identity, authority)

@@ -1,9 +1,9 @@
-"""A whole farm on one machine, in one folder.
+"""A whole farm on one machine, in one folder, as `winnow up` runs it.
 
-config/       as `winnow configure` makes it
-nodes/NAME/   each node's disk
-logs/NAME.log
-nodes.json    the processes
+config/        the files that `winnow configure` would make
+nodes/NAME/    each node's disk
+logs/NAME.log  each node's output
+nodes.json     the process of each node
 """
 
 import contextlib
@@ -18,22 +18,19 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
-from msgspec import Struct, structs
+from msgspec import Struct
 
 from winnow.farm.config import BucketConfig
 from winnow.farm.operate import configure, ports
 from winnow.farm.operate.configure import Farm
+from winnow.farm.service import write_private
 from winnow.trace.errors import BadInputError
 
 Role = Literal["store", "coordinator", "worker"]
 
 STOP_S = 15.0
 
-_MODULES: dict[Role, str] = {
-    "store": "winnow.farm.launcher",
-    "coordinator": "winnow.farm.coordinator",
-    "worker": "winnow.farm.worker",
-}
+_MODULES = {"store": "launcher", "coordinator": "coordinator", "worker": "worker"}
 
 
 class Node(Struct, frozen=True):
@@ -61,6 +58,7 @@ class Node(Struct, frozen=True):
 
 
 def _inspect(pid: int) -> tuple[str | None, str]:
+    """A process's state letter in /proc, and the boot and time at which it started."""
     try:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except OSError:
@@ -95,18 +93,19 @@ class LocalFarm:
             if self.exists:
                 return
             self.config_folder.mkdir(mode=0o700, exist_ok=True)
-            farm = configure.new_farm(
-                coordinator_hosts=(configure.LOOPBACK,) * coordinators,
-                first_port=ports.claim_block(self.config_folder),
-                tls=tls,
+            hosts, port = (
+                (configure.LOOPBACK,) * coordinators,
+                ports.claim_block(self.config_folder),
             )
-            farm = configure.trusting_one_machine(configure.with_one_key(farm))
-            farm = configure.with_bucket(farm, bucket) if bucket else farm
+            farm = configure.new_farm(coordinator_hosts=hosts, first_port=port, tls=tls)
+            farm.coordinator.trust_one_machine = True
+            farm.worker.access = farm.new_worker_access()
             # It listens on loopback, so whoever submits can run programs here anyway.
-            worker = structs.replace(
-                farm.worker, sandbox="if-possible", hide=(str(self.folder),), may_install=True
-            )
-            configure.save_farm(structs.replace(farm, worker=worker), self.config_folder)
+            farm.worker.sandbox, farm.worker.may_install = "if-possible", True
+            farm.worker.hide = (str(self.folder),)
+            if bucket:
+                farm.use_bucket(bucket)
+            farm.save(self.config_folder)
 
     def folder_of(self, name: str) -> Path:
         return self.folder / "nodes" / name
@@ -115,7 +114,7 @@ class LocalFarm:
         return self.folder / "logs" / f"{name}.log"
 
     def nodes(self) -> list[Node]:
-        """Those that were last started, whether or not they still run."""
+        """The nodes as they were last started, whether or not they still run."""
         for child in self._children:
             child.poll()
         try:
@@ -124,7 +123,10 @@ class LocalFarm:
             return []
 
     def plan(self, workers: int | None) -> list[Node]:
-        """Every node that the farm should have. With None, as many workers as it had."""
+        """Lists the stores, coordinators and workers that this local farm should have.
+
+        If `workers` is None, the farm keeps as many as it had, and a new one gets a default number.
+        """
         config, known = self.config(), self.nodes()
         if workers is None:
             had = sum(node.role == "worker" for node in known)
@@ -137,7 +139,7 @@ class LocalFarm:
         ]
 
     def start(self, wanted: Sequence[Node]) -> None:
-        """Starts those that are not running, and leaves the rest alone."""
+        """Starts each of these nodes that is not running. It does not wait until they are ready."""
         with self._locked():
             nodes = {node.name: node for node in self.nodes()}
             try:
@@ -148,12 +150,13 @@ class LocalFarm:
                 self._save(list(nodes.values()))
 
     def retire(self, unwanted: Sequence[Node]) -> None:
+        """Stops these nodes, and takes them off the list."""
         with self._locked():
             self._stop(unwanted)
             self._save([node for node in self.nodes() if node not in unwanted])
 
     def stop(self) -> None:
-        """Stores go last, so that the others can save what they hold."""
+        """Stops every node. The stores go last, so that the others can save what they hold."""
         with self._locked():
             nodes = self.nodes()
             for role in ("worker", "coordinator", "store"):
@@ -175,11 +178,11 @@ class LocalFarm:
         for needed in (folder.parent, folder, log_path.parent):
             needed.mkdir(mode=0o700, exist_ok=True)
         command = [
-            *(sys.executable, "-m", _MODULES[node.role]),
+            *(sys.executable, "-m", f"winnow.farm.{_MODULES[node.role]}"),
             *("--config", str(self.config_folder / f"{node.role}.json")),
             *("--name", node.name, "--dir", str(folder)),
         ]
-        # Controllers inherit from workers, and have no business with the user's token.
+        # A controller could read its worker's environment, so the user's token is left out.
         environment = {key: value for key, value in os.environ.items() if key != "WINNOW_TOKEN"}
         with log_path.open("ab") as log:
             child = subprocess.Popen(
@@ -195,7 +198,7 @@ class LocalFarm:
         return Node(node.name, node.role, child.pid, _inspect(child.pid)[1])
 
     def _save(self, nodes: list[Node]) -> None:
-        configure.write_private(self.folder / "nodes.json", msgspec.json.encode(nodes))
+        write_private(self.folder / "nodes.json", msgspec.json.encode(nodes))
 
     @contextlib.contextmanager
     def _locked(self) -> Iterator[None]:

@@ -1,4 +1,4 @@
-"""Ports for farms that share a machine."""
+"""Finds free TCP ports for a farm that shares its machine with other farms."""
 
 import contextlib
 import os
@@ -11,19 +11,21 @@ from winnow.farm.config import StoreAddress
 from winnow.testbed.channels.ports import ephemeral_ports
 from winnow.trace.errors import BadInputError
 
-# Below the testbed's ports for controllers, and as a rule below the ephemeral ones.
+# These lie below the ports that the testbed gives to controllers, and usually below those that the
+# kernel gives to outgoing connections.
 BLOCK_SIZE = 50
 BLOCKS = range(10_000, 20_000, BLOCK_SIZE)
 
 
 def claim_block(config_folder: Path) -> int:
-    """The first of BLOCK_SIZE free ports. They stay claimed for as long as the folder exists.
+    """Reserves BLOCK_SIZE free ports for as long as the folder exists, and gives the first.
 
-    A farm that is down listens on nothing, yet must come back at the same URL.
+    A farm that is down listens on nothing, yet must come back at the same URL. So each block is
+    marked as taken by a symbolic link to its farm's folder.
     """
     claims = Path(tempfile.gettempdir()) / f"winnow-ports-{os.getuid()}"
     claims.mkdir(mode=0o700, exist_ok=True)
-    # Tests seed the shared generator.
+    # Not `random.sample`: tests seed that, and would then all choose the same block.
     blocks = random.SystemRandom().sample(BLOCKS, len(BLOCKS))
     # An outgoing connection may take an ephemeral port before its store has begun to listen there.
     ephemeral = ephemeral_ports()
@@ -43,6 +45,7 @@ def claim_block(config_folder: Path) -> int:
 
 
 def require_free(host: str, store: StoreAddress) -> None:
+    """Raises BadInputError unless the store could listen on all four of its ports."""
     for port in (store.ledger_port, store.client_port, store.route_port, store.blob_port):
         try:
             _bind(host, port)

@@ -10,42 +10,48 @@ import httpx
 
 from winnow.farm.config import COPIES, QUORUM, Access
 from winnow.farm.operate.local import LocalFarm, Node
-from winnow.farm.store.calls import Caller, Report
+from winnow.farm.store.calls import OTHER_RELEASE, Caller, Report
 
 READY_S = 60.0
 LEAST_WAIT_S = 1.0
-# Once there is a quorum, how long to wait for all to be whole. A refill may take much longer.
+# Once the farm is usable, how long to wait for the last stores. One that has to fetch all its blobs
+# again may take much longer, and is not waited for.
 STRAGGLERS_S = 15.0
 
 
 class NotReadyError(Exception):
-    """The text says what each node is waiting for."""
+    """A local farm did not become usable. The text says what each node is waiting for."""
 
 
 async def hear_from_stores(access: Access, wait_s: float) -> dict[str, Report]:
-    """The reports of those that answer, as soon as all are whole or the time is up."""
+    """Polls the stores until all serve and lack no data, or the time is up.
+
+    Returns their last reports.
+    """
     deadline_s = time.monotonic() + max(wait_s, LEAST_WAIT_S)
     async with contextlib.aclosing(Caller(access)) as caller:
         while True:
             reports = await caller.reports(access.stores)
-            if all_whole(access, reports) or time.monotonic() > deadline_s:
+            is_hopeless = any(report.detail == OTHER_RELEASE for report in reports.values())
+            if all_whole(access, reports) or is_hopeless or time.monotonic() > deadline_s:
                 return reports
             await asyncio.sleep(0.1)
 
 
 def all_whole(access: Access, reports: Mapping[str, Report]) -> bool:
-    """A farm is not whole either while so many stores are full that it can take no trace."""
+    """Whether every store serves and lacks nothing, and enough of them have room for a trace."""
     is_each_whole = sum(report.is_whole for report in reports.values()) == len(access.stores)
     with_room = sum(not report.nearly_full for report in reports.values())
     return is_each_whole and (access.has_bucket or with_room >= COPIES)
 
 
 async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
-    """A node that someone has paused is left so, and not waited for."""
+    """Starts these nodes, and returns once the farm can be used. Raises NotReadyError otherwise.
+
+    A node that someone has paused is left so, and is not waited for.
+    """
     config = farm.config()
     access = config.coordinator.access
-    names = [address.name for address in config.coordinator.coordinators]
-    urls = dict(zip(names, config.urls, strict=True))
     trust = ssl.create_default_context(cadata=access.authority) if access.authority else False
     first_pids = {node.name: node.pid for node in farm.nodes()}
     farm.start(wanted)
@@ -74,7 +80,8 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
             late_coordinators = {
                 node.name: complaint
                 for node in awake
-                if node.role == "coordinator" and (complaint := await _probe(http, urls[node.name]))
+                if node.role == "coordinator"
+                and (complaint := await _probe(http, config.coordinator.url_of(node.name)))
             }
             has_quorum = sum(store.name in serving for store in access.voters) >= QUORUM
             if has_quorum and not late_coordinators:
@@ -87,14 +94,15 @@ async def bring_up(farm: LocalFarm, wanted: Sequence[Node]) -> None:
             elif time.monotonic() - began_s > READY_S:
                 late = late_stores | late_coordinators
                 late |= {node.name: "paused" for node in nodes if node.paused}
-                raise NotReadyError(
-                    "the farm is not ready:\n"
-                    + "\n".join(f"  {name}: {reason}" for name, reason in late.items())
-                )
+                reasons = (f"{name}: {reason}" for name, reason in late.items())
+                raise NotReadyError("\n  ".join(["the farm is not ready:", *reasons]))
 
 
 def _restart_or_give_up(farm: LocalFarm, dead: Sequence[Node], first_pids: dict[str, int]) -> None:
-    """A node that was killed a moment ago may still have looked alive when we began."""
+    """Gives up if a node that we started has died, and starts any other dead node again.
+
+    Such a node was killed just before `bring_up` began, and still looked alive then.
+    """
     for node in dead:
         if node.pid != first_pids.get(node.name):
             log = farm.log_of(node.name)
@@ -110,6 +118,7 @@ def _describe(report: Report | None) -> str:
 
 
 async def _probe(http: httpx.AsyncClient, url: str) -> str | None:
+    """What is wrong with the coordinator at this URL, if anything."""
     try:
         response = await http.get(f"{url}/health")
     except httpx.HTTPError:

@@ -1,1 +1,1 @@
-"""What a client does with a farm's bugs and workers: replays them on new builds, and bisects."""
+"""Uses a farm's workers to replay its known bugs on new builds, and to bisect new bugs."""

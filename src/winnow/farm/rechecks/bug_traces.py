@@ -1,4 +1,4 @@
-"""Fetches the traces by which a farm's bug is looked for in another build."""
+"""Fetches a bug's traces from the farm, so that they can be replayed against another build."""
 
 from collections.abc import Callable, Iterator
 
@@ -19,7 +19,13 @@ def traces_of_bug(
     other_shapes: int,
     warn: Callable[[str], None] = lambda text: None,
 ) -> Iterator[FailingTrace]:
-    """Its smallest result first. Raises BadInputError if that cannot be had."""
+    """Fetches the traces to replay when looking for a bug in another build.
+
+    First comes the bug's smallest minimized trace. Then comes the original recording, if
+    `with_original`, and up to `other_shapes` minimized traces that reach the bug by other inputs.
+
+    Raises BadInputError if the first cannot be fetched. For any other it only calls `warn`.
+    """
     if bug.state == "unsorted":
         raise BadInputError(f"{bug.bug} may be several bugs (give it a trace of one, as a file)")
     job = client.status(bug.job)
@@ -40,7 +46,10 @@ def traces_of_bug(
 
 
 def _latest_of_each_other_shape(client: Client, bug: Bug) -> list[str]:
-    """Jobs, newest first, so that a shape in which the bug came back is among the first."""
+    """The newest job for each other sequence of inputs that has led to this bug.
+
+    They are given newest first, so that the way in which a bug came back is replayed early.
+    """
     latest: dict[str, str] = {}
     for failure in client.bug(bug.bug).failures:
         if failure.shape and failure.shape != bug.shape:

@@ -1,10 +1,10 @@
-"""Has a farm's workers make replays: one job for each trace and build."""
+"""Runs replays on a farm's workers, with one job for each pair of a trace and a build."""
 
 import math
 import time
 import uuid
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 from winnow.farm.client import Client, FarmError
@@ -21,7 +21,11 @@ _AT_ONCE = 10_000
 
 
 class FarmReplays:
-    """With the same `key`, the same requests find the jobs made before. One thread at a time."""
+    """Runs on a farm's workers the replays that check whether a build fixes a bug.
+
+    Only one thread may use it at a time. A new instance with the same `key` finds the jobs that an
+    earlier one started for the same requests, and does not start them again.
+    """
 
     at_once = _AT_ONCE
 
@@ -48,6 +52,16 @@ class FarmReplays:
         requests = [ReplayRequest(blob, count, build) for (blob, build), count in times.items()]
         answers = dict(zip(times, self._run_jobs(requests), strict=True))
         return [answers[each].pop(0) for each in wanted]
+
+    def still_failing(self, blobs: Mapping[str, str], build: Target, times: int) -> list[str]:
+        """Replays each trace `times` times on `build`, and returns the names of those that still
+        fail.
+
+        `blobs` maps a name of the caller's choice to the id of a trace on the farm.
+        """
+        requests = [ReplayRequest(blob, times, self._store(build)) for blob in blobs.values()]
+        answers = zip(blobs, self._run_jobs(requests), strict=True)
+        return [key for key, made in answers if any(it.outcome == "reproduced" for it in made)]
 
     def fetch(self, stored: StoredBuild) -> Target:
         target = decode_build(self._client.fetch(stored.blob))
@@ -90,7 +104,8 @@ class FarmReplays:
         return self._client.start_replays(request, uuid.uuid5(uuid.NAMESPACE_OID, name).hex)
 
     def _ended(self, job: Job) -> Job:
-        """Waits out failures of the farm, since the job goes on once they are over."""
+        """Waits for the job's end, through any outage of the farm. At the deadline it cancels
+        it."""
         while job.is_open:
             if time.monotonic() > self._deadline_s:
                 return self._client.cancel(job.job)
@@ -101,9 +116,8 @@ class FarmReplays:
 
     def _attempts_of(self, job: Job, times: int) -> list[Attempt]:
         attempts = self._client.attempts(job.job)[:times]
-        return attempts + [_not_made(f"job {job.job} ended: {job.reason}")] * (
-            times - len(attempts)
-        )
+        missing = times - len(attempts)
+        return attempts + [_not_made(f"job {job.job} ended: {job.reason}")] * missing
 
 
 def _not_made(reason: str) -> Attempt:

@@ -1,4 +1,4 @@
-"""What a night does besides fuzzing: it replays the known bugs first, and bisects new ones last.
+"""What `winnow night` does besides fuzzing: it replays known bugs first, and bisects new ones last.
 
     a bug that is     the check of a fix finds it    and then
     open or muted     still there                    it is noted as seen in this build
@@ -6,8 +6,8 @@
     fixed             still there                    it has come back
     fixed             fixed                          nothing: the build that fixed it stays the same
 
-Every request has a key that follows from the night's, so the same night begun again finds its jobs
-and verdicts already there.
+Every request has an idempotency key that is made from the command's own, so the same command run
+again finds its jobs and verdicts already there.
 """
 
 import time
@@ -20,6 +20,7 @@ from msgspec import Struct
 from winnow.farm.client import Client, FarmError
 from winnow.farm.rechecks.bug_traces import MOST_OTHER_SHAPES, traces_of_bug
 from winnow.farm.rechecks.farm_replays import FarmReplays
+from winnow.farm.rechecks.leftovers import is_gone_by_its_own_road, sort_leftovers
 from winnow.farm.triage.records import Bug, BugFilter, FixCheck, StoredBuild
 from winnow.fixes.bisecting import Bisection, bisect
 from winnow.fixes.checking import Assurance, FixReport
@@ -42,7 +43,7 @@ class Recheck(Struct, frozen=True):
 
 
 class Origin(Struct, frozen=True):
-    """Where a bug came from, by bisection."""
+    """The outcome of bisecting one bug: the builds that may have brought it in."""
 
     bug: str
     suspects: list[Build]  # one of these brought it in; empty if that could not be told
@@ -51,14 +52,16 @@ class Origin(Struct, frozen=True):
 
 class KnownBugs:
     def __init__(self, client: Client, target: Target, key: str) -> None:
-        """Makes the target the farm's current build."""
+        """Uploads the controller `target` to the farm, and marks it as the current build."""
         self._client = client
         self._target = target
         self._key = key
         self._stored = client.store_build(target, "night", key)
 
     def recheck(self, deadline_s: float) -> list[Recheck]:
-        """Replays every known bug of this target on its build, and records what has changed."""
+        """Replays every known bug of this controller on the new build, and records which are fixed
+        or back.
+        """
         listing = self._client.bugs(wanted=BugFilter(target=self._stored.target))
         bugs = [bug for bug in listing.bugs if bug.state != "unsorted" and self._is_in_doubt(bug)]
         return _for_each(
@@ -66,7 +69,7 @@ class KnownBugs:
         )
 
     def bisect(self, bugs: Sequence[Bug], deadline_s: float) -> list[Origin]:
-        """Of those that have a result, and were first seen in this build."""
+        """Finds which stored build brought in each bug that was first seen in this build."""
         builds = builds_up_to(self._client, self._stored.target, self._stored)
 
         def origin_of(bug: Bug) -> Origin:
@@ -80,7 +83,11 @@ class KnownBugs:
         return _for_each(new, origin_of, deadline_s) if len(builds) > 1 else []
 
     def back_in_this_build(self, bugs: Sequence[Bug], rechecks: Sequence[Recheck]) -> list[Bug]:
-        """Those that were fixed once and are here again, whether or not the fuzzer met them."""
+        """The bugs that were once fixed and are in this build again.
+
+        That includes those which only a replay of their old traces has shown, and fuzzing did not
+        find.
+        """
         seen = {each.bug.bug for each in rechecks if each.finding in ("back", "still-there")}
         return [
             bug
@@ -90,7 +97,10 @@ class KnownBugs:
         ]
 
     def _is_in_doubt(self, bug: Bug) -> bool:
-        """Not if it is open, and this very build is the one that it was last seen in."""
+        """Whether a known bug needs replaying on this build.
+
+        An unfixed one last seen in it does not.
+        """
         return bug.state == "fixed" or bug.last_build != self._stored.build
 
     def _site(self, bug: Bug, deadline_s: float) -> FarmReplays:
@@ -98,12 +108,17 @@ class KnownBugs:
 
     def _recheck(self, bug: Bug, site: FarmReplays) -> Recheck:
         was_fixed = bug.state == "fixed"
-        # The original has had its say on a bug that is fixed, and is by far the dearest to replay.
+        # The long original trace was replayed when the bug was marked as fixed, and costs the most.
         traces = traces_of_bug(
             self._client, bug, with_original=not was_fixed, other_shapes=MOST_OTHER_SHAPES
         )
         report = check_build(traces, self._target, site, Assurance())
         verdict, reason = report.verdict, report.reason
+        if not was_fixed and is_gone_by_its_own_road(report):
+            leftovers = sort_leftovers(self._client, bug, self._target, site)
+            if verdict != "fixed" and self._client.bug(bug.bug).bug.shapes < bug.shapes:
+                return self._recheck(self._client.bug(bug.bug).bug, site)
+            reason = f"{reason}. {leftovers}".rstrip(". ")
         if was_fixed and verdict == "fixed":
             return Recheck(bug, "still-fixed", reason)
         build = self._stored.build
@@ -117,7 +132,10 @@ class KnownBugs:
 
 
 def builds_up_to(client: Client, target: str, last: StoredBuild | None = None) -> list[StoredBuild]:
-    """A target's stored builds, oldest first. Of a run of them with one content, the first."""
+    """The builds of one controller that the farm has stored, oldest first and up to `last`.
+
+    A build that is the same as the one before it is left out.
+    """
     stored = [each for each in client.builds() if each.target == target]
     if last in stored:
         del stored[len(stored) - stored[::-1].index(last) :]
@@ -144,9 +162,8 @@ def bisect_stored(
 
     found = bisect(len(builds), check)
     if not found.suspects:
-        return Origin(
-            bug.bug, [], f"the newest stored build does not show it: {found.probes[0].reason}"
-        ), found
+        reason = f"the newest stored build does not show it: {found.probes[0].reason}"
+        return Origin(bug.bug, [], reason), found
     if 0 in found.suspects:
         reason = f"no stored build is known to be free of it, back to {builds[0].build}"
         return Origin(bug.bug, [], reason), found
@@ -159,7 +176,11 @@ def _for_each(
     bugs: Sequence[Bug], work: Callable[[Bug], Answer], deadline_s: float
 ) -> list[Answer]:
     def insist(bug: Bug) -> Answer:
-        """Waits out failures of the farm. Begun again, the work finds what it had done."""
+        """Does the work for one bug, and starts it again after any outage of the farm.
+
+        Its requests have idempotency keys, so a new try picks up the jobs that the last one
+        started.
+        """
         while time.monotonic() < deadline_s:
             try:
                 return work(bug)
@@ -173,11 +194,15 @@ def _for_each(
 
 
 def fails_a_night(bug: Bug, known: Sequence[Bug], only_news: bool) -> bool:
-    """`bug` failed tonight. For it and all the `known`, new means since the night began."""
+    """Whether a bug that tonight's fuzzing found should make `winnow night` exit with 1.
+
+    With `only_news`, it must be new or have come back. In `bug` and in all the `known` bugs, the
+    state `new` must mean first seen since the night began.
+    """
     if bug.state in ("muted", "fixed"):
         return False
     if bug.state == "unsorted" and only_news:
-        # Failures with no result may be anything. They are news if nothing known looks like them.
+        # A failure with no result may be any bug. It counts as new if no old bug looks like it.
         old = ("ongoing", "muted")
         return not any(each.group == bug.group and each.state in old for each in known)
     return not only_news or bug.state in ("new", "came-back")

@@ -1,1 +1,3 @@
-"""What the farm keeps in the ledger besides bugs: jobs, their logs, traces, workers and tokens."""
+"""The records that coordinators keep on the stores: jobs, their logs, traces, workers
+and tokens.
+"""

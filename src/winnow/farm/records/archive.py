@@ -1,7 +1,8 @@
-"""Moves the histories of jobs that have ended out of the ledger, which keeps that small.
+"""Moves the logs of ended jobs out of the ledger, the farm's replicated log, to keep that small.
 
 A job's log has an entry or three for each replay, and is most of what the ledger ever holds. Once
-the job is over, the entries go into one blob, and a last append, which names it, supersedes them:
+the job is over, the entries go into one stored file (a blob), and a last append, which names that,
+replaces them:
 
     Claimed, Outlined, Started 1, Permitted 1, ... 4,000 more    becomes    Archived(blob)
 
@@ -18,16 +19,16 @@ from winnow.farm.jobs import Job
 from winnow.farm.records import history
 from winnow.farm.store.interface import EMPTY, ConflictError, Storage
 
-# The version up to which the jobs' records have been gone through.
+# This log's last entry is the version of the ledger up to which ended jobs have been archived.
 CURSOR_LOG = "archive"
 RECORDS_AT_ONCE = 200
 JOBS_AT_ONCE = 4
-# A shorter history would take more room as three files than it does in the ledger.
+# A shorter log stays in the ledger, where it takes less room than three copies of a blob would.
 LEAST_BYTES = 4096
 
 
 async def read_history(storage: Storage, job_id: str) -> list[bytes]:
-    """The entries of a job's log, wherever they are."""
+    """The entries of a job's log, from the ledger or from the blob to which they were moved."""
     entries = (await storage.ledger.read(history.log_name(job_id))).entries
     if entries and isinstance(last := history.decode(entries[-1]).entry, history.Archived):
         packed = zstandard.decompress(await storage.blobs.get(last.blob))
@@ -36,7 +37,11 @@ async def read_history(storage: Storage, job_id: str) -> list[bytes]:
 
 
 async def archive_ended_jobs(storage: Storage) -> None:
-    """Those that have ended since the last call, by any coordinator. Two at once do no harm."""
+    """Moves the logs of jobs that have lately ended out of the replicated log, and into files.
+
+    That keeps the replicated log small. It carries on from where any coordinator last stopped, and
+    two may safely run it at once.
+    """
     slots = asyncio.Semaphore(JOBS_AT_ONCE)
 
     async def archive(job_id: str) -> None:

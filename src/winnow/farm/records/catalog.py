@@ -1,7 +1,9 @@
-"""Every job's latest record, as one coordinator has read it from the ledger.
+"""Every job's latest record, as one coordinator has read it from the farm's replicated log (the
+ledger).
 
-It is only a cache. A client is answered after a `refresh` that began after its request, so it sees
-all that anyone has seen, through whichever coordinator. Every change is a compare-and-set.
+The records are kept in an SQLite table, which is only a cache. A client is answered after a
+`refresh` that began after its request, so it sees everything that any client has seen through any
+coordinator. Every change of a job is a compare-and-set on that job's log in the ledger.
 """
 
 import asyncio
@@ -26,19 +28,28 @@ from winnow.farm.store.interface import (
 
 SETTLE_TRIES = 3
 PAGE = 2000
-LONGEST_RUN_S = 2 * 86_400  # from its submission; it bounds a look back through the jobs
+# No campaign is expected to end later than this after its submission, so a search for recent ones
+# need not go further back.
+LONGEST_RUN_S = 2 * 86_400
 MEMORY_KIB = 32 * 1024
 
+# `first` and `last` are the ledger's versions at which the job was created and last changed.
 _SCHEMA = """
 CREATE TABLE jobs (
     job TEXT PRIMARY KEY, first INTEGER, last INTEGER,
-    state TEXT, kind TEXT, job_group TEXT, trace TEXT, part_of TEXT, record BLOB
+    state TEXT, kind TEXT, job_group TEXT, trace TEXT, part_of TEXT, submitted_by TEXT, record BLOB
 );
 CREATE INDEX by_age ON jobs (first);
 CREATE INDEX by_state ON jobs (state, first);
 CREATE INDEX by_group ON jobs (job_group, first);
 CREATE INDEX by_trace ON jobs (trace);
+CREATE INDEX by_submitter ON jobs (submitted_by);
 CREATE INDEX by_night ON jobs (part_of, last);
+"""
+_UPSERT = """
+INSERT INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (job) DO UPDATE
+SET last = excluded.last, state = excluded.state, trace = excluded.trace, record = excluded.record
+WHERE excluded.last > last
 """
 
 _decoder = msgspec.json.Decoder(Job)
@@ -47,7 +58,11 @@ _decoder = msgspec.json.Decoder(Job)
 async def append_settled(
     ledger: Ledger, log: str, entry: bytes, after: int, keep_up_to: int | None = None
 ) -> int:
-    """An append that tries to find out what became of a write that was not acknowledged."""
+    """Appends an entry to a log that is at version `after`, and returns the new version.
+
+    If the stores do not answer, it repeats the same write a few times to find out whether it took
+    effect. It is added only once.
+    """
     write_id = uuid.uuid4().hex
     try:
         return await ledger.append(log, [entry], after, write_id, keep_up_to)
@@ -63,7 +78,7 @@ async def append_settled(
 
 
 def _rewritten(record: bytes, old: Job, new: Job) -> bytes:
-    """Keeps whatever a newer coordinator has put in the record that this one does not know."""
+    """Encodes `new`, keeping any fields of the old record that only a newer Winnow knows."""
     if record == msgspec.json.encode(old):
         return msgspec.json.encode(new)
     before, after = msgspec.to_builtins(old), msgspec.to_builtins(new)
@@ -73,21 +88,22 @@ def _rewritten(record: bytes, old: Job, new: Job) -> bytes:
 
 class Catalog:
     def __init__(self, ledger: Ledger) -> None:
-        self.held: dict[str, Job] = {}  # those that have an owner
-        self.on_claim: Callable[[str], None] = lambda owner: None
+        self.held: dict[str, Job] = {}  # the jobs that some coordinator holds
+        self.on_claim: Callable[[str], None] = lambda owner: None  # a coordinator has taken a job
+        # These are called with each newer record of a job, as soon as we have read or written it.
         self.on_change: list[Callable[[Job], None]] = []
-        # These get every record, in the ledger's order. Our own writes reach `on_change` sooner.
+        # These are called with every record, in the ledger's order, once we have read it.
         self.on_read: list[Callable[[Job], None]] = []
-        self.on_create: Callable[[], None] = lambda: None  # once we have saved a new job
         self._ledger = ledger
         self.read_up_to = EMPTY
-        self.newest_write = EMPTY  # of our own
+        self.newest_write = EMPTY  # the ledger's version after our own latest write
         # With no name, SQLite spills what does not fit in memory to a file that it deletes.
         self._database = sqlite3.connect("", isolation_level=None)
         self._database.execute("PRAGMA journal_mode = OFF")
         self._database.execute(f"PRAGMA cache_size = -{MEMORY_KIB}")
         self._database.executescript(_SCHEMA)
-        # For a job and the version of a count that we wrote: that of its last other record.
+        # For each job whose latest record, at this version, only changed its count of replays: the
+        # version of its last record that changed more.
         self._counts: dict[tuple[str, int], int] = {}
         self._reads = SharedRead(self._read)
 
@@ -99,21 +115,22 @@ class Catalog:
         return None if record is None else _decoder.decode(record)
 
     def starting_with(self, short: str, column: Literal["job", "trace"]) -> list[str]:
-        """A few of the ids of jobs, or of their traces."""
+        """Up to five ids of jobs, or of their traces, that begin with `short`."""
         query = f"SELECT DISTINCT {column} FROM jobs WHERE {column} BETWEEN ? AND ? LIMIT 5"
         rows = self._database.execute(query, [short, f"{short}~"])
         return ids.starting_with(short, (each for (each,) in rows))
 
     def find(self, short: str) -> Job | None:
-        """By its id, or by the start of that."""
-        return self.get(short) or self.get(
-            ids.the_only(short, self.starting_with(short, "job")) or short
-        )
+        """The job whose id is `short` or begins with it. Raises BadInputError if several do."""
+        return self.get(ids.the_only(short, self.starting_with(short, "job")) or short)
 
     def records(
         self, filters: dict[str, str], before: str | None, limit: int
     ) -> list[tuple[str, bytes]]:
-        """Ids and JSON, newest first. A filter's key is a column, such as `state`."""
+        """The id and JSON of up to `limit` jobs that are older than `before`, newest first.
+
+        Each filter gives the value that a column, such as `state`, must have.
+        """
         conditions = [f"{column} = ?" for column in filters]
         values: list[str | int] = list(filters.values())
         if before is not None:
@@ -123,8 +140,14 @@ class Catalog:
         query = f"SELECT job, record FROM jobs WHERE {where} ORDER BY first DESC LIMIT ?"
         return self._database.execute(query, [*values, limit]).fetchall()
 
+    def jobs(self, **filters: str) -> Iterator[Job]:
+        """Every job whose columns have these values, newest first."""
+        return (_decoder.decode(record) for _, record in self.records(filters, None, -1))
+
     def runs_since(self, since_unix_s: float) -> Iterator[Job]:
-        """The runs of campaigns that had not ended by then, newest first."""
+        """The fuzzing jobs that are still open, or ended at or after `since_unix_s`, the newest
+        first.
+        """
         query = "SELECT record FROM jobs WHERE kind = 'campaign' ORDER BY first DESC"
         for (record,) in self._database.execute(query):
             run = _decoder.decode(record)
@@ -134,9 +157,12 @@ class Catalog:
                 return
 
     def parts_of(self, night: str, after: int = EMPTY) -> list[tuple[Job, int]]:
-        """A night's jobs that last changed after that version, in order, each with its own.
+        """The jobs within an overnight fuzzing job that have changed since the log's version
+        `after`.
 
-        It goes only as far as we have read, so no later call finds one that this has passed over.
+        Each comes with the version of its last change, the oldest change first. This coordinator's
+        own writes are left out until it has read up to them. So a caller that carries on from the
+        last version that it got misses no job.
         """
         query = """SELECT record, last FROM jobs
             WHERE part_of = ? AND last > ? AND last <= ? ORDER BY last"""
@@ -147,30 +173,35 @@ class Catalog:
         query = "SELECT job FROM jobs WHERE part_of = ? AND kind = ?"
         return [job for (job,) in self._database.execute(query, [night, kind])]
 
+    def count_found_by(self, campaign: str) -> int:
+        """How many failing traces the fuzzing job `campaign` has uploaded."""
+        query = "SELECT count(*) FROM jobs WHERE submitted_by = ?"
+        return int(self._database.execute(query, [f"campaign {campaign}"]).fetchone()[0])
+
     def nights(self) -> Iterator[Job]:
-        """Newest first."""
-        query = "SELECT record FROM jobs WHERE job_group = ? ORDER BY first DESC"
-        return (
-            _decoder.decode(each) for (each,) in self._database.execute(query, [NIGHTS]).fetchall()
-        )
+        """The record of every overnight fuzzing job, the newest first."""
+        return self.jobs(job_group=NIGHTS)
 
     def count_by_state(self) -> dict[str, int]:
         return dict(self._database.execute("SELECT state, count(*) FROM jobs GROUP BY state"))
 
     def is_in_use(self, trace: str) -> bool:
-        rows = self._database.execute("SELECT record FROM jobs WHERE trace = ?", [trace])
-        jobs = [_decoder.decode(record) for (record,) in rows]
-        return any(job.is_open or job.owner is not None for job in jobs)
+        """Whether some job still needs this trace, so that it must not be deleted."""
+        return any(job.is_open or job.owner is not None for job in self.jobs(trace=trace))
 
     async def create(self, job: Job) -> Job:
-        """Gives the job that has this id, which is an earlier one if there is one."""
+        """Saves a new job and gives it back. If its id is taken, gives the existing job instead."""
         while (existing := self.get(job.job)) is None:
             if await self._write(job.job, msgspec.json.encode(job), EMPTY):
                 return job
         return existing
 
     async def update(self, job_id: str, change: Callable[[Job], Job]) -> Job:
-        """Applies `change` to the latest record. To leave it be, `change` returns it as it is."""
+        """Replaces a job's record with what `change` makes of it, and returns the new record.
+
+        If another coordinator writes first, `change` is called again on the newer record. If it
+        returns the record unchanged, nothing is written.
+        """
         while True:
             record, version = self._look_up(job_id)
             assert record is not None
@@ -184,8 +215,13 @@ class Catalog:
                 return changed
 
     async def _write(self, job_id: str, record: bytes, after: int, is_count: bool = False) -> bool:
-        """A mere count of replays supersedes the counts before it. All other records stay, since
-        bugs are filed in the order in which their jobs changed."""
+        """Saves a job's new record if the job is still at version `after`, and returns whether it
+        was.
+
+        A record that only changes the count of replays replaces earlier such records, to save room.
+        All others are kept, since failures are sorted into bugs in the order in which their jobs
+        changed.
+        """
         keep_up_to = self._counts.get((job_id, after), after) if is_count else None
         try:
             version = await append_settled(self._ledger, f"job.{job_id}", record, after, keep_up_to)
@@ -200,8 +236,6 @@ class Catalog:
         # A new job is left for a read to bring, so that every coordinator has the same queues.
         if after != EMPTY:
             self._take(_decoder.decode(record), record, version)
-        else:
-            self.on_create()
         return True
 
     async def _read(self) -> None:
@@ -222,23 +256,10 @@ class Catalog:
         return (None, EMPTY) if row is None else (row[0], row[1])
 
     def _take(self, job: Job, record: bytes, version: int) -> None:
-        is_news = self._database.execute(
-            """INSERT INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (job) DO UPDATE
-            SET last = excluded.last, state = excluded.state, trace = excluded.trace,
-                record = excluded.record WHERE excluded.last > last""",
-            [
-                job.job,
-                version,
-                version,
-                job.state,
-                job.kind,
-                job.group,
-                job.trace,
-                job.part_of,
-                record,
-            ],
-        ).rowcount
-        if not is_news:
+        """Caches a job's record and tells the listeners, unless a newer one is cached already."""
+        columns = job.state, job.kind, job.group, job.trace, job.part_of, job.submitted_by
+        row = [job.job, version, version, *columns, record]
+        if not self._database.execute(_UPSERT, row).rowcount:
             return
         for take in self.on_change:
             take(job)

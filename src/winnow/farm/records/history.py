@@ -1,4 +1,7 @@
-"""The log of a minimization job: the search's entries, and the farm's own between them."""
+"""The entries of the log that each job keeps on the stores, and the tables that clients see.
+
+The log has the minimizer's own entries (minimize/entries.py), with the farm's between them.
+"""
 
 from collections.abc import Iterable
 from typing import Literal
@@ -8,59 +11,85 @@ from msgspec import Struct
 
 from winnow.farm.messages import Place, Timing
 from winnow.minimize import entries as search
+from winnow.minimize.certificate import decode_any_version
 from winnow.minimize.entries import Verdict
 from winnow.replay.attempt import Phases
 
 
-class _FarmEntry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
-    pass
+class FarmEntry(Struct, frozen=True, tag=str.lower, tag_field="entry"):
+    """An entry that the farm adds to a job's log for its own bookkeeping.
+
+    The minimizer never sees it.
+    """
 
 
-class Claimed(_FarmEntry, frozen=True):
-    """A coordinator took the job over. Nothing that an earlier one sends can land after this."""
+class Claimed(FarmEntry, frozen=True):
+    """A log entry: a coordinator took the job over.
+
+    No write of an earlier one succeeds after this.
+    """
 
     session: str
     tenure: int
 
 
-class Outlined(_FarmEntry, frozen=True):
+class Outlined(FarmEntry, frozen=True):
+    """A log entry: a worker has read the trace and listed its inputs.
+
+    Minimizing starts from that list.
+    """
+
     outline: bytes  # packed
     timing: Timing | None = None
-    study: str | None = None
+    study: str | None = None  # the blob of what the worker worked out, for the others
 
 
-class Permitted(_FarmEntry, frozen=True):
-    """Saved before a worker may start the attempt, which proves that the job was still ours."""
+class Permitted(FarmEntry, frozen=True):
+    """A log entry: this worker may start the replay with this number.
+
+    The worker is told so only once the entry is saved, which proves that no other coordinator has
+    taken the job over.
+    """
 
     number: int
     worker: str
     place: Place | None = None
 
 
-class Discredited(_FarmEntry, frozen=True):
-    """The search no longer believes what this worker has reported outside batches."""
+class Discredited(FarmEntry, frozen=True):
+    """A log entry: this worker was found to be faulty.
+
+    The minimizer forgets its answers, except those on which a certification rests.
+    """
 
     worker: str  # as in its Place
 
 
-class Probed(_FarmEntry, frozen=True):
-    """The attempt was chosen with the help of another job's result."""
+class Probed(FarmEntry, frozen=True):
+    """A kind of entry that only the job logs of earlier versions of Winnow have. It is ignored."""
 
     number: int
 
 
-class Logged(_FarmEntry, frozen=True):
+class Logged(FarmEntry, frozen=True):
+    """A log entry: the trace that replay `number` recorded is stored in the file `blob`."""
+
     number: int
     blob: str
 
 
-class Timed(_FarmEntry, frozen=True):
+class Timed(FarmEntry, frozen=True):
+    """A log entry: how the worker that ran replay `number` spent its time."""
+
     number: int
     timing: Timing
 
 
-class Published(_FarmEntry, frozen=True):
-    """The file of a reported result is saved. Only now do clients hear of the result."""
+class Published(FarmEntry, frozen=True):
+    """A log entry: a certified, minimized trace is now stored as a file.
+
+    Only then do clients see it.
+    """
 
     subsequence: str
     blob: str
@@ -69,8 +98,10 @@ class Published(_FarmEntry, frozen=True):
     timing: Timing | None = None
 
 
-class Archived(_FarmEntry, frozen=True):
-    """The job is over, and all the entries before this one are in that blob (see `archive`)."""
+class Archived(FarmEntry, frozen=True):
+    """A log entry: the job is over, and all its earlier entries have been moved to the
+    file `blob`.
+    """
 
     blob: str
 
@@ -90,11 +121,8 @@ Entry = (
 
 
 class Stamped(Struct, frozen=True, array_like=True):
-    unix_s: float  # by the coordinator's clock; for people, since nothing is decided by it
+    unix_s: float  # when the entry was made. It is only shown, and decides nothing
     entry: Entry
-
-
-_decoder = msgspec.msgpack.Decoder(Stamped)
 
 
 def log_name(job_id: str) -> str:
@@ -106,7 +134,7 @@ def encode(entry: Entry, unix_s: float) -> bytes:
 
 
 def decode(data: bytes) -> Stamped:
-    return _decoder.decode(data)
+    return decode_any_version(data, Stamped)
 
 
 class AttemptRow(Struct):
@@ -117,7 +145,6 @@ class AttemptRow(Struct):
     position: int  # of its start in the job's log; verdicts and reports have theirs too
     started_unix_s: float
     outcome: Literal["running", "reproduced", "missed", "inconclusive", "lost"] = "running"
-    is_probe: bool = False
     worker: str | None = None
     machine: str | None = None
     ended_unix_s: float | None = None
@@ -132,6 +159,10 @@ class AttemptRow(Struct):
 
 
 class ChoreRow(Struct):
+    """A row of a job's history for a task other than a replay: reading the trace, or making a
+    result's file.
+    """
+
     chore: Literal["survey", "assemble"]
     position: int
     unix_s: float  # when its answer was recorded
@@ -150,11 +181,11 @@ class ReportRow(Struct):
     subsequence: str
     inputs: int
     orderings: int
-    attempts: list[int]  # the numbers of its five
+    attempts: list[int]  # the numbers of the five replays that certify it
     reproduced: int
     position: int
     unix_s: float
-    result: str | None = None  # once its file is saved; a smaller result may overtake it first
+    result: str | None = None  # its file, unless a smaller result came before that was made
 
 
 class TenureRow(Struct):
@@ -188,8 +219,6 @@ def history_of(job_id: str, log: Iterable[bytes]) -> JobHistory:
             case Permitted(number, worker, place):
                 attempts[number].worker = worker
                 attempts[number].machine = place.machine if place else None
-            case Probed(number):
-                attempts[number].is_probe = True
             case Logged(number, blob):
                 attempts[number].log = blob
             case Timed(number, timing):

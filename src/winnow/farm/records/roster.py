@@ -1,8 +1,8 @@
-"""Each worker by name: which version it runs, and whether it has gone missing.
+"""The list of workers that operators see: each one's version, and whether it has gone missing.
 
-A worker takes tasks from one coordinator, but says that it is there to all of them. The names are
-saved in the ledger, so that a worker which is gone is still missed after a coordinator's restart.
-This is only for operators. No task depends on it, but for the list of the revoked machines.
+A worker takes tasks from one coordinator, but tells all of them every few seconds that it is there.
+The names are saved in the ledger, so that a worker which is gone is still missed after a
+coordinator's restart. Scheduling uses only the set of revoked machines, which is kept here too.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import asdict
 
 from winnow.farm.jobs import NotFoundError
 from winnow.farm.machines.keys import IDENTITY, REVOKED_LOG, stem_of
@@ -31,10 +32,14 @@ _Word = Annotated[str, Meta(max_length=64)]
 
 
 class Presence(Struct, frozen=True):
+    """The heartbeat that a worker sends to every coordinator: its name, host, version
+    and machine.
+    """
+
     name: Annotated[str, Meta(max_length=100)]
     host: _Word
     version: _Word
-    machine: _Word = ""  # its identity
+    machine: _Word = ""  # the identity in its machine's key
 
 
 class WorkerState(Struct, frozen=True):
@@ -57,6 +62,7 @@ def _key_of(worker: Presence | WorkerState) -> str:
 
 
 async def keep_present(bus: Bus, presence: Presence) -> None:
+    """Runs in a worker, and tells every coordinator that it is there."""
     while True:
         await bus.publish(f"{SUBJECT}.{presence.machine}", msgspec.json.encode(presence))
         await asyncio.sleep(SAY_EVERY_S)
@@ -85,16 +91,7 @@ class Roster:
             else:
                 state = "unknown" if heard_s is None else "present"
             silent_s = None if heard_s is None else round(now_s - heard_s, 1)
-            states.append(
-                WorkerState(
-                    presence.name,
-                    presence.host,
-                    presence.version,
-                    state,
-                    silent_s,
-                    presence.machine,
-                )
-            )
+            states.append(WorkerState(**asdict(presence), state=state, silent_s=silent_s))
         return states
 
     def hear(self, machine: str, message: bytes) -> None:
@@ -105,6 +102,7 @@ class Roster:
                 self._heard[_key_of(presence)] = (presence, time.monotonic())
 
     async def keep(self, bus: Bus) -> None:
+        """Runs in a coordinator: listens to the workers, and saves the names that are new."""
         await bus.hear_machines(SUBJECT, self.hear)
         while True:
             with contextlib.suppress(StoreError):
@@ -113,19 +111,22 @@ class Roster:
 
     async def save(self) -> None:
         await self._reads.join()
-        # Only new names. A version is saved with its name, and is otherwise only heard.
+        # A worker is saved once. So the ledger has the version that it ran when it was first heard.
         new = [presence for name, (presence, _) in self._heard.items() if name not in self._saved]
         if new := new[: min(MOST_WORKERS - len(self._saved), 1000)]:
             await self._write(_Change(seen=tuple(new)))
 
     async def forget_the_gone(self) -> None:
-        """For machines that were taken away. A worker that speaks again is listed again."""
+        """Takes missing and revoked workers off the list. One that speaks again is listed again."""
         await self._reads.join()
         if gone := [each for each in self.workers() if each.state in ("missing", "revoked")]:
             await self._write(_Change(forgotten=tuple(map(_key_of, gone))))
 
     async def revoke(self, name: str) -> None:
-        """`name` is a machine's identity, or the host that its key was made for."""
+        """Revokes a worker machine's key for good, so that its workers can no longer connect.
+
+        `name` is the machine's identity, or the host that its key was made for.
+        """
         await self._reads.join()
         known = {each.machine for each in self.workers()}
         machines = {each for each in known if each.rpartition("-")[0] == stem_of(name)}

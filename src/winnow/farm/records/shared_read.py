@@ -1,11 +1,14 @@
-"""A read of the ledger that many requests can share."""
+"""Lets many concurrent requests share one read from the stores."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
 
 
 class SharedRead:
-    """Each caller waits for a read that began after its call, and one read runs at a time."""
+    """Lets concurrent callers share one read from the stores, without any getting stale data.
+
+    Each caller waits for a read that began after its call, and only one read runs at a time.
+    """
 
     def __init__(self, read: Callable[[], Awaitable[None]]) -> None:
         self._read = read
@@ -13,7 +16,7 @@ class SharedRead:
         self._next: asyncio.Task[None] | None = None
 
     async def join(self) -> None:
-        """All who ask while one read is on its way share the next."""
+        """Returns once a read that began after this call has ended. Callers share such reads."""
         if self._next is None:
             self._next = asyncio.create_task(self._read_after_the_last())
             # Everyone who waited for it may have given up by the time that it fails.

@@ -1,8 +1,8 @@
 """Who may use the farm: the tokens in the coordinators' file, and those made by command since.
 
-The ledger holds only hashes, so a backup of it opens nothing. Every coordinator reads the news
-every second or two. One that is cut off from the stores takes no request that changes anything, so
-a revoked token can then do no more than read what that coordinator can still give.
+The stores hold only hashes of the secrets, so a stolen backup lets nobody in. Every coordinator
+reads the changes every second or two. One that is cut off from the stores accepts no request that
+changes anything, so a token that was revoked meanwhile can at most read from it.
 """
 
 import asyncio
@@ -25,16 +25,20 @@ from winnow.trace.errors import BadInputError
 
 LOG = "tokens"
 READ_EVERY_S = 1.5
-# A request that changes something is judged by news no older than this.
+# A request that changes something needs the list of tokens to have been read this recently.
 FRESH_S = 3.0
 
 
 class TokenHolder(Struct, frozen=True, tag="made"):
+    """What the farm keeps of an API token: its name, its right, and hashes in place of
+    its secret.
+    """
+
     name: str
     right: Right
     digest: str  # of the secret
-    cookie_digest: str
-    made_by: str = ""  # empty for one from the file
+    cookie_digest: str  # of the cookie with which its holder is signed in to the pages
+    made_by: str = ""  # empty for a token from coordinator.json
     made_unix_s: float = 0.0
 
 
@@ -53,7 +57,7 @@ def digest_of(secret: str) -> str:
 
 
 def derived(secret: str, purpose: str) -> str:
-    """Another secret, from which the first cannot be worked out."""
+    """A secret for this purpose, made from `secret` in a way that cannot be reversed."""
     return hmac.new(secret.encode(errors="replace"), purpose.encode(), "sha256").hexdigest()
 
 
@@ -65,7 +69,7 @@ def holder_of(token: Token, made_by: str = "", made_unix_s: float = 0.0) -> Toke
 class TokenBook:
     def __init__(self, ledger: Ledger, from_file: Iterable[Token]) -> None:
         self._ledger = ledger
-        # By digest, so that the time that a look-up takes tells nothing.
+        # By the hash of the secret, so that the time of a look-up tells an attacker nothing.
         self._holders = {holder.digest: holder for holder in map(holder_of, from_file)}
         self._revoked: set[str] = set()
         self._version = EMPTY
@@ -100,7 +104,7 @@ class TokenBook:
             await asyncio.sleep(READ_EVERY_S)
 
     async def make(self, token: Token, by: str) -> TokenHolder:
-        """Safe to repeat, since the caller chooses the secret."""
+        """Adds a token. The request is safe to repeat, since the caller chooses the secret."""
         made = holder_of(token, by, self._ledger.unix_s())
         while True:
             await self.refresh()

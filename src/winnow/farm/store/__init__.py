@@ -1,4 +1,5 @@
-"""The farm's storage: a ledger on five stores, blobs, and a bus.
+"""The farm's storage: a log replicated on five stores (the ledger), files named by their hash
+(blobs), and messaging between nodes (the bus).
 
 `interface` is what the rest of the farm sees. `client` implements it on real stores, and the tests
 in memory. `winnow.farm.launcher` runs the stores themselves.

@@ -7,7 +7,7 @@ import logging
 import random
 import ssl
 from collections.abc import Awaitable, Callable
-from typing import Any, TypeVar, cast
+from typing import TypeVar, cast
 
 import nats.errors
 from nats.aio.client import Client
@@ -15,14 +15,20 @@ from nats.aio.msg import Msg
 
 from winnow.farm.config import Access, StoreAddress, host_and_port
 
-# A launcher sends this to its own store's clients while that store is in touch with a majority.
-# Pings would not do: a store that is cut off from the others answers them, and delivers nothing.
+# A store sends this to the nodes that are connected to it, for as long as it is in touch with a
+# majority of the stores. A node moves to another store after SILENCE_S without one. Pings would not
+# do: a store that is cut off from the others answers them, and delivers nothing.
 BEACON = "beacon"
 BEACON_EVERY_S = 0.5
 SILENCE_S = 2.5
 
 MAX_UNSENT_BYTES = 16 * 2**20
-CONNECT_S = 3
+# A node soon gives up a store that is slow to let it in, and tries the next. If all five were too
+# slow, it waits this long for each, or an overloaded farm would never let it in at all.
+LOGIN_S = 5
+
+# uvloop raises RuntimeError when nats-py writes to a connection that the server has just reset.
+CONNECTION_ERRORS = (OSError, RuntimeError, nats.errors.Error)
 
 Call = TypeVar("Call", bound=Callable[..., Awaitable[object]])
 
@@ -30,6 +36,8 @@ logger = logging.getLogger(__name__)
 
 
 class StoreBus:
+    """A node's connection to the NATS bus. Messages are dropped while it has none."""
+
     def __init__(self, access: Access) -> None:
         self._access = access
         self._client: Client | None = None
@@ -62,14 +70,17 @@ class StoreBus:
             await self._client.subscribe(subject, cb=listener)
 
     async def run(self) -> None:
-        stores = list(self._access.voters)
+        """Stays connected to one store, and moves on when that one fails or is cut off."""
+        stores, failures = list(self._access.voters), 0
         random.shuffle(stores)
         for store in itertools.cycle(stores):
             try:
-                async with asyncio.timeout(SILENCE_S / 2):
+                async with asyncio.timeout(SILENCE_S / 2 if failures < len(stores) else LOGIN_S):
                     client = await dial(self._access, store, "bus")
+                failures = 0
                 await self._listen(client)
-            except (OSError, nats.errors.Error) as error:
+            except CONNECTION_ERRORS as error:
+                failures += 1
                 if "authorization" in str(error).lower():
                     logger.warning("%s does not let this node in (its log says why)", store.name)
                     await asyncio.sleep(BEACON_EVERY_S)
@@ -84,7 +95,8 @@ class StoreBus:
             for subject, listener in [(BEACON, hear_beacon), *self._listeners]:
                 await client.subscribe(subject, cb=listener)
             self.connected.set()
-            # Counted, not read off a clock, so that a stall of our own is not blamed on the store.
+            # The silence is counted in steps and not read off a clock, so that a pause of this node
+            # is not blamed on the store.
             self._silent_s = 0.0
             while client.is_connected and self._silent_s < SILENCE_S:
                 await asyncio.sleep(BEACON_EVERY_S)
@@ -95,9 +107,10 @@ class StoreBus:
 
 
 def _heeding_cancellation(call: Call) -> Call:
-    """nats-py swallows a cancellation that comes at the wrong moment, and so a timeout too.
+    """Wraps a method of nats-py so that it cannot swallow the cancellation of its task.
 
-    It catches some itself, and loses others in the `asyncio.wait_for` of Python 3.11.
+    nats-py catches some cancellations itself, and loses others in the `asyncio.wait_for` of Python
+    3.11. A timeout around such a call would then never take effect.
     """
 
     async def heeding(*arguments: object, **options: object) -> object:
@@ -120,7 +133,7 @@ class _Client(Client):
             self._pending, self._pending_data_size = [], 0
         await super()._close(status, do_cbs)
 
-    # Of the calls that we make, these are the parts that can lose one.
+    # Of the calls that Winnow makes, these are the ones that can swallow a cancellation.
     _connect_to_server = _heeding_cancellation(Client._connect_to_server)
     _process_connect_init = _heeding_cancellation(Client._process_connect_init)
     close = _heeding_cancellation(Client.close)
@@ -129,9 +142,10 @@ class _Client(Client):
 
 
 async def dial(access: Access, store: StoreAddress, account: str, redial: bool = False) -> Client:
-    """A connection to one store's NATS server. Its writes never block.
+    """Connects to one store's NATS server, as a user of this NATS account.
 
-    With `redial`, it keeps trying, now and whenever the connection is lost.
+    Writes to the connection never block. With `redial`, it keeps trying, now and whenever the
+    connection is lost.
     """
 
     async def note(error: Exception) -> None:
@@ -152,7 +166,7 @@ async def dial(access: Access, store: StoreAddress, account: str, redial: bool =
             allow_reconnect=redial,
             max_reconnect_attempts=-1 if redial else 1,
             reconnect_time_wait=0.05 if redial else 0,  # type: ignore[arg-type]
-            connect_timeout=CONNECT_S,
+            connect_timeout=LOGIN_S,
             ping_interval=60,
             pending_size=0,
         )
@@ -163,14 +177,8 @@ async def dial(access: Access, store: StoreAddress, account: str, redial: bool =
 
 
 async def hang_up(client: Client) -> None:
-    # Closing flushes, which a frozen store would hold up for ever.
-    with contextlib.suppress(OSError, nats.errors.Error):
+    """Closes a NATS connection. It gives up after half a second, in case the store is frozen."""
+    # Closing sends what is still unsent, which a frozen store would hold up for ever.
+    with contextlib.suppress(*CONNECTION_ERRORS):
         async with asyncio.timeout(0.5):
             await client.close()
-
-
-async def stop(task: asyncio.Task[Any]) -> None:
-    """Cancels until it takes: a task may be slow to clean up, or may miss the first time."""
-    while not task.done():
-        task.cancel()
-        await asyncio.wait([task], timeout=1)

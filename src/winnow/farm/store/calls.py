@@ -1,4 +1,4 @@
-"""What is said to a store about the ledger, over HTTP, and how to say it."""
+"""The HTTP requests and answers with which nodes use a store's replicated log, and their client."""
 
 import asyncio
 import contextlib
@@ -17,20 +17,33 @@ REPORT_S = 1.5
 # How long a long exchange, such as a snapshot, may go without a byte.
 SILENCE_S = 10.0
 
+# Raise this for any change after which old and new stores cannot work together, such as one to what
+# they say to each other. A farm must then be stopped for its upgrade, and `winnow stores` says so.
+PROTOCOL = 2
+OTHER_RELEASE = (
+    "it runs a release of Winnow that cannot work with this one, so every node must stop before"
+    " any is upgraded (see docs/operations.md, Upgrading)"
+)
+
 Answered = TypeVar("Answered")
 
 
 class Epoch(Struct, frozen=True, order=True):
-    """One run of the NATS cluster, from a cold start until it loses its quorum for good."""
+    """One life of the stores' NATS cluster, from a cold start until it loses its quorum for good.
 
-    # Rises only at an operator's word or a restore, which may drop writes. It outranks the rest.
+    Epochs are ordered by their fields, and a copy of the replicated log from a later epoch always
+    wins.
+    """
+
+    # Rises only when an operator tells the farm to go on without some stores, or restores a backup.
+    # Both may drop writes, so this outranks the other fields.
     decree: int = 0
     number: int = 0
-    token: str = ""  # names the try that started it, and its NATS cluster
+    token: str = ""  # random; names the attempt that started it, and its NATS cluster
 
 
 class Head(Struct, frozen=True):
-    """How far one copy of the ledger has got."""
+    """How far one store's copy of the replicated log has got, with a hash of its content."""
 
     epoch: Epoch = Epoch()
     version: int = 0  # of the last append
@@ -38,7 +51,10 @@ class Head(Struct, frozen=True):
 
 
 class Write(Struct, frozen=True, tag=True):
-    """An append, as it is asked for and as it is stored."""
+    """A request to append entries to a named log, if that is still at version `after`.
+
+    The same record is sent to a store, and kept there.
+    """
 
     log: str
     after: int
@@ -49,31 +65,42 @@ class Write(Struct, frozen=True, tag=True):
 
 
 class Read(Struct, frozen=True, tag=True):
+    """Asks for the appends above version `after`, in the logs whose names match `logs`."""
+
     logs: str
     after: int
     limit: int | None
 
 
 class Answer(Struct, frozen=True):
+    """A store's answer to one Write or one Read."""
+
     version: int | None = None  # to a write: the log's new one, or None if it had moved on
     found: tuple[tuple[int, bytes], ...] = ()  # to a read: versions and encoded Writes
     has_more: bool = False  # the read was cut short for its size
 
 
 class LedgerCall(Struct, frozen=True):
-    """With no requests, it only proves that there is a quorum."""
+    """Writes and reads of the replicated log that a store is to commit together.
 
-    decree: int | None = None  # under which the caller learnt what it knows, if it knows anything
+    A call with no requests still needs three stores, so it proves that there is a quorum.
+    """
+
+    # The decree of the epoch that last answered this caller. The call is refused if there has been
+    # a later one, since what the caller remembers may be gone.
+    decree: int | None = None
     requests: tuple[Write | Read, ...] = ()
 
 
 class Reply(Struct, frozen=True):
+    """A store's answers to the writes and reads of one call, and how far its log had then got."""
+
     head: Head
     answers: tuple[Answer, ...]
 
 
 class Report(Struct, frozen=True):
-    """What a store says of itself."""
+    """A store's answer when it is asked how it is."""
 
     name: str
     state: Literal["waiting", "catching-up", "serving"]  # while waiting, its NATS is not running
@@ -83,11 +110,12 @@ class Report(Struct, frozen=True):
     head: Head | None = None  # None if its copy is damaged, or not yet checked
     in_touch: bool = False  # it hears enough other stores for a quorum
     is_confirmed: bool = False  # just now, two others had the same content at the same point
-    is_whole: bool = False  # it is confirmed, and nothing else is amiss either
+    is_whole: bool = False  # it is confirmed, and has all its blobs
     is_fenced: bool = False  # someone is starting an epoch
     leads: bool = False
     takes_blobs: bool = False  # its blob server answers, and so does the bucket if there is one
     unix_s: float | None = None  # by its own clock
+    protocol: int = 1  # the first releases did not say
 
     @property
     def nearly_full(self) -> bool:
@@ -99,19 +127,25 @@ class Report(Struct, frozen=True):
 
     @property
     def shown_state(self) -> str:
-        """To its operator, a store that runs but lacks a quorum is waiting for the others."""
+        """The state for the operator, to whom a store that runs without a quorum is `waiting`."""
         return "waiting" if self.state == "serving" and not self.is_serving else self.state
 
 
 class ReplacedError(StoreError):
-    """An operator's word or a restore has replaced the ledger that the caller knew."""
+    """The farm's records were replaced, by `winnow stores --go-on` or by restoring a backup.
+
+    What the caller remembers of them may no longer be true.
+    """
 
 
 class MismatchError(StoreError):
-    """A snapshot, added to a copy, did not give the content of its source."""
+    """A store refuses the log data that another sent it, since the two copies would not end up
+    equal.
+    """
 
 
-# Any other failure of a call leaves open whether the store acted on it.
+# The HTTP status of each error. After any other failure of a call, the store may or may not have
+# acted on it.
 STATUS_OF: dict[type[StoreError], int] = {
     MismatchError: 409,
     ReplacedError: 410,
@@ -121,6 +155,8 @@ STATUS_OF: dict[type[StoreError], int] = {
 
 
 class Caller:
+    """An HTTP client for the port on which stores serve the farm's replicated log."""
+
     def __init__(self, access: Access) -> None:
         self.access = access
         trust = ssl.create_default_context(cadata=access.authority) if access.authority else True
@@ -136,24 +172,36 @@ class Caller:
     async def ask(
         self, store: StoreAddress, path: str, body: object, kind: type[Answered], within_s: float
     ) -> Answered:
-        """`body` is a record, or the frames of a snapshot."""
+        """Posts to one store, and decodes its answer as `kind`. Raises a StoreError if that fails.
+
+        `body` is a record, or an iterator over the frames of a snapshot.
+        """
         data = body if isinstance(body, AsyncIterator) else msgspec.msgpack.encode(body)
         with _translated(store):
             async with asyncio.timeout(within_s), self._post(store, path, data) as response:
                 return msgspec.msgpack.decode(await response.read(), type=kind)
 
     async def report(self, store: StoreAddress) -> Report | None:
+        """Asks a store how it is. Gives None if it does not answer.
+
+        A store whose release cannot work with this one is reported as waiting, with that as the
+        reason.
+        """
         with contextlib.suppress(StoreError):
-            return await self.ask(store, "report", None, Report, REPORT_S)
+            report = await self.ask(store, "report", None, Report, REPORT_S)
+            stranger = Report(store.name, "waiting", OTHER_RELEASE, report.free_bytes)
+            return report if report.protocol == PROTOCOL else stranger
         return None
 
     async def reports(self, stores: Sequence[StoreAddress]) -> dict[str, Report]:
-        """Of those that answer."""
+        """Asks these stores how they are, and gives the reports of those that answer, by name."""
         reports = await asyncio.gather(*map(self.report, stores))
         return {report.name: report for report in reports if report is not None}
 
     async def snapshot(self, store: StoreAddress, after: int) -> AsyncGenerator[bytes, None]:
-        """The frames of that store's copy, above a version (see `launcher.copy`)."""
+        """Downloads the part of a store's replicated log above version `after` (see
+        launcher/copy.py).
+        """
         with _translated(store):
             async with contextlib.AsyncExitStack() as stack:
                 async with asyncio.timeout(SILENCE_S):
@@ -186,12 +234,18 @@ def _translated(store: StoreAddress) -> Iterator[None]:
 
 
 def framed(record: object) -> bytes:
+    """Encodes a record with its length in front, for a stream that copies the log
+    between stores.
+    """
     body = msgspec.msgpack.encode(record)
     return len(body).to_bytes(4) + body
 
 
 async def frames_in(stream: aiohttp.StreamReader) -> AsyncGenerator[bytes, None]:
-    """Each with its length in front, so that it can be passed on as it is."""
+    """Splits an HTTP body into the length-prefixed records that `framed` made.
+
+    Each keeps its length in front, so it can be passed on as it is.
+    """
     while True:
         async with asyncio.timeout(SILENCE_S):
             if not (first := await stream.read(1)):

@@ -1,4 +1,4 @@
-"""Storage on real stores."""
+"""Connects a coordinator or a worker to the real stores, for their log, files and messaging."""
 
 import asyncio
 import contextlib
@@ -8,17 +8,23 @@ from pathlib import Path
 
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
 from winnow.farm.config import Access
-from winnow.farm.store.bus import StoreBus, stop
+from winnow.farm.store.bus import StoreBus
 from winnow.farm.store.calls import Caller
 from winnow.farm.store.interface import Health, UnavailableError
 from winnow.farm.store.ledger import ReplicatedLedger
 from winnow.farm.store.monitor import StoreMonitor
+from winnow.farm.tasks import keep_running, start_watched, stop
 
 # NATS waits 4 to 9 s for a silent leader before it elects another.
 ELECTION_S = 12.0
 
 
 class ReplicatedStorage:
+    """A node's access to the replicated log, the stored files and the messaging of real stores.
+
+    It implements `Storage` of interface.py.
+    """
+
     def __init__(self, caller: Caller, blobs: StoredBlobs, folder: Path) -> None:
         self.caller = caller
         self.monitor = StoreMonitor(caller, folder)
@@ -46,17 +52,18 @@ class ReplicatedStorage:
 
 @contextlib.asynccontextmanager
 async def connect(access: Access, folder: Path) -> AsyncIterator[ReplicatedStorage]:
-    """Never fails for want of stores: it keeps dialling. `folder` is the node's own.
+    """Gives the farm's storage. It keeps trying to reach the stores, so absent ones are no error.
 
-    A worker may use only the bus and the blobs, and may not delete.
+    `folder` is the node's own. A worker may use only messaging and stored files, and may not delete
+    those.
     """
     async with contextlib.aclosing(Caller(access)) as caller, connect_blobs(access) as blobs:
         storage = ReplicatedStorage(caller, blobs, folder)
-        tasks = [asyncio.create_task(storage.bus.run()), asyncio.create_task(storage.ledger.run())]
-        if access.ledger_secret:
-            tasks.append(asyncio.create_task(storage.monitor.run()))
+        for_ledger = [storage.ledger.run(), storage.monitor.run()] if access.ledger_secret else []
+        running = start_watched(keep_running(storage.bus.run(), *for_ledger))
         try:
-            # So that on a healthy farm the first message is not lost, nor the first health bad.
+            # Waits briefly for the stores. On a healthy farm the node's first message is then not
+            # lost, and it does not begin by reporting that there is no quorum.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(0.5):
                     await storage.bus.connected.wait()
@@ -64,4 +71,4 @@ async def connect(access: Access, folder: Path) -> AsyncIterator[ReplicatedStora
                         await asyncio.sleep(0.01)
             yield storage
         finally:
-            await asyncio.gather(*map(stop, tasks))
+            await stop(running)

@@ -1,9 +1,9 @@
-"""The farm's time: the median of the clocks of the five stores that hold the ledger.
+"""The farm's time: the median of the clocks of the five stores that hold the replicated log.
 
 Every time that a coordinator writes down or acts on comes from here, and never from its own wall
 clock. Say that the stores' clocks read 12:00, 12:00, 12:01, 12:01 and a year later. The farm's time
 is then 12:01. The median of three or more always lies between two right readings if only one is
-wrong, so no one machine can make a trace old, or end a night.
+wrong, so no one machine can make a trace old, or end a night's fuzzing early.
 """
 
 import asyncio
@@ -24,9 +24,10 @@ class FarmClock:
         self._offsets_s: dict[str, float] = {}
 
     def hear(self, store: str, unix_s: float, asked_s: float, answered_s: float) -> None:
-        """The store read its clock at some moment between these two of our monotonic clock.
+        """Notes that a store's clock read `unix_s` between our asking and its answer.
 
-        So the offset moves only as far as the reading proves, and a slow answer does not shift it.
+        Those two times are by our monotonic clock. The store's offset is moved only as far as this
+        reading proves, so a slow answer does not shift it.
         """
         least_s, most_s = unix_s - answered_s, unix_s - asked_s
         self._offsets_s[store] = min(max(self._offsets_s.get(store, least_s), least_s), most_s)
@@ -34,12 +35,17 @@ class FarmClock:
             self.is_set.set()
 
     def unix_s(self) -> float:
-        """Before it is set, this is our own clock. The ledger takes no call until then."""
+        """The farm's time, which is the median of the stores' clocks.
+
+        Until three stores have told their time, it is this machine's own. Nothing is sent to the
+        replicated log until then, so that time is never written down.
+        """
         if not self.is_set.is_set():
             return time.time()
         return time.monotonic() + statistics.median_low(self._offsets_s.values())
 
     def complaint_about(self, store: str) -> str:
+        """Says how far off a store's clock is, or gives "" if it is nearly right."""
         if store not in self._offsets_s or not self.is_set.is_set():
             return ""
         error_s = time.monotonic() + self._offsets_s[store] - self.unix_s()

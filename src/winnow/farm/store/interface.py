@@ -1,7 +1,9 @@
-"""What coordinators and workers may ask of storage.
+"""What coordinators and workers may ask of the farm's storage: a replicated log (the ledger), files
+named by their hash (blobs), and messaging (the bus).
 
-Every call ends within a few seconds for each piece that it moves, with an answer or a StoreError.
-A write that returns is synced on three of five stores. No read ever takes damage for absence.
+Every call ends within a few seconds for each piece that it moves, with an answer or a StoreError. A
+write that returns has been synced on three of five stores. Damaged data is reported as damaged, and
+never as absent.
 """
 
 from collections.abc import AsyncIterator, Callable, Sequence
@@ -50,10 +52,13 @@ class Append(Struct, frozen=True):
 
 
 class Page(Struct, frozen=True):
-    """What a read found, in the order in which it was written."""
+    """The writes that one read of the replicated log found, in the order in which they
+    were made.
+    """
 
     appends: tuple[Append, ...]
-    # That of the last append, or the read's `after` if there is none. Read on from it, or append.
+    # The version of the last append, or the read's `after` if it found none. Pass it as `after` to
+    # the next read, or to an append.
     version: int
 
     @property
@@ -68,16 +73,18 @@ class Ledger(Protocol):
     """
 
     def unix_s(self) -> float:
-        """The farm's time, which no one machine's clock decides (see `clock.py`).
+        """The farm's time: the median of the stores' clocks, so that one wrong clock cannot shift
+        it.
 
         It may be relied on once any other call of this ledger has succeeded.
         """
 
     async def read(self, logs: str, after: int = EMPTY, limit: int | None = None) -> Page:
-        """Every append above version `after` that anyone had seen before this call began.
+        """Reads the writes to a log above version `after`, including all that have been
+        acknowledged.
 
-        `logs` is a name, in which a `*` may stand for any one word: `job.*`. With a `limit`, only
-        the first so many are given, and a page with fewer is the last.
+        `logs` is a log's name, in which a `*` may stand for any one word: `job.*`. With a `limit`,
+        at most that many are given, and a page with fewer is the last.
         """
 
     async def append(
@@ -88,22 +95,23 @@ class Ledger(Protocol):
         write_id: str | None = None,
         keep_up_to: int | None = None,
     ) -> int:
-        """Adds all of the entries or none, if the log is at version `after`; gives the new version.
+        """Appends all the entries or none, if the log is at version `after`. Returns its new
+        version.
 
-        To settle an UnknownOutcomeError, repeat the call with the same `write_id`: it succeeds if
+        After an UnknownOutcomeError, repeat the call with the same `write_id`: it succeeds if
         either call landed, and the entries are added once.
 
         With `keep_up_to`, this append supersedes the log's earlier ones above that version. They
-        are dropped some time later, so a reader must be content with or without them. Their
-        writers too: the repeat of an append that has been dropped meets a conflict.
+        are dropped some time later, so a reader must be content with or without them. Their writers
+        too: the repeat of an append that has been dropped meets a conflict.
         """
 
 
 class Blobs(Protocol):
-    """Bytes of any size, named by their content (`hashing.blob_id`)."""
+    """Stores files of any size, called blobs. Each is named by its hash (`hashing.blob_id`)."""
 
     async def put(self, source: bytes | Path, generation: int = 0) -> str:
-        """Saves the bytes or the file, and gives the id. Safe to repeat. Streams a file."""
+        """Saves these bytes or this file as a blob, and gives its id. It is safe to repeat."""
 
     async def get(self, blob_id: str) -> bytes: ...
 
@@ -113,7 +121,11 @@ class Blobs(Protocol):
     async def size_bytes(self, blob_id: str) -> int: ...
 
     async def delete(self, blob_id: str, generation: int = 0) -> None:
-        """Only once the ledger says so (see `TraceRegistry`). Its other generations stay."""
+        """Deletes a stored file. Call it only once the replicated log records the deletion.
+
+        Bytes that are saved again after a deletion get a higher `generation`, and only the
+        generation that is named is deleted. See `TraceRegistry`.
+        """
 
 
 class Bus(Protocol):
@@ -125,12 +137,17 @@ class Bus(Protocol):
     """
 
     async def publish(self, subject: str, data: bytes) -> None:
-        """Never waits for the stores, and never fails because of them. Up to MAX_APPEND_BYTES."""
+        """Sends up to MAX_APPEND_BYTES.
+
+        It never waits for the stores, nor fails because of them.
+        """
 
     async def subscribe(self, subject: str, receive: Callable[[bytes], None]) -> None: ...
 
     async def hear_machines(self, subject: str, receive: Callable[[str, bytes], None]) -> None:
-        """Gives what is published to `subject.MACHINE`, with that machine's identity."""
+        """Calls `receive` for each message published to `subject.MACHINE`, with that machine's
+        identity.
+        """
 
 
 class StoreHealth(Struct, frozen=True):
@@ -156,7 +173,10 @@ class Storage(Protocol):
     def bus(self) -> Bus: ...
 
     def health(self) -> Health:
-        """As last heard, up to two seconds ago. No promise of safety may rest on it."""
+        """The state of each store, and any reason to refuse new work, as of up to two seconds ago.
+
+        It may be stale, so it is only for display and for quick refusals.
+        """
 
     async def require_writable(self) -> None:
         """Proves by a write that there is a quorum with room, or raises UnavailableError.

@@ -1,8 +1,8 @@
-"""The ledger on real stores, as a coordinator uses it.
+"""A coordinator's client for the ledger, the log that the five stores replicate.
 
 Any store takes a call, and answers once three have synced it and reached the same answer (see
-`launcher.replica`). One call is under way at a time, and carries every request that was waiting.
-A request can be sent again through another store, since a write is known by its id.
+`launcher.replica`). One call is under way at a time, and carries every request that was waiting. A
+request can be sent again through another store, since a write is known by its id.
 """
 
 import asyncio
@@ -33,14 +33,15 @@ from winnow.farm.store.monitor import StoreMonitor
 # Every append carries its writer's format. Adding a field with a default needs no new one. Raise it
 # for any change that an older coordinator would misread: that one then stops at the first such
 # record, and the upgraded ones take over its jobs.
-RECORD_FORMAT = 1
+RECORD_FORMAT = 2
 
 APPEND_S = 4.0
 READ_S = 3.0
-# A silent store is soon given up. If the next is silent too, it may be that all are merely slow.
+# How long a call waits for one store before it is sent to another. The wait doubles each time, in
+# case all the stores are merely slow.
 FIRST_TRY_S, LONGEST_TRY_S = 1.0, 4.0
 RETRY_S = 0.05
-# Each may bring a page of some megabytes.
+# The most reads that one call carries, since each may bring back some megabytes.
 READS_IN_A_CALL = 16
 
 _write_decoder = msgspec.msgpack.Decoder(Write)
@@ -50,10 +51,15 @@ _write_decoder = msgspec.msgpack.Decoder(Write)
 class _PendingRequest:
     request: Write | Read | None
     answer: asyncio.Future[Answer]
-    open_tries: int = 0  # that may have reached the ledger
+    open_tries: int = 0  # the tries that may have reached the ledger, though no answer came
 
 
 class ReplicatedLedger:
+    """Reads and writes the farm's replicated log on real stores, and tries another if one fails.
+
+    It implements `Ledger` of interface.py. `run` must be running for any call to be answered.
+    """
+
     def __init__(self, caller: Caller, monitor: StoreMonitor) -> None:
         self._caller = caller
         self._monitor = monitor
@@ -62,7 +68,8 @@ class ReplicatedLedger:
         self._decree: int | None = None
         self._failed_at_s = {store: -random.random() for store in caller.access.voters}
         self._complaint = "the stores do not answer"
-        # Either ends this client for good, and the program has to start afresh or be upgraded.
+        # After either of these, this client is of no more use. If the ledger was replaced, the
+        # coordinator must start again. If a newer release has written to it, it must be upgraded.
         self.is_replaced = asyncio.Event()
         self.is_outdated = asyncio.Event()
 
@@ -70,7 +77,10 @@ class ReplicatedLedger:
         return self._monitor.clock.unix_s()
 
     async def barrier(self) -> None:
-        """Proves that three stores are at work. It leaves nothing on their disks."""
+        """Returns once three stores have just agreed on the replicated log, which proves a quorum.
+
+        It writes nothing to their disks.
+        """
         await self._ask(None, READ_S)
 
     async def read(self, logs: str, after: int = EMPTY, limit: int | None = None) -> Page:
@@ -141,7 +151,11 @@ class ReplicatedLedger:
                 await self._pause_or_give_up(batch, error)
 
     def _doubts_about(self, store: StoreAddress) -> tuple[bool, bool, float]:
-        """One that waits is better than one that is silent: it says no at once, and for certain."""
+        """Ranks a store for the next call: serving ones first, then waiting ones, then silent ones.
+
+        A waiting store refuses at once, while a silent one costs a timeout and leaves the outcome
+        unknown.
+        """
         report = self._monitor.reports().get(store.name)
         return report is None, report is None or not report.is_serving, self._failed_at_s[store]
 

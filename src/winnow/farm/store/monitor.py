@@ -1,7 +1,9 @@
-"""What a coordinator knows of the stores: how they are, how far the ledger had got, and their time.
+"""What a coordinator knows of the stores: their health, their time, and how far their log is.
 
-No promise rests on the first two. The first makes refusals quick and says why. The second is kept
-on the coordinator's own disk, so that someone notices if three or more stores go back together.
+Their health lets it refuse new work quickly, and say why. No promise rests on that.
+
+The highest version of the replicated log that it has seen is called its floor. It keeps that on its
+own disk, so that it notices if three or more stores lose writes together.
 """
 
 import asyncio
@@ -15,11 +17,13 @@ from winnow.farm.config import COPIES, QUORUM, REPLICAS, StoreAddress
 from winnow.farm.store.calls import Caller, Head, Report
 from winnow.farm.store.clock import FarmClock
 from winnow.farm.store.interface import Health, StoreHealth, UnavailableError
+from winnow.farm.tasks import keep_running
 
 ASK_EVERY_S = 0.25
 # After this long without an answer, a store counts as unreachable.
 FRESH_S = 2.0
-# No version reaches this, so a floor that is raised to it stays until the next decree.
+# No version of the ledger reaches this. A coordinator that finds writes missing raises its floor to
+# it, and so refuses all work until an operator starts a new epoch.
 _OUT_OF_REACH = 2**62
 
 logger = logging.getLogger(__name__)
@@ -39,21 +43,27 @@ class StoreMonitor:
 
     async def run(self) -> None:
         stores = self._caller.access.stores
-        await asyncio.gather(self._keep_saving(), *map(self._keep_asking, stores))
+        await keep_running(self._keep_saving(), *map(self._keep_asking, stores))
 
     def reports(self) -> dict[str, Report]:
         since_s = time.monotonic() - FRESH_S
         heard = sorted(self._heard.items())
         return {name: report for name, (at_s, report) in heard if at_s > since_s}
 
-    def serving(self) -> set[str]:
-        return {name for name, report in self.reports().items() if report.is_serving}
-
     def floor(self) -> tuple[int, int]:
-        """Whatever is asked from now on must be answered at or above this."""
+        """The furthest point of the replicated log that this coordinator has seen.
+
+        It is a pair: a number that rises when an operator forces a restart or restores a backup,
+        and the log's version. A later answer below it means that the stores have lost writes.
+        """
         return self._floor
 
     def saw(self, head: Head, floor_when_asked: tuple[int, int]) -> None:
+        """Notes how far the replicated log had got in a store's answer.
+
+        Raises UnavailableError if that is short of what had been seen before the request, since the
+        stores have then lost writes that they acknowledged.
+        """
         position = (head.epoch.decree, head.version)
         if position < floor_when_asked:
             self._floor = (self._floor[0], _OUT_OF_REACH)
@@ -61,10 +71,14 @@ class StoreMonitor:
         self._floor = max(self._floor, position)
 
     def lack_of_ledger(self) -> str | None:
+        """Why the farm's replicated log cannot be used now, such as a lack of quorum.
+
+        None if it can.
+        """
         if self._floor[1] == _OUT_OF_REACH:
             return _GONE_BACK
         voters, reports = [store.name for store in self._caller.access.voters], self.reports()
-        serving = self.serving().intersection(voters)
+        serving = [name for name in voters if name in reports and reports[name].is_serving]
         if len(serving) >= QUORUM:
             return None
         absent = ", ".join(name for name in voters if name not in reports)
@@ -74,7 +88,7 @@ class StoreMonitor:
         )
 
     def lack_of_room(self) -> str | None:
-        """A few full stores are like a few that are down: the others carry on."""
+        """Why new work must be refused for want of disk space, or None if there is room."""
         access, reports = self._caller.access, self.reports()
         voters = [reports[store.name] for store in access.voters if store.name in reports]
         # The ledger may grow into half of the reserve, while other stores take the blobs.
@@ -120,7 +134,12 @@ class StoreMonitor:
             await asyncio.sleep(ASK_EVERY_S)
 
     async def _keep_saving(self) -> None:
-        """Not synced: a floor that is lost or torn only makes this coordinator notice less."""
+        """Keeps the furthest version of the replicated log that has been seen in a file on this
+        machine.
+
+        That lets the coordinator notice lost writes even after a restart. The file is not synced,
+        since its loss only weakens that check.
+        """
         saved = self._floor
         while True:
             await asyncio.sleep(ASK_EVERY_S)

@@ -1,4 +1,4 @@
-"""The rules for a ledger call's arguments, which every implementation enforces alike."""
+"""Checks the names of logs and the sizes of writes, alike for real and for simulated stores."""
 
 import re
 from collections.abc import Sequence
@@ -20,10 +20,3 @@ def check_append(log: str, entries: Sequence[bytes]) -> None:
         raise ValueError(f"{log!r} is no log's name: use letters, digits, - and _, joined by dots")
     if sum(map(len, entries)) > MAX_APPEND_BYTES:
         raise ValueError(f"an append to {log} is over {MAX_APPEND_BYTES} bytes: put it in a blob")
-
-
-def matches(logs: str, log: str) -> bool:
-    wanted, words = logs.split("."), log.split(".")
-    return len(wanted) == len(words) and all(
-        pattern in ("*", word) for pattern, word in zip(wanted, words, strict=True)
-    )

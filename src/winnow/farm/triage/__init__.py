@@ -1,1 +1,1 @@
-"""Sorts failures into bugs, and keeps what users have said about those."""
+"""Sorts failures into bugs, and keeps users' decisions about those, such as merges and mutes."""

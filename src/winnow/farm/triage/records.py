@@ -1,4 +1,4 @@
-"""Bugs as clients see them, and the entries of the ledger's `triage` log."""
+"""The records of bugs that clients see, and the log entries that store decisions about bugs."""
 
 from collections.abc import Sequence
 from typing import Annotated, Literal
@@ -25,21 +25,22 @@ Words = Annotated[str, Meta(max_length=1000)]
 
 
 class Failure(Struct, frozen=True, gc=False):
-    """As much of a minimization job as sorting needs."""
+    """One failing run as the list of bugs shows it: a few fields of its minimization job."""
 
     job: str
     state: State
     submitted_unix_s: float
     inputs: int | None
     orderings: int | None
-    shape: str | None  # once the job is done
+    shape: str | None  # its result's inputs in words, once the job is done
     build: Build | None = None
     recorded_unix_s: float = 0.0
     is_in_doubt: bool = False  # its result may be of another bug than its trace
+    is_unexamined: bool = False  # it ended with no replay, on its first diagnosis alone
 
 
 class Road(Struct, frozen=True):
-    """One way to a bug."""
+    """One sequence of inputs that leads to a bug, in words, and how many results have it."""
 
     shape: str
     results: int
@@ -47,7 +48,7 @@ class Road(Struct, frozen=True):
 
 class FixCheck(Struct, frozen=True, forbid_unknown_fields=True):
     verdict: FixVerdict
-    build: Words  # its label
+    build: Words  # the label of the build that was checked
     reason: Words
     digest: Digest = ""
 
@@ -57,9 +58,9 @@ class FixCheck(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class StoredBuild(Struct, frozen=True):
-    target: Annotated[str, Meta(max_length=200)]  # its name
+    target: Annotated[str, Meta(max_length=200)]  # the name of the target
     build: Build
-    blob: BlobId  # holds the Target
+    blob: BlobId  # the blob that holds the whole Target
 
 
 class ReplayRequest(Struct, frozen=True, forbid_unknown_fields=True):
@@ -73,14 +74,15 @@ class Bug(Struct, frozen=True, kw_only=True):
     state: BugState
     target: str
     invariant: str
-    symptom: str  # of its best job
-    shape: str | None
+    symptom: str  # the violation of its best job, in a sentence
+    shape: str | None  # the inputs of its smallest result, in words
     group: str  # bugs with the same one break the same invariant in the same way
     failures: int
-    shapes: int = 1  # how many different ones its results have
-    roads: tuple[Road, ...] = ()  # the commonest of those
-    mistake: str = ""  # of its best job: what the controller does wrong
-    recent_failures: int
+    unexamined: int = 0  # how many of those were never replayed
+    shapes: int = 1  # how many different roads its results have
+    roads: tuple[Road, ...] = ()  # the commonest of those roads
+    mistake: str = ""  # what the controller does wrong, by the diagnosis of its best job
+    recent_failures: int = 0
     open_jobs: int
     first_unix_s: float
     last_unix_s: float
@@ -88,58 +90,52 @@ class Bug(Struct, frozen=True, kw_only=True):
     inputs: int | None
     orderings: int | None
     merged: tuple[str, ...] = ()  # the bugs that a user has merged into it
-    check: FixCheck | None = None  # the latest
+    check: FixCheck | None = None  # the latest check of a fix
     checked_unix_s: float | None = None
-    title: str = ""  # that a user gave it
+    title: str = ""  # the title that a user gave it, if any
     ticket: str = ""
-    muted: str = ""  # the reason; empty unless it is
-    first_build: Build | None = None  # the oldest and the newest in which it was seen
+    owner: str = ""  # who is to fix it; for `winnow tickets`, their login on GitHub
+    muted: str = ""  # why it is muted; empty if it is not
+    first_build: Build | None = None  # the oldest build in which it was seen
     last_build: Build | None = None
-    fixed_build: Build | None = None  # of its latest fix, even if it has come back since
-    back_build: Build | None = None  # in which it came back
+    fixed_build: Build | None = None  # the build of its latest fix, even if it has come back
+    back_build: Build | None = None  # the build in which it came back
     brought_in: tuple[Build, ...] = ()  # the first bad build is one of these, by bisection
 
     @property
     def name(self) -> str:
         return self.title or self.mistake or self.shape or self.symptom or self.invariant
 
-    @property
-    def family(self) -> str:
-        """Crashes with the same error are most likely one bug, so they are listed together."""
-        return self.group if self.invariant == "crash" else self.bug
-
 
 class BugFilter(Struct, frozen=True):
-    """A bug must pass every field that is set."""
+    """Selects bugs from the list. A bug must match every field that is set."""
 
-    search: str = ""  # words, each of which is somewhere in what the bug says of itself
+    search: str = ""  # words, each of which must occur in its title, ticket, symptom or roads
     state: BugState | None = None
     target: str = ""
     invariant: str = ""
-    build: str = ""  # the label, or the start of the digest, of one in which it failed
+    build: str = ""  # the label, or the start of the digest, of a build in which it failed
 
     def passes(self, bug: Bug, failures: Sequence[Failure]) -> bool:
-        said = (bug.bug, bug.title, bug.ticket, bug.muted, bug.target, bug.invariant, bug.symptom)
-        text = " ".join((*said, bug.mistake, *(each.shape for each in bug.roads))).casefold()
+        said = (bug.bug, bug.title, bug.ticket, bug.owner, bug.muted, bug.target, bug.invariant)
+        text = " ".join(
+            (*said, bug.symptom, bug.mistake, *(each.shape for each in bug.roads))
+        ).casefold()
+        builds = {bug.first_build, bug.last_build, *(each.build for each in failures)}
         return (
             all(word in text for word in self.search.casefold().split())
             and self.state in (None, bug.state)
             and self.target in ("", bug.target)
             and self.invariant in ("", bug.invariant)
-            and (not self.build or any(map(self._is_build, _builds_of(bug, failures))))
+            and (not self.build or any(map(self._is_build, filter(None, builds))))
         )
 
     def _is_build(self, build: Build) -> bool:
         return build.label == self.build or bool(starting_with(self.build, [build.digest]))
 
 
-def _builds_of(bug: Bug, failures: Sequence[Failure]) -> set[Build]:
-    builds = {bug.first_build, bug.last_build, *(each.build for each in failures)}
-    return {each for each in builds if each is not None}
-
-
 class News(Struct, frozen=True):
-    """Something that the webhook tells of."""
+    """An event that the webhook announces: a bug is new, has been fixed, or has come back."""
 
     bug: str
     event: Literal["new-bug", "fixed", "came-back"]
@@ -155,7 +151,7 @@ class News(Struct, frozen=True):
 class BugListing(Struct, frozen=True):
     since_unix_s: float  # what counts as new and as recent
     bugs: list[Bug]
-    runs: RunTally = RunTally()  # since then
+    runs: RunTally = RunTally()  # of the fuzzing since that time
 
 
 class BugDetail(Struct, frozen=True):
@@ -168,21 +164,23 @@ class MergeRequest(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class SplitRequest(Struct, frozen=True, forbid_unknown_fields=True):
-    """With no jobs, it undoes the merges into the bug."""
+    """Asks for a new bug that is made of these jobs, or with none, for merges to be undone."""
 
     jobs: Annotated[tuple[Id, ...], Meta(max_length=MAX_SPLIT_JOBS)] = ()
+    with_roads: bool = False  # all other results of the same roads go too, now and later
 
 
 class BugEdit(Struct, frozen=True, forbid_unknown_fields=True):
-    """What is left out stays as it is, and an empty text takes it away."""
+    """Changes to a bug's notes. A field that is left out stays, and an empty text clears it."""
 
     title: Words | None = None
     ticket: Words | None = None
-    muted: Words | None = None  # the reason
+    muted: Words | None = None  # the reason for muting it
+    owner: Words | None = None
 
 
 class SuspectBuilds(Struct, frozen=True, forbid_unknown_fields=True):
-    """The first bad build is one of these."""
+    """The outcome of a bisection: the build that brought a bug in is one of these."""
 
     builds: Annotated[tuple[Build, ...], Meta(max_length=MAX_SUSPECTS)]
 
@@ -197,8 +195,9 @@ class Unmerged(Struct, frozen=True, tag=True):
 
 
 class Split(Struct, frozen=True, tag=True):
-    bug: str  # the new one
+    bug: str  # the id of the new bug
     jobs: tuple[str, ...]
+    with_roads: bool = False
 
 
 class Checked(Struct, frozen=True, tag=True):
@@ -217,24 +216,26 @@ class Bisected(Struct, frozen=True, tag=True):
 
 
 class Stored(Struct, frozen=True, tag=True):
-    """A campaign or a night has begun on this build."""
+    """A log entry which says that fuzzing has begun on this build, and where the build
+    is stored.
+    """
 
     stored: StoredBuild
     is_nights: bool
 
 
 class Announced(Struct, frozen=True, tag=True):
-    """The webhook has accepted some news of this bug."""
+    """The webhook has accepted an announcement about this bug, so it is not sent again."""
 
     bug: str
-    key: str = ""  # of that news, unless it was of the bug being new
+    key: str = ""  # the `key` of that News; empty if it announced that the bug is new
 
 
 Decision = Merged | Unmerged | Split | Checked | Edited | Bisected | Stored | Announced
 
 
 class Entry(Struct, frozen=True):
-    key: str  # of the request, so that one which is repeated takes effect once
+    key: str  # the key of the request, so that a repeated request takes effect once
     by: str
     unix_s: float
     decision: Decision

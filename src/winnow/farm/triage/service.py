@@ -1,4 +1,4 @@
-"""Keeps a coordinator's Sorter up to date, and saves what users decide.
+"""Keeps a coordinator's list of bugs up to date, and saves users' decisions, such as merges.
 
 A decision is checked against the whole triage log, and then appended by compare-and-set. So two
 that clash, such as merging A into B and B into A, are judged one after the other.
@@ -10,31 +10,15 @@ from contextlib import suppress
 
 import msgspec
 
+from winnow.diagnosis.record import digest
 from winnow.farm import ids
 from winnow.farm.jobs import NotFoundError
 from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.store.interface import EMPTY, ConflictError, Ledger
-from winnow.farm.triage.records import (
-    LOG,
-    Announced,
-    Bisected,
-    Bug,
-    BugEdit,
-    BugFilter,
-    Checked,
-    Decision,
-    Edited,
-    Entry,
-    FixCheck,
-    Merged,
-    News,
-    Split,
-    Stored,
-    StoredBuild,
-    Unmerged,
-)
-from winnow.farm.triage.sorting import Sorter, bug_id
+from winnow.farm.triage import records
+from winnow.farm.triage.records import Bug, BugEdit, BugFilter, Decision, Entry
+from winnow.farm.triage.sorting import Sorter
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
 
@@ -47,7 +31,9 @@ _decoder = msgspec.json.Decoder(Entry)
 
 class Triage:
     def __init__(self, ledger: Ledger, catalog: Catalog) -> None:
-        """The catalog must not have read anything yet."""
+        """`catalog` must not have read any job yet, or those jobs would never be sorted
+        into bugs.
+        """
         self.sorter = Sorter()
         catalog.on_read.append(self.sorter.take_job)
         self._ledger = ledger
@@ -57,24 +43,29 @@ class Triage:
         self._reads = SharedRead(self._read)
 
     async def refresh(self) -> None:
-        """After it, the sorter knows all that any client had been told before it began."""
+        """Reads the latest jobs and decisions, so that the bugs reflect all that any client has
+        been told.
+        """
         await asyncio.gather(self._reads.join(), self._catalog.refresh())
 
     async def merge(self, bug: str, into: str, key: str, by: str) -> Bug:
         def decide() -> Decision | None:
             source, dest = self._sorted(bug).bug, self._sorted(into).bug
-            return None if source == dest else Merged(source, dest)
+            return None if source == dest else records.Merged(source, dest)
 
         await self._record(decide, f"merge {bug} {into} {key}", by)
         return self.bug(into)
 
-    async def split(self, bug: str, jobs: tuple[str, ...], key: str, by: str) -> Bug:
-        """Gives the new bug; or with no jobs, what is left of the old one."""
-        key = f"split {bug} {bug_id(*jobs)} {key}"
+    async def split(
+        self, bug: str, jobs: tuple[str, ...], key: str, by: str, with_roads: bool = False
+    ) -> Bug:
+        """Makes a new bug of these jobs, and returns it. With no jobs, it undoes the merges into
+        the bug, and returns what is left of that."""
+        key = f"split {bug} {digest(*jobs)} {key}"
 
         def decide() -> Decision:
             found = self.bug(bug)
-            whole = tuple(map(self._whole_job_id, jobs))
+            whole = tuple(known.job if (known := self._catalog.find(it)) else it for it in jobs)
             if not jobs and not found.merged:
                 raise BadInputError(
                     f"nothing was merged into bug {bug} (name the jobs to split off)"
@@ -84,38 +75,48 @@ class Triage:
                     raise BadInputError(f"job {job} is not a failure of bug {bug}")
             if jobs and found.state != "unsorted" and self.sorter.own_jobs(found.bug) <= set(whole):
                 raise BadInputError(f"bug {bug} would have no failure of its own (leave it one)")
-            return Split(bug_id(key), whole) if jobs else Unmerged(found.bug)
+            return (
+                records.Split(digest(key), whole, with_roads)
+                if jobs
+                else records.Unmerged(found.bug)
+            )
 
         decision = await self._record(decide, key, by)
-        assert isinstance(decision, Split | Unmerged)
+        assert isinstance(decision, records.Split | records.Unmerged)
         return self.bug(decision.bug)
 
-    async def note_check(self, bug: str, check: FixCheck, key: str, by: str) -> Bug:
-        await self._record(lambda: Checked(self._sorted(bug).bug, check), f"check {bug} {key}", by)
+    async def note_check(self, bug: str, check: records.FixCheck, key: str, by: str) -> Bug:
+        await self._record(
+            lambda: records.Checked(self._sorted(bug).bug, check), f"check {bug} {key}", by
+        )
         return self.bug(bug)
 
     async def edit(self, bug: str, edit: BugEdit, key: str, by: str) -> Bug:
         def decide() -> Decision:
-            # To mute those would be to mute every later failure of that kind, whatever its cause.
-            return Edited((self._sorted(bug) if edit.muted else self.bug(bug)).bug, edit)
+            # Unsorted failures cannot be muted, since that would silence new bugs among them too.
+            return records.Edited((self._sorted(bug) if edit.muted else self.bug(bug)).bug, edit)
 
-        await self._record(decide, f"edit {bug} {bug_id(repr(edit))} {key}", by)
+        await self._record(decide, f"edit {bug} {digest(repr(edit))} {key}", by)
         return self.bug(bug)
 
     async def note_suspects(self, bug: str, builds: tuple[Build, ...], key: str, by: str) -> Bug:
         key = f"bisect {bug} {key}"
-        await self._record(lambda: Bisected(self._sorted(bug).bug, builds), key, by)
+        await self._record(lambda: records.Bisected(self._sorted(bug).bug, builds), key, by)
         return self.bug(bug)
 
-    async def note_build(self, stored: StoredBuild, is_nights: bool, key: str, by: str) -> None:
-        await self._record(lambda: Stored(stored, is_nights), f"build {stored.blob} {key}", by)
+    async def note_build(
+        self, stored: records.StoredBuild, is_nights: bool, key: str, by: str
+    ) -> None:
+        await self._record(
+            lambda: records.Stored(stored, is_nights), f"build {stored.blob} {key}", by
+        )
 
-    async def note_announced(self, news: News, by: str) -> None:
-        told = Announced(news.bug, "" if news.event == "new-bug" else news.key)
+    async def note_announced(self, news: records.News, by: str) -> None:
+        told = records.Announced(news.bug, "" if news.event == "new-bug" else news.key)
         await self._record(lambda: told, f"announce {news.key}", by)
 
     def bug(self, asked: str) -> Bug:
-        """By its id or that of one of its jobs, which may be cut short."""
+        """Finds a bug by its id or by that of one of its jobs. Either may be cut short."""
         since_unix_s = self._ledger.unix_s() - RECENT_S
         with suppress(NotFoundError):
             return self.sorter.bug(asked, since_unix_s)
@@ -136,7 +137,10 @@ class Triage:
         return [*map(self.sorter.resolve, ids.starting_with(short, self.sorter.ids()))]
 
     def file_of(self, asked: str) -> str:
-        """The id of a job's result, of a bug's smallest one, or of a trace, from any short id."""
+        """The id of the stored file that a user means by `asked`, an id which may be cut short.
+
+        A job's id means its result, a bug's id its smallest result, and a trace's id that trace.
+        """
         if job := self._catalog.get(asked):
             return job.file()
         jobs = self._catalog.starting_with(asked, "job")
@@ -150,10 +154,6 @@ class Triage:
         assert job is not None
         return job.file()
 
-    def _whole_job_id(self, short: str) -> str:
-        job = self._catalog.find(short)
-        return job.job if job else short
-
     def _sorted(self, bug: str) -> Bug:
         found = self.bug(bug)
         if found.state == "unsorted":
@@ -166,6 +166,11 @@ class Triage:
     async def _record(
         self, decide: Callable[[], Decision | None], key: str, by: str
     ) -> Decision | None:
+        """Saves the decision about a bug that `decide` returns, once for each request `key`.
+
+        A repeated request gets the decision that was saved the first time. If another decision is
+        saved first, `decide` is called again on the new state.
+        """
         await self.refresh()
         while key not in self._by_key:
             decision, after = decide(), self._version
@@ -173,7 +178,9 @@ class Triage:
                 return None
             entry = Entry(key, by, self._ledger.unix_s(), decision)
             try:
-                version = await append_settled(self._ledger, LOG, msgspec.json.encode(entry), after)
+                version = await append_settled(
+                    self._ledger, records.LOG, msgspec.json.encode(entry), after
+                )
             except ConflictError:
                 await self.refresh()
             else:
@@ -182,7 +189,7 @@ class Triage:
 
     async def _read(self) -> None:
         while True:
-            page = await self._ledger.read(LOG, self._version, _PAGE)
+            page = await self._ledger.read(records.LOG, self._version, _PAGE)
             if page.appends:
                 await self._catalog.refresh()  # an entry may name any job that its writer had seen
             for append in page.appends:

@@ -1,67 +1,68 @@
-"""Which bug each failure belongs to. No I/O.
+"""Decides which bug each failure belongs to. No I/O.
 
-1. A failure starts in the pile of its violation: the job's `group`.
-2. Once its job is done, it moves to the pile of its result's pattern (`diagnosis/record.py`). A
-   duplicate moves to the pile of the job that explains it.
-3. A failure that a user has split off stays in the pile that the user made.
-4. A bug is a pile, with all the piles that users have merged into it. Later failures follow.
+Failures lie in *piles*, and a bug is one pile together with those that users have merged into it.
 
-The answer depends on the jobs' records and on the triage log, each in the ledger's order, and not
-on how the two are interleaved. So every coordinator gives the same one, also after a crash.
+1. A failure starts in the pile for its kind of violation (the job's `group`), which is listed as
+   unsorted.
+2. Once it has been minimized, it moves to the pile of the result's *pattern*, which is the
+   controller's mistake and its circumstances (`diagnosis/pattern.py`).
+3. About one minimization in twenty keeps an input that only happens to help, and so ends in an odd
+   pattern. A result that is alone with its pattern is therefore listed with the simpler results
+   that account for its trace (`explaining.py`), provided that it does the same harm to the network
+   and needs all that they need. A second result of that pattern makes it a bug of its own.
+4. A failure that was never minimized joins the results that explain it, once there are two (one,
+   for a crash). If they are of different bugs, it stays unsorted, since to file it under either
+   would be a guess. If its trace is minimized after all, it goes with that result.
+5. A failure that has been split off stays in the pile that was made for it.
+
+The answer depends on the jobs' records and on the log of users' decisions, each in the order in
+which it was written, and not on how the two are interleaved. So every coordinator gives the same
+one, also after a crash.
 """
 
-import dataclasses
-import hashlib
 import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from dataclasses import dataclass
+from collections.abc import Collection, Iterable
+from functools import cache
 from sys import intern
-from typing import get_args
+from typing import NamedTuple, get_args
 
 from msgspec.structs import replace
 
+from winnow.diagnosis.record import digest
 from winnow.farm.jobs import OPEN_STATES, Job, NotFoundError
-from winnow.farm.triage.records import (
-    Announced,
-    Bug,
-    BugState,
-    Entry,
-    Failure,
-    Merged,
-    News,
-    Road,
-    Split,
-    Unmerged,
-)
+from winnow.farm.triage import records
+from winnow.farm.triage.explaining import Explanations, LookAlikes, Traits, look_alikes_of
+from winnow.farm.triage.records import Bug, BugState, Entry, Failure, News
 from winnow.farm.triage.states import BugStates
 
 _STATE_ORDER = get_args(BugState)
 _MOST_ROADS = 8
 
 
-def pile_of(group: str, shape: str | None) -> str:
-    return bug_id(group, shape) if shape else group
+class _Member(NamedTuple):
+    """One failure, with the facts from its job that decide which bug it belongs to."""
 
-
-def bug_id(*parts: str) -> str:
-    return hashlib.sha256(ascii(parts).encode()).hexdigest()[:12]
-
-
-@dataclass(frozen=True, slots=True)
-class _Member:
+    look_alikes: LookAlikes
+    traits: Traits  # of its first guess
+    needs: Traits  # of its result: the harm, the sort of change, any timer, and the traits
     failure: Failure
     symptom: str
     mistake: str
-    pile: str  # unless it was split off
+    trace: str
+    own_pile: str  # that of its result, or else that of its violation
     group: str
     target: str
     invariant: str
 
+    @property
+    def road(self) -> tuple[str, str | None]:
+        return self.own_pile, self.failure.shape
 
-@dataclass(frozen=True)
-class _Summary:
-    """All of a bug that does not depend on what counts as recent."""
+
+class _Summary(NamedTuple):
+    """All that is known of a bug, apart from what depends on which failures count as recent."""
 
     bug: Bug
     failures: list[Failure]  # oldest first
@@ -70,166 +71,215 @@ class _Summary:
 
 class Sorter:
     def __init__(self) -> None:
-        self._members: dict[str, _Member] = {}
-        self._piles: dict[str, set[str]] = defaultdict(set)
-        self._split_to: dict[str, str] = {}  # by job
-        self._merged_into: dict[str, str] = {}
         self.states = BugStates()
+        self._members: dict[str, _Member] = {}  # these three by job
+        self._pile_of: dict[str, str] = {}
+        self._split_to: dict[str, str] = {}
+        self._roads_split_to: dict[tuple[str, str | None], str] = {}  # by pile and road
+        self._piles: dict[str, set[str]] = defaultdict(set)
+        self._merged_into: dict[str, str] = {}
+        self._explanations = Explanations()
+        self._results: dict[str, list[str]] = defaultdict(list)  # jobs, by their own pile
+        self._minimized_by: dict[str, str] = {}  # the job that has a result, by trace
+        self._ended: dict[LookAlikes, list[str]] = defaultdict(list)  # results and duplicates
+        self._named: set[str] = set()  # the bugs about which something has been decided
         self._announced: set[str] = set()
         self._summaries: dict[str, _Summary] = {}
 
     def take_job(self, job: Job) -> None:
         if self.states.take_job(job):
             self._summaries.clear()
-        if job.kind != "minimize":
+        if job.kind != "minimize" or self._members.get(job.job) == (member := _member_of(job)):
             return
-        # Thousands of failures have the same words, which are kept once.
-        shape = intern(job.shape) if job.shape and job.state == "done" else None
-        pile = pile_of(job.group, shape)  # a result with very many inputs has no diagnosis
-        pile = pile_of(job.target, job.pattern) if shape and job.pattern else pile
-        words = map(intern, (pile, job.group, job.target, job.invariant or ""))
-        failure = Failure(
-            job.job,
-            job.state,
-            job.submitted_unix_s,
-            job.inputs,
-            job.orderings,
-            shape,
-            job.build,
-            job.submitted_unix_s if job.recorded_unix_s is None else job.recorded_unix_s,
-            is_in_doubt=bool(job.doubt),
-        )
-        mistake = intern(job.mistake or "") if shape else ""
-        member = _Member(failure, job.symptom, mistake, *words)
-        if job.duplicate_of in self._members:  # its result came earlier in the ledger
-            member = dataclasses.replace(member, pile=self._members[job.duplicate_of].pile)
-        if self._members.get(job.job) != member:
-            self._lift(job.job)
-            self._members[job.job] = member
-            self._put_down(job.job)
+        if job.duplicate_of in self._members and not job.first_guess:  # by an earlier version
+            member = member._replace(own_pile=self._members[job.duplicate_of].own_pile)
+        self._members[job.job] = member
+        if job.state in ("done", "duplicate"):
+            self._ended[member.look_alikes].append(job.job)
+        if member.failure.shape is None:
+            self._file([job.job])
+            return
+        self._explanations.take_job(job)
+        self._minimized_by.setdefault(member.trace, job.job)
+        self._results[member.own_pile].append(job.job)
+        self._file_look_alikes_of([job.job, *self._results[member.own_pile][:2]])
 
     def take_entry(self, entry: Entry) -> None:
         self._summaries.clear()
         self.states.take_entry(entry)
         match entry.decision:
-            case Merged(bug, into):
-                source, dest = self.resolve(bug), self.resolve(into)
-                if source != dest:
-                    self._merged_into[source] = dest
-            case Unmerged(bug):
-                for pile in [each for each, into in self._merged_into.items() if into == bug]:
-                    del self._merged_into[pile]
-            case Split(bug, jobs):
-                self._announced.add(bug)  # whoever made it knows of it
-                for job in jobs:
-                    self._lift(job)
-                    self._split_to[job] = bug
-                    self._put_down(job)
-            case Announced(bug, ""):
+            case records.Announced(bug, ""):
                 self._announced.add(bug)
+            case records.Edited(bug) | records.Checked(bug) if bug not in self._named:
+                self._named.add(bug)
+                self._file_look_alikes_of(self._results[bug][:1])
+            case records.Merged(bug, into) if self.resolve(bug) != self.resolve(into):
+                self._merged_into[self.resolve(bug)] = self.resolve(into)
+                self._named |= {bug, into}
+            case records.Unmerged(bug):
+                self._merged_into = {it: to for it, to in self._merged_into.items() if to != bug}
+            case records.Split(bug, jobs, with_roads):
+                self._announced.add(bug)  # whoever made it knows of it
+                self._split_to |= dict.fromkeys(jobs, bug)
+                roads = (self._members[job].road for job in jobs if with_roads)
+                self._roads_split_to |= dict.fromkeys(roads, bug)
+        if isinstance(entry.decision, records.Merged | records.Unmerged | records.Split):
+            self._file(self._members)
 
     def resolve(self, bug: str) -> str:
-        """An id stays good after a merge, and leads to the bug that it was merged into."""
+        """The current id of a bug.
+
+        If it has been merged, that is the id of the bug that it went into.
+        """
         while bug in self._merged_into:
             bug = self._merged_into[bug]
         return bug
 
     def ids(self) -> set[str]:
-        """Every id that leads to a bug."""
+        """The ids of all bugs, including those that have been merged into others."""
         return {*self._piles, *self._merged_into}
 
     def bug_of(self, job: str) -> str | None:
-        return self.resolve(self._pile_of(job)) if job in self._members else None
+        return self.resolve(self._pile_of[job]) if job in self._members else None
 
     def bugs(self, since_unix_s: float) -> list[Bug]:
-        """Those that want attention first, and of those the commonest."""
-        bugs = [self.bug(each, since_unix_s) for each in set(map(self.resolve, self._piles))]
-        sizes: Counter[tuple[str, str]] = Counter()
-        for bug in bugs:
-            sizes[bug.state, bug.family] += bug.failures
+        """Lists all bugs, with those that need attention first, and among those the most varied.
 
-        def rank(bug: Bug) -> tuple[object, ...]:
-            family = (_STATE_ORDER.index(bug.state), -sizes[bug.state, bug.family], bug.family)
-            return (*family, -bug.failures, bug.inputs or 0, bug.bug)
+        So the commonest bug of each violation is listed before the second commonest of any, and a
+        reader who stops early has seen every kind of failure.
+        """
+        bugs = [self.bug(each, since_unix_s) for each in set(map(self.resolve, self._piles))]
+        bugs.sort(key=lambda bug: (-bug.failures, bug.inputs or 0, bug.bug))
+        listed: Counter[tuple[str, str]] = Counter()
+
+        def rank(bug: Bug) -> tuple[int, ...]:
+            likenesses = (bug.state, bug.group), (bug.state, bug.invariant)
+            listed.update(likenesses)
+            return _STATE_ORDER.index(bug.state), *(listed[each] for each in likenesses)
 
         return sorted(bugs, key=rank)
 
     def bug(self, bug: str, since_unix_s: float) -> Bug:
-        summary = self._summary(bug)
-        failures, found = summary.failures, summary.bug
+        found, failures, _ = self._summary(bug)
         earlier = bisect_left(failures, since_unix_s, key=lambda each: each.submitted_unix_s)
         state = "new" if found.state == "ongoing" and not earlier else found.state
         return replace(found, state=state, recent_failures=len(failures) - earlier)
 
     def failures(self, bug: str) -> list[Failure]:
-        """Newest first."""
+        """The failures that belong to a bug, the newest first."""
         return self._summary(bug).failures[::-1]
 
     def own_jobs(self, bug: str) -> set[str]:
-        """Those that did not come to it by a merge."""
+        """The bug's failures, apart from those that came to it by a merge."""
         return set(self._piles.get(bug, ()))
 
-    def unannounced(self) -> list[str]:
-        """The bugs that have a result, and that the webhook has not heard of under any id."""
-        told = set(map(self.resolve, self._announced))
-        bugs = sorted(set(map(self.resolve, self._piles)) - told)
-        return [each for each in bugs if self._summary(each).bug.shape]
-
     def news(self) -> list[News]:
-        """All that the webhook has yet to hear, in order for each bug. Of a muted one, nothing."""
-        news = [News(bug, "new-bug") for bug in self.unannounced()]
+        """The announcements that the webhook has yet to be sent: bugs that are new, fixed or back.
+
+        Each bug's announcements are in order. A muted bug has none.
+        """
+        told, news = set(map(self.resolve, self._announced)), []
         for bug in sorted(set(map(self.resolve, self._piles))):
-            news += [each for each in self._summary(bug).news if each.key not in self.states.told]
-        return [each for each in news if not self._summary(each.bug).bug.muted]
+            summary = self._summary(bug)
+            first = [News(bug, "new-bug")] if summary.bug.shape and bug not in told else []
+            later = [each for each in summary.news if each.key not in self.states.told]
+            news += [] if summary.bug.muted else first + later
+        return news
 
-    def _pile_of(self, job: str) -> str:
-        return self._split_to.get(job) or self._members[job].pile
+    def _file_look_alikes_of(self, jobs: list[str]) -> None:
+        for key in {self._members[job].look_alikes for job in jobs}:
+            self._file(self._ended[key])
 
-    def _lift(self, job: str) -> None:
-        if job in self._members:
-            pile = self._pile_of(job)
-            self._summaries.pop(self.resolve(pile), None)
-            self._piles[pile].discard(job)
-            if not self._piles[pile]:
-                del self._piles[pile]
+    def _file(self, jobs: Collection[str]) -> None:
+        """Works out anew which bug each of these jobs' failures belongs to.
 
-    def _put_down(self, job: str) -> None:
-        if job in self._members:
-            pile = self._pile_of(job)
-            self._summaries.pop(self.resolve(pile), None)
-            self._piles[pile].add(job)
+        Minimized failures are placed first, since one that was never minimized goes to the same bug
+        as the minimized ones that resemble it.
+        """
+        explained_by = cache(self._pile_that_explains)
+        for job in sorted(jobs, key=lambda each: self._members[each].failure.shape is None):
+            member = self._members[job]
+            pile = self._split_to.get(job) or self._roads_split_to.get(member.road)
+            if member.failure.state == "duplicate":
+                pile = pile or self._pile_of.get(self._minimized_by.get(member.trace, ""))
+                pile = pile or explained_by(member.look_alikes, member.traits)
+            self._move(job, pile or self._plainer_pile(member) or member.own_pile)
+
+    def _pile_that_explains(self, look_alikes: LookAlikes, traits: Traits) -> str | None:
+        """The bug under which to list a failure that was never minimized, or None if that is
+        unsure.
+
+        The minimized failures that account for it must all be of one bug. A diagnosis made before
+        minimizing may fit several bugs, so it takes two of them, or one for a crash.
+        """
+        jobs = self._explanations.of(look_alikes, traits)
+        is_enough = len(jobs) > 1 or any(self._members[it].invariant == "crash" for it in jobs)
+        return self._common_pile(jobs) if is_enough else None
+
+    def _plainer_pile(self, odd: _Member) -> str | None:
+        """The known bug that a one-off minimized trace most likely shows, or None.
+
+        Minimizing sometimes keeps a needless input, which makes a known bug look like a new one. So
+        a trace that is the only one of its kind is listed with simpler, similar traces, if it needs
+        all that they need.
+        """
+        is_alone = self._results.get(odd.own_pile) == [odd.failure.job]
+        if not is_alone or odd.own_pile in self._named or odd.failure.is_in_doubt:
+            return None
+        like = map(self._members.__getitem__, self._explanations.of(odd.look_alikes, odd.traits))
+        return self._common_pile(
+            each.failure.job
+            for each in like
+            if self._results[each.own_pile][1:] and each.needs <= odd.needs
+            if (each.failure.inputs or 0) < (odd.failure.inputs or 0) or each.needs == odd.needs
+        )
+
+    def _common_pile(self, jobs: Iterable[str]) -> str | None:
+        """The id of the bug that all these jobs' failures belong to, or None if there is no one
+        such bug.
+        """
+        piles = {self._pile_of.get(job) or self._members[job].own_pile for job in jobs}
+        return min(piles) if len(set(map(self.resolve, piles))) == 1 else None
+
+    def _move(self, job: str, pile: str) -> None:
+        before, self._pile_of[job] = self._pile_of.get(job, pile), pile
+        self._piles[before].discard(job)
+        self._piles[pile].add(job)
+        if not self._piles[before]:
+            del self._piles[before]
+        for each in (before, pile):
+            self._summaries.pop(self.resolve(each), None)
 
     def _summary(self, asked: str) -> _Summary:
         bug = self.resolve(asked)
+        if bug not in self._piles and self._results.get(bug):  # its one result has joined others
+            bug = self.resolve(self._pile_of[self._results[bug][0]])
         if bug not in self._summaries:
             merged = sorted(pile for pile in self._merged_into if self.resolve(pile) == bug)
-            jobs = [job for pile in (bug, *merged) for job in self.own_jobs(pile)]
-            if not jobs:
+            members = [self._members[job] for pile in (bug, *merged) for job in self.own_jobs(pile)]
+            if not members:
                 raise NotFoundError(f"there is no bug {asked} (`winnow bugs` lists them)")
-            self._summaries[bug] = self._summarize(
-                bug, merged, [self._members[job] for job in jobs]
-            )
+            self._summaries[bug] = self._summarize(bug, merged, members)
         return self._summaries[bug]
 
     def _summarize(self, bug: str, merged: list[str], members: list[_Member]) -> _Summary:
         members.sort(key=lambda each: (each.failure.submitted_unix_s, each.failure.job))
         failures = [each.failure for each in members]
         best = min(members, key=lambda each: _size_of(each.failure))
-        shapes = Counter(each.shape for each in failures if each.shape)
-        state: BugState = "unsorted" if bug == best.group else "ongoing"
+        roads = Counter(each.shape for each in failures if each.shape)
         summary = Bug(
             bug=bug,
-            state=state,
+            state="unsorted" if bug == best.group else "ongoing",
             target=best.target,
             invariant=best.invariant,
             symptom=best.symptom,
             shape=best.failure.shape,
             group=best.group,
             failures=len(failures),
+            unexamined=sum(each.is_unexamined for each in failures),
             mistake=best.mistake,
-            shapes=len(shapes),
-            roads=tuple(Road(*each) for each in shapes.most_common(_MOST_ROADS)),
-            recent_failures=0,
+            shapes=len(roads),
+            roads=tuple(records.Road(*each) for each in roads.most_common(_MOST_ROADS)),
             open_jobs=sum(each.state in OPEN_STATES for each in failures),
             first_unix_s=failures[0].submitted_unix_s,
             last_unix_s=failures[-1].submitted_unix_s,
@@ -240,6 +290,36 @@ class Sorter:
         )
         summary, news = self.states.complete(summary, failures)
         return _Summary(summary, failures, news)
+
+
+def _member_of(job: Job) -> _Member:
+    """Takes from a job's record the facts that decide which bug its failure belongs to.
+
+    The strings are interned to save memory, since thousands of failures have the same ones.
+    """
+    road, pile, mistake = None, job.group, ""
+    if job.shape and job.state == "done":
+        road, mistake = intern(job.shape), job.mistake or ""
+        # A result that an earlier release made has no pattern, and must keep its bug's id.
+        pattern = job.pattern or job.form
+        pile = digest(job.target, pattern) if pattern else digest(job.group, road)
+    failure = Failure(
+        job.job,
+        job.state,
+        job.submitted_unix_s,
+        job.inputs,
+        job.orderings,
+        road,
+        job.build,
+        job.submitted_unix_s if job.recorded_unix_s is None else job.recorded_unix_s,
+        is_in_doubt=bool(job.doubt),
+        is_unexamined=job.state in ("duplicate", "not-certified") and not job.tenure,
+    )
+    found = job.diagnosis
+    needs = found.traits | {found.harm, found.news_family} if found else frozenset()
+    needs |= {"timer"} if found and found.course == "undone" else set()
+    words = job.symptom, mistake, job.trace or "", pile, job.group, job.target, job.invariant or ""
+    return _Member(look_alikes_of(job), job.traits, needs, failure, *map(intern, words))
 
 
 def _size_of(failure: Failure) -> tuple[bool, float, int]:

@@ -1,4 +1,4 @@
-"""Whether a bug is fixed or has come back, and in which builds it was seen. No I/O.
+"""Decides whether a bug is fixed or has come back, and in which builds it was seen. No I/O.
 
 Say that a bug is seen in v1, and that a check on Tuesday finds v2 clean. It is now fixed. Then:
 
@@ -9,8 +9,9 @@ Say that a bug is seen in v1, and that a check on Tuesday finds v2 clean. It is 
     a night is begun on v1 again, and it fails         came back: the fix was taken out
 
 So the farm needs no history from git. It orders builds by when it first has evidence of them, and
-takes a night's build for the current one. The times are the farm's own (`store/clock.py`), but for
-the date of a trace that a user has submitted. If that lies in the future, it proves nothing.
+takes the build that a night is fuzzing to be the current one. All times are by the farm's own clock
+(`store/clock.py`), except the date of a trace that a user has submitted. If that date lies in the
+future, it is ignored.
 """
 
 from collections import defaultdict
@@ -18,25 +19,11 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from winnow.farm.jobs import Job
-from winnow.farm.triage.records import (
-    Announced,
-    Bisected,
-    Bug,
-    BugState,
-    Checked,
-    Edited,
-    Entry,
-    Failure,
-    FixCheck,
-    Merged,
-    News,
-    Stored,
-    StoredBuild,
-    Unmerged,
-)
+from winnow.farm.triage import records
+from winnow.farm.triage.records import Bug, BugState, Entry, Failure, FixCheck, News
 from winnow.trace.targets.build import Build
 
 
@@ -55,25 +42,24 @@ class _Fix(NamedTuple):
 
 @dataclass
 class _Notes:
-    """What users and nights have said of one bug."""
+    """What has been recorded about one bug: users' edits, checks of fixes, and suspect builds."""
 
-    title: str = ""
-    ticket: str = ""
-    muted: str = ""
+    edits: dict[str, str] = field(default_factory=dict)  # by the name of a field of BugEdit
+    inherited_ticket: str = ""  # it came with a merge, and goes again if that is undone
     brought_in: tuple[Build, ...] = ()
     checks: list[tuple[FixCheck, float]] = field(default_factory=list)
 
 
 class BugStates:
     def __init__(self) -> None:
-        self.stored: list[StoredBuild] = []  # of campaigns and nights, oldest first
+        self.stored: list[records.StoredBuild] = []  # of campaigns and nights, oldest first
         self.told: set[str] = set()  # the keys of the news that the webhook has accepted
         self._notes: dict[str, _Notes] = defaultdict(_Notes)
         self._appeared_unix_s: dict[Build, float] = {}
         self._last_night_unix_s: dict[Build, float] = {}
 
     def take_job(self, job: Job) -> bool:
-        """True if any bug's state may have changed with it."""
+        """Notes when the job's build first appeared. True if that may change some bug's state."""
         # A replay may be of a pull request, which says nothing of when that code was merged.
         if job.build is None or job.kind == "replay":
             return False
@@ -81,32 +67,39 @@ class BugStates:
 
     def take_entry(self, entry: Entry) -> None:
         match entry.decision:
-            case Checked(bug, check):
+            case records.Checked(bug, check):
                 self._notes[bug].checks.append((check, entry.unix_s))
                 self._note_build(check.checked_build, entry.unix_s)
-            case Edited(bug, edit):
-                notes = self._notes[bug]
-                notes.title = notes.title if edit.title is None else edit.title
-                notes.ticket = notes.ticket if edit.ticket is None else edit.ticket
-                notes.muted = notes.muted if edit.muted is None else edit.muted
-            case Bisected(bug, suspects):
+            case records.Edited(bug, edit):
+                changes = asdict(edit).items()
+                self._notes[bug].edits |= {name: text for name, text in changes if text is not None}
+            case records.Bisected(bug, suspects):
                 self._notes[bug].brought_in = suspects
-            case Stored(stored, is_nights):
+            case records.Stored(stored, is_nights):
                 self.stored.append(stored)
                 self._note_build(stored.build, entry.unix_s)
                 if is_nights:
                     self._last_night_unix_s[stored.build] = entry.unix_s
-            case Announced(_, key) if key:
+            case records.Announced(_, key) if key:
                 self.told.add(key)
-            case Merged(bug, into):
+            case records.Merged(bug, into):
                 source, dest = self._notes[bug], self._notes[into]
-                dest.title, dest.ticket = dest.title or source.title, dest.ticket or source.ticket
+                if not dest.edits.get("ticket"):
+                    dest.inherited_ticket = source.edits.get("ticket", "")
+                for name in ("title", "ticket", "owner"):
+                    dest.edits[name] = dest.edits.get(name) or source.edits.get(name, "")
                 dest.checks.clear()  # they were of one of the two, and say nothing of the other
-            case Unmerged(bug):
-                self._notes[bug].checks.clear()
+            case records.Unmerged(bug):
+                notes = self._notes[bug]
+                notes.checks.clear()
+                if notes.edits.get("ticket") == notes.inherited_ticket:
+                    notes.edits["ticket"] = notes.inherited_ticket = ""
 
     def complete(self, bug: Bug, failures: Sequence[Failure]) -> tuple[Bug, list[News]]:
-        """Adds what does not come from its failures alone. The news is of each fix and return."""
+        """Fills in the bug's state, its builds and what users have said of it.
+
+        Also returns one piece of news for each time that it was fixed or came back.
+        """
         notes = self._notes.get(bug.bug) or _Notes()
         seen = [
             _Sighting(each.submitted_unix_s, each.recorded_unix_s, each.build) for each in failures
@@ -122,13 +115,13 @@ class BugStates:
         builds = sorted({each.build for each in seen if each.build}, key=self._age)
         latest, checked_unix_s = notes.checks[-1] if notes.checks else (None, None)
         is_back = bool(news) and news[-1].event == "came-back"
-        state: BugState = "muted" if notes.muted else "came-back" if is_back else bug.state
+        state: BugState = (
+            "muted" if notes.edits.get("muted") else "came-back" if is_back else bug.state
+        )
         completed = replace(
             bug,
             state="fixed" if fix and not is_back else state,
-            title=notes.title,
-            ticket=notes.ticket,
-            muted=notes.muted,
+            **notes.edits,
             first_build=builds[0] if builds else None,
             last_build=builds[-1] if builds else None,
             fixed_build=fix.build if fix else None,
@@ -142,7 +135,11 @@ class BugStates:
     def _follow(
         self, bug: str, events: Iterable[_Fix | _Sighting], failed_in: set[str]
     ) -> tuple[list[News], _Fix | None]:
-        """Gives the latest fix too, whether or not that has held."""
+        """Goes through a bug's fixes and failures in the order of time.
+
+        Returns the news of each change of state, and the latest fix, whether or not that has held.
+        `failed_in` has the digests of the builds in which the bug has ever failed.
+        """
         news: list[News] = []
         fix, is_fixed = None, False
         for event in sorted(events, key=lambda each: each.unix_s):
@@ -158,6 +155,12 @@ class BugStates:
         return news, fix
 
     def _reopens(self, seen: _Sighting, fix: _Fix) -> bool:
+        """Whether a failure shows that a bug which was marked as fixed has come back.
+
+        It does if it is in the fixed build itself or an unknown one. Otherwise it must have been
+        recorded after the fix, in a build that first appeared after it or that a night's fuzzing
+        was begun on since.
+        """
         if seen.build is None or seen.build.digest == fix.build.digest:
             return True
         current_unix_s = max(self._age(seen.build)[0], self._last_night_unix_s.get(seen.build, 0))

@@ -1,13 +1,17 @@
-"""Posts the news of each new bug once it has a result, of each fix, and of each bug that is back.
+"""Posts to the configured webhook when a bug is first minimized, is fixed, or comes back.
 
-The news is sent first and noted in the ledger after, so a crash between the two sends it twice and
-never loses it. Each bug has one coordinator that speaks for it, so otherwise it is sent once.
+An announcement is sent first and recorded as sent afterwards. So a crash between the two sends it
+twice, and never loses it. Otherwise it is sent once, because only one coordinator is responsible
+for each bug.
 """
 
 import asyncio
 import hashlib
 import hmac
 import logging
+from collections.abc import Awaitable, Callable
+from functools import partial
+from html import escape
 
 import httpx
 import msgspec
@@ -26,78 +30,74 @@ POST_WITHIN_S = 10.0
 
 
 async def keep_announcing(coordinator: Coordinator, webhook: Webhook, address: str) -> None:
-    """`address` is where this coordinator serves its pages."""
+    """Runs until it is cancelled. `address` is the URL of this coordinator's pages."""
     pause_s = LOOK_EVERY_S
+    accepted: set[str] = set()  # the keys of what was sent, even if the ledger does not say so yet
     async with httpx.AsyncClient() as http:
-        announcer = _Announcer(coordinator, webhook, address, http)
         while True:
             await asyncio.sleep(pause_s)
             try:
-                went_well = await announcer.announce()
+                post = partial(_post, http, webhook, address)
+                went_well = await _announce(coordinator, post, accepted)
             except StoreError as error:
                 logger.warning("the webhook must wait: %s", error)
                 went_well = False
             pause_s = LOOK_EVERY_S if went_well else min(2 * pause_s, LONGEST_PAUSE_S)
 
 
-class _Announcer:
-    def __init__(
-        self, coordinator: Coordinator, webhook: Webhook, address: str, http: httpx.AsyncClient
-    ) -> None:
-        self._coordinator = coordinator
-        self._webhook = webhook
-        self._address = address
-        self._http = http
-        self._accepted: set[str] = set()
+async def _announce(
+    coordinator: Coordinator, post: Callable[[News, Bug], Awaitable[bool]], accepted: set[str]
+) -> bool:
+    """Posts the announcements of bugs that are due. Returns False if the webhook refused any."""
+    triage = coordinator.triage
+    await triage.refresh()  # another coordinator may have recorded a check
+    held_up: set[str] = set()  # a bug's later news must not overtake its earlier news
+    for news in _due(coordinator):
+        await triage.refresh()
+        if news.bug in held_up or news not in _due(coordinator):
+            continue
+        if news.key in accepted or await post(news, triage.bug(news.bug)):
+            accepted.add(news.key)
+            await triage.note_announced(news, coordinator.session)
+        else:
+            held_up.add(news.bug)
+    return not held_up
 
-    async def announce(self) -> bool:
-        triage = self._coordinator.triage
-        await triage.refresh()  # another coordinator may have recorded a check
-        held_up: set[str] = set()  # a bug's later news must not overtake its earlier
-        for news in self._due():
-            await triage.refresh()
-            if news.bug in held_up or news not in self._due():
-                continue
-            if news.key in self._accepted or await self._post(news, triage.bug(news.bug)):
-                self._accepted.add(news.key)
-                await triage.note_announced(news, self._coordinator.session)
-            else:
-                held_up.add(news.bug)
-        return not held_up
 
-    def _due(self) -> list[News]:
-        coordinator = self._coordinator
-        if not coordinator.peers.has_settled(asyncio.get_running_loop().time()):
-            return []
-        present = coordinator.present()
-        news = coordinator.triage.sorter.news() if present else []
-        return [each for each in news if home_of(each.bug, present) == coordinator.session]
+def _due(coordinator: Coordinator) -> list[News]:
+    """The announcements yet to be sent, for the bugs that this coordinator is responsible for."""
+    if not coordinator.peers.has_settled(asyncio.get_running_loop().time()):
+        return []
+    present, news = coordinator.present(), coordinator.triage.sorter.news()
+    return [each for each in news if home_of(each.bug, present) == coordinator.session]
 
-    async def _post(self, news: News, bug: Bug) -> bool:
-        url = f"{self._address}/bugs/{bug.bug}"
-        text = _in_words(news, bug)
-        # A chat service would take "<!channel>" from a controller's log for markup.
-        text = text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;")
-        body = msgspec.json.encode(
-            {"event": news.event, "text": f"{text} {url}", "url": url, "bug": bug}
-        )
-        headers = {"Content-Type": "application/json", "Idempotency-Key": news.key}
-        if secret := self._webhook.secret:
-            signature = hmac.new(secret.encode(), body, hashlib.sha256).hexdigest()
-            headers["X-Winnow-Signature"] = f"sha256={signature}"
-        try:
-            async with (
-                asyncio.timeout(POST_WITHIN_S),
-                self._http.stream(
-                    "POST", self._webhook.url, content=body, headers=headers
-                ) as reply,
-            ):
-                complaint = "" if reply.is_success else f"status {reply.status_code}"
-        except (httpx.HTTPError, httpx.InvalidURL, TimeoutError) as error:
-            complaint = type(error).__name__  # the URL may be a secret, so it is not logged
-        if complaint:
-            logger.warning("the webhook did not take bug %s: %s", bug.bug, complaint)
-        return not complaint
+
+async def _post(
+    http: httpx.AsyncClient, webhook: Webhook, address: str, news: News, bug: Bug
+) -> bool:
+    """Posts one announcement about a bug to the webhook. Returns True if that accepted it."""
+    url = f"{address}/bugs/{bug.bug}"
+    text = _in_words(news, bug)
+    # A chat service would take "<!channel>" from a controller's log for markup.
+    text = escape(text, quote=False)
+    body = msgspec.json.encode(
+        {"event": news.event, "text": f"{text} {url}", "url": url, "bug": bug}
+    )
+    headers = {"Content-Type": "application/json", "Idempotency-Key": news.key}
+    if secret := webhook.secret:
+        signature = hmac.new(secret.encode(), body, hashlib.sha256).hexdigest()
+        headers["X-Winnow-Signature"] = f"sha256={signature}"
+    try:
+        async with (
+            asyncio.timeout(POST_WITHIN_S),
+            http.stream("POST", webhook.url, content=body, headers=headers) as reply,
+        ):
+            complaint = "" if reply.is_success else f"status {reply.status_code}"
+    except (httpx.HTTPError, httpx.InvalidURL, TimeoutError) as error:
+        complaint = type(error).__name__  # the URL may be a secret, so it is not logged
+    if complaint:
+        logger.warning("the webhook did not take bug %s: %s", bug.bug, complaint)
+    return not complaint
 
 
 def _in_words(news: News, bug: Bug) -> str:

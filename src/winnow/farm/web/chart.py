@@ -1,4 +1,4 @@
-"""A search as a chart: the size of each replay against time, and the best result so far."""
+"""The chart of a minimization: the size of each replay against time, and the best result so far."""
 
 import math
 from collections import Counter
@@ -8,11 +8,11 @@ from msgspec import Struct
 from winnow.farm.jobs import Job
 from winnow.farm.records.history import JobHistory
 
-LEFT, RIGHT, TOP, BOTTOM = 56, 1080, 16, 270
+LEFT, RIGHT, TOP, BOTTOM = 56, 1080, 16, 270  # the edges of the plot, in the SVG's pixels
 
 _TICKS_S = (1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21_600, 86_400)
 _MOST_TICKS = 9
-_GRID = 4  # dots that are closer than this are drawn once
+_GRID = 4  # dots that are closer than this many pixels are drawn as one
 
 
 class Chart(Struct, frozen=True):

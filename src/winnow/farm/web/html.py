@@ -1,26 +1,20 @@
 """What every page shares: the templates, the headers, and failures shown as pages."""
 
 import time
-from collections.abc import Callable, Coroutine
 from datetime import UTC, datetime
-from typing import Any
 from urllib.parse import parse_qs, quote
 
 from fastapi import Request, Response
 from fastapi.responses import RedirectResponse
-from fastapi.routing import APIRoute
 from jinja2 import PackageLoader
 
-from winnow.farm.api.common import STATUS_OF, ApiError
-from winnow.farm.api.ingest import Intake
-from winnow.farm.jobs import NotFoundError
-from winnow.farm.store.interface import StoreError, UnknownOutcomeError
+from winnow.farm.api.common import Context
+from winnow.farm.api.shapes import ApiError
 from winnow.report.page.render import duration, make_environment
-from winnow.trace.errors import BadInputError
 
 MAX_FORM_BYTES = 2**16
 
-# Values are escaped. Should one ever slip through, the browser will still run nothing of it.
+# The templates escape every value. Should some markup get past that, the browser will not run it.
 HEADERS = {
     "Content-Security-Policy": "default-src 'none'; style-src 'self'; script-src 'self'; "
     "connect-src 'self'; img-src data:; form-action 'self'; base-uri 'none'; "
@@ -48,37 +42,18 @@ def page(template: str, status: int = 200, **values: object) -> Response:
 
 
 def see(path: str) -> Response:
+    """Sends the browser on to another page."""
     return RedirectResponse(path, 303, HEADERS)
 
 
-async def form_of(request: Request) -> dict[str, list[str]]:
-    intake: Intake = request.app.state.form_intake
-    async with intake.body(request, MAX_FORM_BYTES) as data:
+async def form_of(request: Request, farm: Context) -> dict[str, list[str]]:
+    """The fields of a posted form. Those that were left empty are missing."""
+    async with farm.form_intake.body(request, MAX_FORM_BYTES) as data:
         return parse_qs(data.decode(errors="replace"))
 
 
-class PageRoute(APIRoute):
-    def get_route_handler(self) -> Callable[[Request], Coroutine[Any, Any, Response]]:
-        handle = super().get_route_handler()
-
-        async def handle_or_explain(request: Request) -> Response:
-            try:
-                return await handle(request)
-            except (ApiError, BadInputError, StoreError) as error:
-                if isinstance(error, ApiError) and error.code == "no-token":
-                    wanted = request.url.path if request.method == "GET" else "/"
-                    return see(f"/login?then={quote(wanted)}")
-                return page("problem.html", _status_of(error), problem=str(error), visitor=None)
-
-        return handle_or_explain
-
-
-def _status_of(error: Exception) -> int:
-    match error:
-        case ApiError():
-            return STATUS_OF[error.code]
-        case UnknownOutcomeError():
-            return STATUS_OF["unknown"]
-        case StoreError():
-            return STATUS_OF["refused"]
-    return STATUS_OF["not-found" if isinstance(error, NotFoundError) else "bad-input"]
+def problem_page(request: Request, problem: ApiError, status: int) -> Response:
+    """Says why a page cannot be shown, or sends a visitor who has no token to the sign-in form."""
+    if problem.code == "no-token":
+        return see(f"/login?then={quote(request.url.path if request.method == 'GET' else '/')}")
+    return page("problem.html", status, problem=str(problem), visitor=None)

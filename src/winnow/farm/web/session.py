@@ -1,7 +1,7 @@
 """Signing in with one of the API's tokens.
 
-The cookie is derived from the token, so every coordinator knows it with nothing stored, it is no
-good at the API, and it ends when the token is withdrawn.
+The browser's cookie is a keyed hash of the token. So every coordinator recognizes it without
+storing a session, the API does not accept it, and it stops working when the token is revoked.
 """
 
 import hmac
@@ -13,9 +13,10 @@ from typing import Annotated
 
 from fastapi import APIRouter, Depends, Request, Response
 
-from winnow.farm.api.common import ApiError, Farm
+from winnow.farm.api.common import Farm
+from winnow.farm.api.shapes import ApiError
 from winnow.farm.records.tokens import derived
-from winnow.farm.web.html import HEADERS, PageRoute, form_of, page, see
+from winnow.farm.web.html import HEADERS, form_of, page, see
 from winnow.report.page.render import stylesheet
 
 COOKIE = "winnow"
@@ -27,24 +28,22 @@ _STYLE = stylesheet() + (_FILES / "farm.css").read_text()
 _SCRIPT = (_FILES / "live.js").read_text()
 _STATIC_HEADERS = HEADERS | {"Cache-Control": "max-age=600"}
 
-router = APIRouter(route_class=PageRoute, include_in_schema=False)
+router = APIRouter(tags=["page"], include_in_schema=False)
 
 
 @dataclass(frozen=True)
 class Visitor:
     name: str
     may_change: bool
-    form_secret: str  # a page from another site cannot know it, and so cannot forge a form
+    form_secret: str  # goes into each form, so that another site cannot forge one
 
     def check(self, form: dict[str, list[str]]) -> None:
+        """Refuses a form from a visitor who may only read, or from another site's page."""
         if not self.may_change:
             raise ApiError("not-allowed", f"the token {self.name!r} may only read")
-        if not _is_same(form.get("secret", [""])[0], self.form_secret):
+        given = form.get("secret", [""])[0].encode(errors="replace")
+        if not hmac.compare_digest(given, self.form_secret.encode()):
             raise ApiError("not-allowed", "the form is not from this farm (load the page again)")
-
-
-def _is_same(given: str, known: str) -> bool:
-    return hmac.compare_digest(given.encode(errors="replace"), known.encode())
 
 
 async def _visitor(request: Request, farm: Farm) -> Visitor:
@@ -67,7 +66,7 @@ async def login_form(then: str = "/") -> Response:
 
 @router.post("/login")
 async def login(request: Request, farm: Farm) -> Response:
-    form = await form_of(request)
+    form = await form_of(request, farm)
     then = form.get("then", ["/"])[0]
     secret = form.get("token", [""])[0].strip()
     if await farm.identify(partial(farm.tokens.by_secret, secret), to_change=False) is None:

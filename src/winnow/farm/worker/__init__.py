@@ -1,1 +1,1 @@
-"""A worker: asks for tasks, and runs them in a sandbox. It holds nothing that matters."""
+"""A worker asks coordinators for tasks, and runs them in a sandbox. It can be lost at any time."""

@@ -14,6 +14,8 @@ from winnow.farm.machines.keys import load_worker_config, machine_named_in
 from winnow.farm.messages import new_session
 from winnow.farm.records.roster import Presence, keep_present
 from winnow.farm.store.client import connect
+from winnow.farm.store.interface import Storage
+from winnow.farm.tasks import keep_running
 from winnow.farm.worker.disk import Outbox
 from winnow.farm.worker.installer import Installer
 from winnow.farm.worker.node import Worker
@@ -38,24 +40,32 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         if sandbox.warning:
             logger.warning(sandbox.warning)
         async with connect(config.access, folder) as storage:
-            worker = Worker(new_session(name, machine), storage.bus, random.Random())
-            logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
-            outbox = Outbox(folder / "outbox", storage.blobs, worker.offer)
-            installer = Installer(sandbox, storage.blobs, config.may_install)
-            performer = SandboxedPerformer(
-                sandbox, installer, storage.blobs, outbox, folder, worker.session, worker.meter
-            )
-            presence = Presence(name[:100], socket.gethostname()[:64], __version__, machine)
-            try:
-                async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(outbox.deliver())
-                    tasks.create_task(keep_present(storage.bus, presence))
-                    tasks.create_task(worker.serve(performer))
-            finally:
-                await performer.close()
+            await work(storage, sandbox, name, machine, config.may_install)
+
+
+async def work(
+    storage: Storage, sandbox: Sandbox, name: str, machine: str, may_install: bool
+) -> None:
+    """Asks the coordinators for tasks and carries them out, until it is cancelled."""
+    folder = sandbox.folder
+    worker = Worker(new_session(name, machine), storage.bus, random.Random())
+    logger.info("worker %s, with the sandbox %s", worker.session, sandbox.kind)
+    outbox = Outbox(folder / "outbox", storage.blobs, worker.offer)
+    installer = Installer(sandbox, storage.blobs, may_install)
+    performer = SandboxedPerformer(
+        sandbox, installer, storage.blobs, outbox, folder, worker.session, worker.meter
+    )
+    presence = Presence(name[:100], socket.gethostname()[:64], __version__, machine)
+    try:
+        await keep_running(
+            outbox.deliver(), keep_present(storage.bus, presence), worker.serve(performer)
+        )
+    finally:
+        await performer.close()
 
 
 async def _wait_for_sandbox(config: WorkerConfig, config_path: Path, folder: Path) -> Sandbox:
+    """Chooses the sandbox, and tries again for as long as the disk is too full for that."""
     while True:
         try:
             return sandbox_for(config, config_path, folder)

@@ -1,4 +1,7 @@
-"""The process inside the sandbox. It serves one trace, and keeps that parsed between replays."""
+"""The child process inside a worker's sandbox, which does all that runs a controller's code.
+
+It serves one job, and keeps that job's trace parsed from one replay to the next.
+"""
 
 import faulthandler
 import os
@@ -9,6 +12,7 @@ import tempfile
 import threading
 import time
 import traceback
+from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -35,7 +39,10 @@ LONGEST_BURST_S = 1800
 
 
 class _Aborted(BaseException):
-    """Not an Exception, so that nothing takes it for the controller's doing."""
+    """Raised inside a running replay to stop it, when the worker no longer wants it.
+
+    It is not an Exception, so that no handler takes it for a controller's fault.
+    """
 
 
 class Child:
@@ -43,6 +50,7 @@ class Child:
         self._file = folder / "out"
         self._trace: Trace | None = None
         self._replayer: Replayer | None = None
+        self._shift: Iterator[ChildAnswer] = iter(())
         self._is_abortable = False
         self._abort = threading.Event()
 
@@ -55,7 +63,7 @@ class Child:
             sink.flush()
 
     def _listen(self, source: BinaryIO, inbox: "queue.SimpleQueue[ChildRequest]") -> None:
-        decoder: msgspec.msgpack.Decoder[ChildRequest] = msgspec.msgpack.Decoder(ChildRequest)
+        decoder = msgspec.msgpack.Decoder(child_requests.AnyRequest)
         try:
             while head := source.read(LENGTH.size):
                 request = decoder.decode(source.read(LENGTH.unpack(head)[0]))
@@ -67,7 +75,8 @@ class Child:
                     inbox.put(request)
                 del request
         finally:
-            os._exit(0)  # the worker is gone, and the controllers' reapers end with us
+            # The worker has gone. The processes that keep the controllers end when this one does.
+            os._exit(0)
 
     def _heed_abort(self) -> None:
         if self._is_abortable and self._abort.is_set():
@@ -79,7 +88,7 @@ class Child:
         try:
             return self._do(request)
         except _Aborted:
-            return ChildAnswer(was_cut_short=True)
+            return ChildAnswer()
         except BadInputError as error:
             return ChildAnswer(complaint=str(error))
 
@@ -92,7 +101,8 @@ class Child:
             case child_requests.SurveyTrace():
                 assert self._trace is not None and self._replayer is not None
                 outline = outline_of(self._trace)
-                # The coordinator would take this for the outline of another trace, and blame us.
+                # The coordinator checks the outline against the summary. It would otherwise blame
+                # this worker for the trace's flaw.
                 if outline.original.inputs != self._trace.summary.inputs:
                     raise BadInputError("the trace has other inputs than its summary says")
                 return ChildAnswer(outline=outline, file=pack_study(self._replayer.study))
@@ -120,27 +130,34 @@ class Child:
                     return replace(answer, file=self._file.read_bytes())
                 return replace(answer, clean_trace=self._file.read_bytes())
             case child_requests.WorkShift():
-                return self._work_shift(request)
+                self._shift = self._work_shift(request)
+                return next(self._shift)
+            case child_requests.NextRun():
+                return next(self._shift)
         return ChildAnswer()
 
-    def _work_shift(self, request: child_requests.WorkShift) -> ChildAnswer:
+    def _work_shift(self, request: child_requests.WorkShift) -> Iterator[ChildAnswer]:
         plan, campaign = request.plan, request.campaign
-        book = unpack(request.book, Book) if request.book else Book.opened([campaign.topology])
-        briefing = book.briefing(campaign.topology, request.seconds)
-        if request.is_one_run:  # even if the book that says so was lost
-            briefing = replace(briefing, side_by_side=1, is_one_run=True, keeps_clean_trace=True)
-        shift = Shift(plan.target, plan.topology, campaign.events, briefing, book.knowledge)
-        lesson, failing = shift.work(campaign.seed, self._file.parent)
-        first, *more = [path.read_bytes() for path in failing] or [b""]
-        for path in failing:
-            path.unlink()
-        clean = None
-        for path in list(self._file.parent.glob(f"{campaign.seed}-*.trace")):
-            clean = path.read_bytes()
-            path.unlink()
-        return ChildAnswer(
-            file=first or None, more_traces=tuple(more), lesson=lesson, clean_trace=clean
+        book = unpack(request.book, Book) if request.book else Book({})
+        shift = Shift(
+            plan.target,
+            plan.topology,
+            campaign.events,
+            request.seconds,
+            book.total.knowledge,
+            request.is_one_run,
+            book.workers,
         )
+        # A shift that was interrupted starts again, and should not repeat the runs that it made.
+        seed = campaign.seed if request.is_one_run else campaign.seed + (book.edition << 32)
+        for trace in shift.work(seed, self._file):
+            is_audited = request.is_one_run and trace is None
+            yield ChildAnswer(
+                file=trace,
+                lesson=shift.counts,
+                clean_trace=self._file.read_bytes() if is_audited else None,
+                has_more_runs=not shift.is_over,
+            )
 
     def _attempt(self, request: child_requests.RunAttempt) -> ChildAnswer:
         assert self._replayer is not None
@@ -148,9 +165,12 @@ class Child:
         try:
             self._heed_abort()
             if time.monotonic() > request.start_by_s:
-                return ChildAnswer(was_cut_short=True)
+                return ChildAnswer()
             attempt = self._replayer.attempt(
-                request.subsequence, self._file if request.keep_log else None, request.real_time
+                request.subsequence,
+                self._file if request.keep_log else None,
+                request.real_time,
+                request.has_rival,
             )
         finally:
             self._is_abortable = False
@@ -174,7 +194,12 @@ def _audit_clean_run(packed_plan: bytes, claim: CleanRun, data: bytes) -> None:
 
 
 def _expect_a_burst(events: int) -> bool:
-    """A campaign may rightly take hours, so one that hangs is known by a burst that never ends."""
+    """Restarts a watchdog, which ends this process if the fuzzer makes no progress for half an
+    hour.
+
+    The fuzzer calls this after each group of inputs. A whole fuzzing run may rightly take hours, so
+    a hang is recognized by one group that never ends.
+    """
     faulthandler.dump_traceback_later(LONGEST_BURST_S, exit=True)
     return True
 

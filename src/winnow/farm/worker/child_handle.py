@@ -1,4 +1,4 @@
-"""The worker's handle on one sandboxed child."""
+"""Starts one sandboxed child process of a worker, sends it requests, and kills it."""
 
 import asyncio
 import itertools
@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from winnow.farm.tasks import start_watched
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest
 from winnow.farm.worker.limits import exceeded_limit
@@ -19,7 +20,8 @@ from winnow.trace.removal import remove_folder
 
 ABORT_PATIENCE_S = 1.0
 MEASURE_EVERY_S = 0.25
-# Only one look in so many goes through the open files, since 400 switches make for thousands.
+# Only one measurement in this many includes the controller's open files, since 400 switches make
+# for thousands of them.
 THOROUGH_EVERY = 8
 _TAIL_BYTES = 1500
 
@@ -27,10 +29,12 @@ CHILD = (sys.executable, "-P", "-m", "winnow.farm.worker.child")
 
 
 class ChildFailedError(Exception):
-    """It died, hung, took too much of the machine or talked nonsense, and has been killed."""
+    """The child could not do its task: it died, hung, passed a limit or gave a bad answer."""
 
 
 class ChildHandle:
+    """One child process in its sandbox. It answers one request at a time."""
+
     def __init__(
         self, process: asyncio.subprocess.Process, sandbox: Sandbox, scratch: Path
     ) -> None:
@@ -38,7 +42,7 @@ class ChildHandle:
         self._process = process
         self._scratch = scratch
         self._tail = b""
-        self._listener = asyncio.create_task(self._keep_tail())
+        self._listener = start_watched(self._keep_tail())
         self._stopped_for: Exception | None = None
         self._sandbox = sandbox
         self._watcher: asyncio.Task[None] | None = None
@@ -64,13 +68,18 @@ class ChildHandle:
 
     @property
     def pid(self) -> int | None:
-        """None once it has ended, since the number may then be another's."""
+        """The child's process id, or None once it has ended and the id may be used again."""
         return self._process.pid if self._process.returncode is None else None
 
     async def ask(self, request: ChildRequest, limit_s: float) -> ChildAnswer:
-        """If cancelled, it returns only when the child is at rest or dead."""
-        # A spare is not watched, or it might notice a full disk in place of the child that met it.
-        self._watcher = self._watcher or asyncio.create_task(self._stop_if_harmful(self._sandbox))
+        """Sends a request and gives the answer. A child that takes over `limit_s` is killed.
+
+        If this is cancelled, it ends only once the child has stopped working on the request, or is
+        dead.
+        """
+        # A child is watched only from its first request on. A spare child might otherwise notice a
+        # full disk before the child that filled it.
+        self._watcher = self._watcher or start_watched(self._stop_if_harmful(self._sandbox))
         exchange = asyncio.create_task(self._exchange(request))
         try:
             await asyncio.wait([exchange], timeout=limit_s)
@@ -99,7 +108,10 @@ class ChildHandle:
         await self._kill_and_clear_up()
 
     async def _stop_if_harmful(self, sandbox: Sandbox) -> None:
-        """Runs between tasks too, since a controller's stray process may outlast its replay."""
+        """Kills the child if it passes one of the job's limits, or if the disk is nearly full.
+
+        It runs between tasks too, since a stray process of a controller may outlast its replay.
+        """
         for look in itertools.count(1):
             await asyncio.sleep(MEASURE_EVERY_S)
             if self.pid is None:
@@ -107,7 +119,8 @@ class ChildHandle:
             try:
                 sandbox.require_room()
             except OSError as error:
-                # A controller that meets a full disk may go wrong, and that proves nothing.
+                # A controller that meets a full disk may go wrong, and that must not be reported as
+                # its bug.
                 self._stopped_for = error
             is_thorough = self._stopped_for is not None or look % THOROUGH_EVERY == 0
             if limit := await asyncio.to_thread(

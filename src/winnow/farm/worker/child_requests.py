@@ -5,6 +5,9 @@ bytes, never a path.
 """
 
 import struct
+from functools import reduce
+from operator import or_
+from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -13,7 +16,7 @@ from winnow.farm.jobs import Campaign, CampaignPlan
 from winnow.farm.messages import Audit
 from winnow.minimize.entries import Certificate
 from winnow.minimize.outline import Outline
-from winnow.night.shift import Lesson
+from winnow.night.shift import ShiftCounts
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.blocks import MAX_FILE_BYTES
 from winnow.trace.targets.target import Target
@@ -22,91 +25,111 @@ LENGTH = struct.Struct(">I")
 MAX_ANSWER_BYTES = MAX_FILE_BYTES + 2**20
 
 
-class _TaggedRequest(Struct, frozen=True, tag=True):
-    pass
+class ChildRequest(Struct, frozen=True, tag=True):
+    """The base class of the requests that a worker sends to its sandboxed child process."""
 
 
-class Greet(_TaggedRequest, frozen=True):
-    """Only answer, to show that the imports are done."""
+class Greet(ChildRequest, frozen=True):
+    """Asks for an empty answer, which shows that the child has started and is alive."""
 
 
-class Load(_TaggedRequest, frozen=True):
-    """Do all that comes before a replay, so that it can start the moment it is permitted."""
+class Load(ChildRequest, frozen=True):
+    """Parses a trace and prepares its replays, so that one can start the moment it is permitted."""
 
     trace: bytes
     study: bytes | None
     target: Target | None = None  # in place of the one that the trace carries
 
 
-class SurveyTrace(_TaggedRequest, frozen=True, tag="Survey"):
-    """Give the loaded trace's outline, and its study."""
+class SurveyTrace(ChildRequest, frozen=True, tag="Survey"):
+    """Asks the child to analyse the loaded trace, once for the whole job.
+
+    The answer has a summary of the trace's inputs, which the minimizer works from. It also has what
+    replays need to know about the whole recording, so that other workers can load that and skip the
+    analysis.
+    """
 
 
-class RunAttempt(_TaggedRequest, frozen=True):
+class RunAttempt(ChildRequest, frozen=True):
+    """Replays the loaded trace once, unless `start_by_s` has passed."""
+
     subsequence: Subsequence | None  # None for the whole trace
     keep_log: bool
     start_by_s: float  # on the monotonic clock
     real_time: bool = False
+    has_rival: bool = False
 
 
-class BuildResult(_TaggedRequest, frozen=True):
+class BuildResult(ChildRequest, frozen=True):
+    """Asks the child to make a minimized trace's file, from the replays that certified it."""
+
     certificate: Certificate
     logs: dict[int, bytes]
 
 
-class CheckFile(_TaggedRequest, frozen=True):
-    """Complain unless the file bears out what `audit` says of it."""
+class CheckFile(ChildRequest, frozen=True):
+    """Asks the child to check a file that another worker made.
+
+    The child answers with a complaint unless the file shows what that worker claimed, which is in
+    `audit`.
+    """
 
     audit: Audit
     trace: bytes
     file: bytes
-    target: Target | None = None  # that a log must be of, in place of the trace's own
+    target: Target | None = None  # the build that a log must be of, if not the trace's own
 
 
-class RunFuzzer(_TaggedRequest, frozen=True):
+class RunFuzzer(ChildRequest, frozen=True):
+    """Asks the child for a single fuzzing run, which ends after `events` events or at
+    a violation.
+    """
+
     plan: CampaignPlan
     seed: int
     events: int
 
 
-class WorkShift(_TaggedRequest, frozen=True):
+class WorkShift(ChildRequest, frozen=True):
+    """Asks the child to begin fuzzing, run after run for `seconds`, as part of an overnight job.
+
+    The child answers after its first run. Each further run is asked for with NextRun.
+    """
+
     plan: CampaignPlan
     campaign: Campaign
-    book: bytes | None  # packed
+    book: bytes | None  # what the night has learned so far: a packed night.book.Book
     seconds: float
     is_one_run: bool
 
 
-class Abort(_TaggedRequest, frozen=True):
-    """Cuts short the request at hand, if there is one. It has no answer of its own."""
+class NextRun(ChildRequest, frozen=True):
+    """Asks the child for the next fuzzing run after a WorkShift request.
+
+    The answer has the run's trace if it failed, and the counts of all runs so far.
+    """
 
 
-ChildRequest = (
-    Greet
-    | Load
-    | SurveyTrace
-    | RunAttempt
-    | BuildResult
-    | CheckFile
-    | RunFuzzer
-    | WorkShift
-    | Abort
-)
+class Abort(ChildRequest, frozen=True):
+    """Stops the replay that is running, if there is one. It gets no answer of its own."""
+
+
+# msgspec decodes a request by its tag, and so needs to be told of every kind.
+AnyRequest: Any = reduce(or_, ChildRequest.__subclasses__())
 
 
 class ChildAnswer(Struct, frozen=True, omit_defaults=True):
     outline: Outline | None = None
-    attempt: Attempt | None = None
+    attempt: Attempt | None = None  # None if the replay was aborted, or its permit had expired
     file: bytes | None = None  # a study, a log, a result or a failing trace
     shape: str = ""  # of a result
     explanation: bytes = b""
     events: int = 0
-    lesson: Lesson | None = None
-    more_traces: tuple[bytes, ...] = ()  # of a shift's runs that failed at the same time
+    lesson: ShiftCounts | None = None
+    has_more_runs: bool = False  # the shift has not ended
     clean_trace: bytes | None = None  # of a single run with no violation
     unjudged: str = ""
-    complaint: str | None = None  # of the trace, the target or the controller
-    was_cut_short: bool = False
+    complaint: str | None = None  # what is wrong with the trace, the target or the controller
 
 
 def frame(message: ChildRequest | ChildAnswer) -> bytearray:

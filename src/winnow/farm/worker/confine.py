@@ -1,4 +1,4 @@
-"""For machines without bubblewrap: furnishes the namespaces that `unshare` has made.
+"""Sets up the sandbox's files inside new namespaces, on machines that lack bubblewrap.
 
 This file is run as a program, with the standard library only. It takes bubblewrap's `--bind`,
 `--ro-bind`, `--symlink` and `--tmpfs`, then `--` and a command. It builds a new root out of those
@@ -48,7 +48,10 @@ def _make_read_only(path: str, flags: int) -> None:
 
 
 def _apply(option: str, source: int | str | None, path: str) -> None:
-    """The source is an open file, a link's target, or nothing."""
+    """Makes one mount or link in the new root.
+
+    `source` is an open file to bind, a link's target, or None for an empty folder.
+    """
     place = Path(_NEW_ROOT + path)
     place.parent.mkdir(parents=True, exist_ok=True)
     if isinstance(source, str):
@@ -67,7 +70,10 @@ def _apply(option: str, source: int | str | None, path: str) -> None:
 
 
 def _read_mounts(words: Iterator[str]) -> list[tuple[str, int | str | None, str]]:
-    """Each source is opened before any mount can hide it."""
+    """Parses the arguments up to `--`.
+
+    It opens each source now, since a mount could hide it later.
+    """
     mounts: list[tuple[str, int | str | None, str]] = []
     while (option := next(words)) != "--":
         source: int | str | None = None if option == "--tmpfs" else next(words)

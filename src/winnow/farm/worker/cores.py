@@ -13,24 +13,29 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from winnow.farm.tasks import start_watched
 from winnow.testbed.processes.reaper import descendants
 
-# Beside the workers' own folders.
+# The name of the shared folder, which lies beside the workers' own folders.
 CORES_FOLDER = "cores"
 LOOK_EVERY_S = 0.25
-# On a busy farm the next task comes at once, and the core is not worth lending meanwhile.
+# A core is lent only after this long without a task, since on a busy farm the next one comes at
+# once.
 IDLE_AFTER_S = 1.0
 
 
 def share_of(core: int, is_busy: Mapping[int, bool]) -> set[int]:
-    """This busy core, and its part of the idle ones, which are dealt out like cards."""
+    """The cores on which a busy core's replay may run: its own, and its part of the idle ones."""
     busy = sorted({core, *(each for each in is_busy if is_busy[each])})
     idle = sorted(set(is_busy) - set(busy))
     return {core, *idle[busy.index(core) :: len(busy)]}
 
 
 class Cores:
-    """Does nothing for a worker that was not started with `--each-core`."""
+    """Tells the machine's other workers whether this one is busy, and borrows their idle cores.
+
+    It does nothing in a worker that was not started with `--each-core`.
+    """
 
     def __init__(self, workers_folder: Path) -> None:
         self._folder = workers_folder.parent / CORES_FOLDER
@@ -52,11 +57,11 @@ class Cores:
 
     @contextmanager
     def lent_to(self, pid: int | None) -> Iterator[None]:
-        """Meanwhile this process and its descendants may also run on the cores that are idle."""
+        """Lets this process and its descendants run on idle cores too, until the block ends."""
         if pid is None or not self._takes_part:
             yield
             return
-        lending = asyncio.create_task(self._keep_lending(pid))
+        lending = start_watched(self._keep_lending(pid))
         try:
             yield
         finally:
@@ -67,7 +72,8 @@ class Cores:
         given = before = {self._core}
         while True:
             share = share_of(self._core, self._states())
-            # Twice for each change, since a thread that starts meanwhile may be missed.
+            # The cores are set twice after each change, since the first time may miss a thread that
+            # is just starting.
             if not share == given == before:
                 _pin(pid, share)
             given, before = share, given

@@ -1,8 +1,7 @@
-"""What a worker keeps in its folder: cached traces, unacknowledged ones, and a log of replays."""
+"""What a worker keeps on its disk: cached files, traces waiting for upload, and a replay log."""
 
 import asyncio
 import logging
-import os
 import shutil
 import time
 from collections.abc import Awaitable, Callable
@@ -13,6 +12,7 @@ import msgspec
 
 from winnow.farm.jobs import Receipt
 from winnow.farm.messages import Replay, Taken
+from winnow.farm.service import write_private
 from winnow.farm.store.interface import Blobs, StoreError
 from winnow.trace import hashing
 
@@ -24,7 +24,11 @@ RETRY_S = 1.0
 
 
 class BlobCache:
-    """Nothing depends on it: a file that is damaged, or cannot be written, is fetched again."""
+    """Keeps the files that a worker has lately fetched from the stores, such as traces, on its
+    disk.
+
+    Nothing depends on it. A file that is damaged, or could not be written, is fetched again.
+    """
 
     def __init__(self, folder: Path, blobs: Blobs) -> None:
         folder.mkdir(exist_ok=True)
@@ -61,7 +65,10 @@ class BlobCache:
 
 
 class Outbox:
-    """Failing traces stay here until the farm has acknowledged them, across restarts too."""
+    """Keeps the failing traces that a worker has found until the farm has acknowledged them.
+
+    They are synced to the disk, so they outlast a restart of the worker.
+    """
 
     def __init__(
         self, folder: Path, blobs: Blobs, offer: Callable[[str, str], Awaitable[Taken | None]]
@@ -70,23 +77,30 @@ class Outbox:
         self._folder = folder
         self._blobs = blobs
         self._offer = offer
-        for cut_short in folder.glob("*.partial"):
+        for cut_short in folder.glob("*.draft"):
             cut_short.unlink()
         self._has_mail = asyncio.Event()
-        self._receipts: dict[Path, asyncio.Future[Receipt]] = {}
+        self._answers: dict[Path, asyncio.Future[Taken]] = {}
 
     async def send(self, campaign: str, trace: bytes) -> Receipt:
-        """The trace goes on its way even if this is cancelled."""
+        """Saves a failing trace on this worker's disk, and returns once the farm has acknowledged
+        it.
+
+        It is delivered even if this is cancelled.
+        """
         path = self._folder / f"{campaign}.{time.time_ns()}.trace"
-        self._receipts[path] = asyncio.get_running_loop().create_future()
+        self._answers[path] = asyncio.get_running_loop().create_future()
         try:
             await asyncio.shield(self._keep(path, trace))
-            return await self._receipts[path]
+            taken = await self._answers[path]
         finally:
-            del self._receipts[path]
+            del self._answers[path]
+        if taken.complaint:
+            raise OSError(f"its trace was refused: {taken.complaint}")
+        return taken.receipt
 
     async def deliver(self) -> None:
-        """Until cancelled."""
+        """Uploads the outbox's traces and offers them to a coordinator, until it is cancelled."""
         saved: dict[Path, str] = {}
         while True:
             self._has_mail.clear()
@@ -106,42 +120,22 @@ class Outbox:
                 await asyncio.sleep(RETRY_S)
 
     def _settle(self, path: Path, taken: Taken) -> None:
-        waiting = self._receipts.get(path)
-        is_awaited = waiting is not None and not waiting.done()
+        """Takes a trace out of the outbox, and gives the answer to whoever still waits for it."""
         if taken.complaint:
             logger.error("%s was refused, and is quarantined: %s", path, taken.complaint)
             path.rename(path.with_suffix(".refused"))
-            if waiting is not None and is_awaited:
-                waiting.set_exception(OSError(f"its trace was refused: {taken.complaint}"))
-            return
-        path.unlink()
-        if waiting is not None and is_awaited:
-            waiting.set_result(taken.receipt)
+        else:
+            path.unlink()
+        if (waiting := self._answers.get(path)) and not waiting.done():
+            waiting.set_result(taken)
 
     async def _keep(self, path: Path, trace: bytes) -> None:
-        await asyncio.to_thread(_write_durably, path, trace)
+        await asyncio.to_thread(write_private, path, trace)
         self._has_mail.set()
 
 
-def _write_durably(path: Path, data: bytes) -> None:
-    partial = path.with_suffix(".partial")
-    try:
-        with partial.open("wb") as stream:
-            stream.write(data)
-            stream.flush()
-            os.fsync(stream.fileno())
-        partial.rename(path)
-    finally:
-        partial.unlink(missing_ok=True)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)
-
-
 class ReplayTimesLog:
-    """When each replay really starts and ends, for whoever wants to check up on the farm."""
+    """A file with the true start and end of each replay, for checking the farm's promises."""
 
     def __init__(self, path: Path, worker: str) -> None:
         self._path = path

@@ -1,4 +1,4 @@
-"""Gives a worker the software that a target needs, which a replay cannot fetch for itself."""
+"""Gets a target's build and software onto a worker's machine, since a replay has no network."""
 
 import asyncio
 import dataclasses
@@ -27,16 +27,21 @@ class Installer:
         self._fetches: dict[Bundle, asyncio.Task[None]] = {}
         self._sandbox = sandbox
         self._may_install = may_install
-        # A sandbox can keep only a folder that exists from being written, as under /tmp.
+        # The sandbox makes this folder read-only only if it exists. Otherwise a controller could
+        # create it, if it lies under /tmp.
         with suppress(OSError):
             installs_folder().mkdir(parents=True, exist_ok=True)
 
     async def provide(self, target: Target) -> None:
-        """Raises ChildFailedError, since another worker may do better."""
+        """Fetches the target's build and runs its `install` command, unless that has been done.
+
+        Raises ChildFailedError if it cannot, so that the task is tried on another worker.
+        """
         if (bundle := target.bundle) is not None and not bundles.is_unpacked(bundle):
             if bundle not in self._fetches or self._fetches[bundle].done():
                 self._fetches[bundle] = asyncio.create_task(self._fetch(bundle))
-            # A task may be taken away at any moment, and the next one should not start again.
+            # The fetch goes on if this task is cancelled, so that the next task need not begin it
+            # again.
             await asyncio.shield(self._fetches[bundle])
         if is_installed(target):
             return
@@ -51,7 +56,11 @@ class Installer:
             raise ChildFailedError(str(error)) from error
 
     async def _fetch(self, bundle: Bundle) -> None:
-        """It runs none of the target's code, so it needs no `may_install`."""
+        """Downloads and unpacks a build.
+
+        That runs none of its code, so it is allowed even on a worker that may not run install
+        commands.
+        """
         with ExitStack() as stack:
             await asyncio.to_thread(stack.enter_context, bundles.unpacking_lock(bundle))
             if bundles.is_unpacked(bundle):
@@ -65,7 +74,8 @@ class Installer:
     def _install(self, target: Target) -> None:
         sandbox, scratch = self._sandbox, self._sandbox.make_scratch()
         env = {name: os.environ[name] for name in os.environ if name.upper().startswith(_PASSED_ON)}
-        # Such as a folder of wheels, or a file of certificates.
+        # The install may read the paths that those variables name, such as a folder of wheels or a
+        # file of certificates.
         named = (Path(word) for value in env.values() for word in value.split() if word[0] == "/")
         sandbox = dataclasses.replace(sandbox, readable=(*sandbox.readable, *named))
 

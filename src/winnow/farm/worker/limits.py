@@ -19,7 +19,11 @@ _STAT_BLOCK_BYTES = 512
 
 
 def exceeded_limit(limits: JobLimits, pid: int, scratch: Path, is_thorough: bool) -> str | None:
-    """Which limit this process, its descendants and their folder are over, as a sentence."""
+    """Says in a sentence which limit a process has passed, with its descendants and its folder.
+
+    Gives None if it is within all of them. If `is_thorough`, open files that have no name count
+    too.
+    """
     used = dict.fromkeys(JobLimits.__struct_fields__, 0)
     nameless = _nameless_files(pid) if is_thorough else ()
     for resource, amount in chain(_processes(pid), _files(scratch, limits), nameless):
@@ -52,7 +56,8 @@ def _files(scratch: Path, limits: JobLimits) -> Iterator[tuple[str, int]]:
                 try:
                     details = entry.stat(follow_symlinks=False)
                 except OSError as error:  # mostly, it has been removed
-                    if error.errno == errno.ENAMETOOLONG:  # anything may lie so deep down
+                    # Nothing below this path can be measured, so it counts as too much.
+                    if error.errno == errno.ENAMETOOLONG:
                         yield "disk_bytes", limits.disk_bytes + 1
                     continue
                 yield "files", 1
@@ -62,7 +67,7 @@ def _files(scratch: Path, limits: JobLimits) -> Iterator[tuple[str, int]]:
 
 
 def _nameless_files(pid: int) -> Iterator[tuple[str, int]]:
-    """Those that are open and in no folder: a log that was deleted, or a file in memory."""
+    """Measures the open files that are in no folder, such as a deleted log or a file in memory."""
     seen = set()
     for process in (pid, *descendants(pid)):
         with suppress(OSError), os.scandir(f"/proc/{process}/fd") as entries:

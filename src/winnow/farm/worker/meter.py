@@ -1,4 +1,4 @@
-"""A worker's account of its own time: every second goes to exactly one activity."""
+"""Counts how a worker spends its time. Every second goes to exactly one activity."""
 
 import asyncio
 import time
@@ -32,13 +32,16 @@ class Meter:
             self.switch_to(before)
 
     def tell(self) -> dict[Activity, float]:
-        """The seconds since the last time that this was called."""
+        """The seconds spent on each activity since this was last called."""
         self.switch_to(self._activity)
         untold_s, self._untold_s = self._untold_s, defaultdict(float)
         return dict(untold_s)
 
     def end_task(self) -> Timing:
-        """Its idle seconds are those between the task before and this one."""
+        """Gives the seconds that the task which has just ended spent on each activity.
+
+        Its idle seconds are those between the end of the task before and its own start.
+        """
         self.switch_to("idle")
         task_s, self._task_s = self._task_s, defaultdict(float)
         busy_s = sum(task_s.values()) - task_s["idle"]

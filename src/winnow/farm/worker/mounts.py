@@ -15,13 +15,13 @@ from pathlib import Path
 
 import winnow
 
-# Short, since a controller may put a Unix socket in its folder.
+# The controller's own folder, as it sees it. The path is short, since a Unix socket's path must be.
 SCRATCH_INSIDE = "/var/tmp"
 
 _PROGRAMS = ("usr", "bin", "sbin", "lib", "lib32", "lib64", "libx32", "nix/store")
 # Runtimes size their thread pools and heaps by these.
 _HARDWARE = ("sys/devices/system/cpu", "sys/devices/system/node", "sys/kernel/mm", "sys/fs/cgroup")
-# The rest of /etc is where passwords and keys are kept.
+# Only these files of /etc are shown, since the rest may hold passwords and keys.
 _SETTINGS = """
     alternatives ld.so.cache ld.so.conf ld.so.conf.d passwd group nsswitch.conf hosts host.conf
     gai.conf protocols services localtime timezone os-release debian_version mime.types
@@ -32,6 +32,8 @@ _MOST_LINKS = 40  # in one path, as in the kernel
 
 
 class Mounts:
+    """Collects the folders and files that a sandbox shows or hides."""
+
     def __init__(self, scratch: Path) -> None:
         self._by_place: dict[Path, list[str]] = {
             Path(place): ["--bind", str(scratch)] for place in ("/tmp", SCRATCH_INSIDE, "/dev/shm")
@@ -39,7 +41,7 @@ class Mounts:
         self._shown: list[Path] = []
 
     def show(self, path: Path, *, is_writable: bool = False) -> None:
-        """With the links that lead to it, since a program knows it by that name."""
+        """Makes a path visible, along with any symbolic links that lead to it."""
         if not path.exists():
             return
         for link in _links_on_the_way(path.absolute()):
@@ -50,7 +52,10 @@ class Mounts:
         self._shown.append(real)
 
     def hide(self, path: Path) -> None:
-        """Call this last. It matters only for what lies inside a folder that is shown."""
+        """Hides a path that lies inside a folder that is shown.
+
+        Call this after all calls of `show`.
+        """
         if path.exists() and self._is_shown(path):
             self._by_place[path] = ["--tmpfs"] if path.is_dir() else ["--ro-bind", os.devnull]
             # What was asked for by name stays, even inside a hidden folder.
@@ -59,7 +64,7 @@ class Mounts:
                     self._by_place.setdefault(inner, ["--ro-bind", str(inner)])
 
     def words(self) -> list[str]:
-        """The outermost first."""
+        """The mounts as bubblewrap's arguments, each folder before those inside it."""
         # A link inside a folder that is shown is there already.
         places = [
             place
@@ -81,9 +86,16 @@ def system_paths(*, for_an_install: bool) -> list[Path]:
 
 @functools.cache
 def python_paths() -> tuple[Path, ...]:
-    """Asked of a fresh Python, since this one's path may include the folder it was started in."""
+    """The folders that Python needs to run Winnow.
+
+    A new Python process is asked for them, since this one's path may include the folder that it was
+    started in. For the same reason, entries of PYTHONPATH such as "." are left out: a worker runs
+    in "/", so they would show a controller the whole machine.
+    """
+    absolute = filter(os.path.isabs, os.environ.get("PYTHONPATH", "").split(os.pathsep))
+    env = os.environ | {"PYTHONPATH": os.pathsep.join(absolute)}
     asked = [sys.executable, "-P", "-s", "-c", "import sys; print(*sys.path, sep='\\n')"]
-    searched = subprocess.run(asked, capture_output=True, text=True).stdout.splitlines()
+    searched = subprocess.run(asked, capture_output=True, text=True, env=env).stdout.splitlines()
     own = (sys.base_prefix, sys.prefix, *searched, *winnow.__path__, sys.executable)
     return tuple(map(Path, own))
 

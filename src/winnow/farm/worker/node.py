@@ -1,4 +1,4 @@
-"""A worker's side of the conversation with the coordinators. `messages` has its rules."""
+"""A worker's side of its exchange with the coordinators. farm/messages.py has the rules."""
 
 import asyncio
 import logging
@@ -38,14 +38,16 @@ from winnow.replay.attempt import Attempt
 
 logger = logging.getLogger(__name__)
 
-# How long a coordinator may be silent before a worker tries another: with a task, and without.
+# How long a coordinator may be silent before a worker turns to another: if the worker has a task,
+# and if it has none.
 ABANDON_S = 8.0
 MOVE_ON_S = 2.5
 ROLL_LASTS_S = 1.5
 FINDING_PATIENCE_S = 10.0
 REST_S = 0.5
 LONGEST_REST_S = 8.0
-# The longest rest after a starved replay: how it changes with each starved one, and each sound one.
+# After a replay that was starved of CPU, a worker rests for a random time up to some limit. Each
+# starved replay multiplies that limit by the first number, and each sound one by the second.
 GIVING_WAY_GROWS_BY, GIVING_WAY_FADES_TO = 4.0, 0.8
 LONGEST_GIVING_WAY_S = 120.0
 
@@ -68,13 +70,16 @@ class Performer(Protocol):
     def warm_job(self) -> str | None: ...
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
-        """If cancelled, it returns only when the task has stopped or can no longer start."""
+        """Carries out a task.
+
+        If it is cancelled, it ends only once no replay of it can be running.
+        """
 
 
 @dataclass
 class _HeldTask:
     task: Task
-    taken_at: int  # the serial of the call that it answered
+    taken_at: int  # the serial number of our call to which this task was the answer
     runner: asyncio.Task[None] | None = None
     outcome: Outcome | None = None
     permit_until_s: float = float("-inf")
@@ -83,6 +88,8 @@ class _HeldTask:
 
 
 class Worker:
+    """Calls a coordinator once a second, and starts and stops tasks as the answers say."""
+
     def __init__(self, session: str, bus: Bus, chance: random.Random) -> None:
         self.session = session
         self.meter = Meter()
@@ -103,7 +110,7 @@ class Worker:
         self._findings: dict[str, asyncio.Future[Taken]] = {}
 
     async def serve(self, performer: Performer) -> None:
-        """Until cancelled."""
+        """Takes tasks and has the performer carry them out, until it is cancelled."""
         self._performer = performer
         await self._bus.subscribe(messages.ROLL, self._on_roll)
         await self._bus.subscribe(messages.worker_subject(self.session), self._on_message)
@@ -119,7 +126,10 @@ class Worker:
             await self._leave()
 
     async def offer(self, campaign: str, trace: str) -> Taken | None:
-        """Asks some coordinator to take a trace whose blob is saved. None if none answers."""
+        """Asks a coordinator to make a job of a failing trace that is already saved on the stores.
+
+        Gives None if no coordinator answers.
+        """
         if not (present := self._present()):
             return None
         answer = self._findings[trace] = asyncio.get_running_loop().create_future()
@@ -154,7 +164,7 @@ class Worker:
         await self._bus.publish(subject, msgspec.msgpack.encode(message))
 
     async def _leave(self) -> None:
-        """Says so, which spares its task the wait for a write-off."""
+        """Stops the task and tells the coordinator, which can then hand it out again at once."""
         self._rest_until_s = float("inf")
         if self._held is not None and self._held.runner is not None:
             self._held.runner.cancel()
@@ -235,7 +245,7 @@ class Worker:
         try:
             outcome = await self._performer.perform(held.task, lambda: self._permit(held))
         except (DamagedError, NoSuchBlobError) as error:
-            # Any worker would have met with the same, so this one has no cause to rest.
+            # Any other worker would have failed in the same way, so this one need not rest.
             logger.warning("task %s must wait: %s", held.task.id, error)
             held.outcome = Failed(str(error), "blob")
             return
@@ -250,7 +260,8 @@ class Worker:
             outcome = replace(outcome, timing=timing)
         if isinstance(outcome, Failed):
             logger.warning("task %s failed: %s", held.task.id, outcome.reason)
-        # A broken worker fails fast, and would otherwise swallow more tasks than any other.
+        # A worker rests after a failed task. A broken one fails fast, and would otherwise get more
+        # tasks than any other.
         self._failures = self._failures + 1 if isinstance(outcome, Failed) else 0
         rest_s = min(REST_S * self._failures**2, LONGEST_REST_S)
         if isinstance(outcome, Replayed):
@@ -259,10 +270,10 @@ class Worker:
         held.outcome = outcome
 
     def _give_way(self, attempt: Attempt) -> float:
-        """How long to leave the machine's cores to others.
+        """How long to rest after this replay, so that other workers on the machine get its cores.
 
-        Workers that share a machine starve together. Their rests are random, so that a few come
-        back first, find room, and carry on without a rest while the others wait ever longer.
+        Workers that share a machine are starved of CPU together. Their rests are random, so that a
+        few come back first, find enough CPU, and carry on, while the others rest for ever longer.
         """
         if not attempt.was_starved:
             self._giving_way_s *= GIVING_WAY_FADES_TO
@@ -280,11 +291,16 @@ class Worker:
             self._has_news.set()
 
     async def _permit(self, held: _HeldTask) -> float:
+        """Waits for the coordinator's permission to start the replay, and returns when that
+        expires.
+        """
         self.meter.switch_to("permit")
-        # A permit that is about to run out would not survive the way to the sandbox.
+        # A permit with under a quarter of a second left could expire before the child starts the
+        # replay.
         while _now_s() > held.permit_until_s - 0.25:
             held.wants_permit = True
-            if held.permit_until_s > float("-inf"):  # the first comes unasked
+            # the first permit comes without being asked for
+            if held.permit_until_s > float("-inf"):
                 self._has_news.set()
             self._permit_came.clear()
             await self._permit_came.wait()

@@ -1,4 +1,8 @@
-"""Carries out tasks: moves their bytes between storage and a sandboxed child."""
+"""Carries out a worker's tasks.
+
+It fetches the files that a task needs, has a sandboxed child process do the work, and saves what
+comes of it.
+"""
 
 import asyncio
 import time
@@ -9,6 +13,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from winnow.diagnosis.road import MAX_ROAD_LENGTH
 from winnow.farm.jobs import CampaignPlan
 from winnow.farm.messages import (
     Assemble,
@@ -45,8 +50,6 @@ from winnow.farm.worker.sandbox import TIGHT, Sandbox
 from winnow.farm.worker.spare import Spare
 from winnow.fixes.comparable import comparable_build
 from winnow.night.book import pack
-from winnow.night.shift import MOST_SIDE_BY_SIDE
-from winnow.report.shape import MAX_SHAPE_LENGTH
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import parse_cover
 from winnow.trace.targets.build import decode_build
@@ -66,7 +69,10 @@ _HIDDEN_FILES_ADVICE = (
 
 
 class SandboxedPerformer:
-    """A child serves one job and is then killed, so no job's code can tamper with another's."""
+    """Carries out tasks in a sandboxed child process.
+
+    A child serves one job and is then killed, so no job's code can tamper with another's.
+    """
 
     def __init__(
         self,
@@ -94,11 +100,16 @@ class SandboxedPerformer:
 
     @property
     def warm_job(self) -> str | None:
+        """The job whose trace the child process has loaded, so that a replay could start
+        at once.
+        """
         return self._job if self._is_loaded and self._child and self._child.is_alive else None
 
     async def perform(self, task: Task, permit: Permit) -> Outcome:
         with self._cores.busy():
-            return await self._perform(task, permit)
+            outcome = await self._perform(task, permit)
+        self._spare.prepare()
+        return outcome
 
     async def _perform(self, task: Task, permit: Permit) -> Outcome:
         self._sandbox.require_room()
@@ -146,7 +157,8 @@ class SandboxedPerformer:
         await self._load(task, replay.trace, replay.study, replay.build)
         while True:
             start_by_s = await permit()
-            # In this order, a pause between the lines can neither start nor log a replay late.
+            # The time is read before the permit is checked. So if the worker is paused between
+            # these lines, no replay starts late, and none is logged as late.
             unix_s = time.time()
             if time.monotonic() < start_by_s:
                 break
@@ -155,7 +167,7 @@ class SandboxedPerformer:
         try:
             subsequence = None if replay.is_whole else replay.subsequence
             request = child_requests.RunAttempt(
-                subsequence, replay.keep_log, start_by_s, replay.real_time
+                subsequence, replay.keep_log, start_by_s, replay.real_time, replay.has_rival
             )
             with self._cores.lent_to(self._child.pid if self._child else None):
                 answer = await self._ask(task, request)
@@ -183,7 +195,7 @@ class SandboxedPerformer:
             raise ChildFailedError("it gave no result")
         has_explanation = 0 < len(answer.explanation) <= MAX_EXPLANATION_BYTES
         explanation = await self._save(answer.explanation) if has_explanation else ""
-        shape = answer.shape[:MAX_SHAPE_LENGTH]
+        shape = answer.shape[:MAX_ROAD_LENGTH]
         return Assembled(await self._save(answer.file), shape, explanation)
 
     async def _audit(self, task: Task, audit: Audit) -> Outcome:
@@ -192,7 +204,8 @@ class SandboxedPerformer:
             try:
                 file = await self._blobs.get(audit.file)
             except (DamagedError, NoSuchBlobError) as error:
-                return Audited(str(error))  # it can be made again, and may never have been there
+                # The file can be made again, and the other worker may never have saved it.
+                return Audited(str(error))
             target = await self._build_for(trace, audit.build) if audit.build else None
         await self._enter(task)
         try:
@@ -229,28 +242,48 @@ class SandboxedPerformer:
 
     async def _work_shift(self, task: Task, work: Fuzz, plan: CampaignPlan) -> Outcome:
         book = None
-        with suppress(StoreError):  # then this one shift starts from nothing
+        with suppress(StoreError):  # then this campaign fuzzes without what the night has learned
             book = await self._blobs.get(work.book or "")
         shift = child_requests.WorkShift(plan, work.campaign, book, work.seconds, work.is_one_run)
-        return await _seen_through(self._hand_in_shift(task, work, await self._ask(task, shift)))
+        handing_in = self._hand_in_shift(task, work, await self._ask(task, shift))
+        return await (_seen_through(handing_in) if work.is_one_run else handing_in)
 
     async def _hand_in_shift(self, task: Task, work: Fuzz, answer: ChildAnswer) -> Fuzzed:
-        lesson = answer.lesson
-        if lesson is None:
+        """Drives the child through one fuzzing run after another, and reports the results to the
+        farm.
+
+        Each failing trace is uploaded as soon as it is found. The counts of all the runs are saved
+        at the end. If the task is cancelled because the worker is wanted elsewhere, the runs that
+        it has finished are still reported.
+        """
+        first_failure, was_stopped = None, False
+        try:
+            while answer.lesson is not None:
+                if answer.file is not None:  # it cannot be made again, so nothing may stop this
+                    failure = await asyncio.shield(self._hand_in(task, answer.file, 0, ""))
+                    first_failure = first_failure or failure
+                if not answer.has_more_runs:
+                    break
+                answer = await self._ask(task, child_requests.NextRun())
+        except asyncio.CancelledError:
+            if work.is_one_run or not (answer.lesson and answer.lesson.runs):
+                raise
+            was_stopped = True
+        counts = answer.lesson
+        if counts is None:
             raise ChildFailedError("it did not say what it had done")
-        is_whole = lesson.runs and (work.is_one_run or lesson.seconds >= work.seconds)
-        unjudged = "" if is_whole else lesson.why_unjudged or "no run ended"
-        # The traces first, since they cannot be made again.
-        outcomes = await asyncio.gather(
-            *(
-                self._hand_in(task, trace, lesson.events, unjudged)
-                for trace in (answer.file, *answer.more_traces[: MOST_SIDE_BY_SIDE - 1])
-            )
+        is_whole = work.is_one_run or was_stopped or counts.seconds >= work.seconds
+        unjudged = "" if is_whole and counts.runs else counts.why_unjudged or "no run ended"
+        counts.name = task.job
+        outcome = replace(
+            first_failure or Fuzzed(0, unjudged=unjudged),
+            events=counts.events,
+            clean_runs=max(counts.runs - counts.knowledge.failures, 0),
         )
-        lesson.name = task.job
-        outcome = await self._with_log(outcomes[0], answer)
-        with suppress(StoreError):
-            return replace(outcome, lesson=await self._save(pack(lesson)))
+        outcome = await self._with_log(outcome, answer)
+        with suppress(StoreError, TimeoutError):
+            async with asyncio.timeout(HAND_IN_PATIENCE_S if was_stopped else None):
+                return replace(outcome, lesson=await self._save(pack(counts)))
         return outcome
 
     async def _hand_in(self, task: Task, trace: bytes | None, events: int, unjudged: str) -> Fuzzed:
@@ -263,7 +296,10 @@ class SandboxedPerformer:
         return Fuzzed(events, violation.invariant[:MAX_REASON_LENGTH], receipt)
 
     async def _save(self, data: bytes) -> str:
-        """Waits out a failure of storage, since a replay costs more than the wait."""
+        """Saves these bytes on the stores, and returns their id.
+
+        It keeps trying through a short outage, since to make them again would cost a new replay.
+        """
         give_up_s = time.monotonic() + SAVE_PATIENCE_S
         with self._meter.during("save"):
             while time.monotonic() < give_up_s:
@@ -273,13 +309,15 @@ class SandboxedPerformer:
             return await self._blobs.put(data)
 
     async def _enter(self, task: Task) -> None:
+        """Makes sure that a live child process serves this task's job, and replaces any other
+        job's.
+        """
         if self._job != task.job or self._child is None or not self._child.is_alive:
             child, self._child = self._child, None
             if child is not None:
                 await child.close()
             self._job, self._is_loaded = task.job, False
             self._child = await self._spare.take()
-            self._spare.prepare()
 
     async def _load(
         self, task: Task, trace: str, study: str | None, build: str | None = None
@@ -297,7 +335,10 @@ class SandboxedPerformer:
             self._is_loaded = True
 
     async def _fetch_study(self, study: str | None) -> bytes | None:
-        """It only saves time, so a replay goes on without it."""
+        """Fetches the saved analysis of the job's trace, or gives None if that cannot be had.
+
+        It only saves time, since the child process can work out the same from the trace.
+        """
         with suppress(StoreError):
             return await self._cache.get(study) if study else None
         return None
@@ -312,10 +353,10 @@ class SandboxedPerformer:
 
 
 async def _seen_through(handing_in: Awaitable[Fuzzed]) -> Fuzzed:
-    """Carries on for a moment if it is cancelled.
+    """Waits for a fuzzing run's outcome to be uploaded, and for a moment longer if cancelled.
 
-    A failure's own job wants workers at once, and may take the one that is still handing it in.
-    The campaign would then be run again, and the night would count one failure more than runs.
+    A failing trace becomes a new job, which wants workers at once, and may stop the very worker
+    that is still uploading it. Without that moment, the whole run would have to be made again.
     """
     finishing = asyncio.ensure_future(handing_in)
     try:

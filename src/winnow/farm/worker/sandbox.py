@@ -30,6 +30,11 @@ _PASSED_ON = ("PATH", "LANG", "LC_ALL", "TZ", "PYTHONPATH", "LD_LIBRARY_PATH", "
 
 @dataclass(frozen=True)
 class Sandbox:
+    """One way to confine the processes in which a worker runs controllers.
+
+    docs/farm.md describes each `kind`.
+    """
+
     kind: str
     secrets: tuple[Path, ...]
     folder: Path  # the worker's own
@@ -59,7 +64,7 @@ class Sandbox:
         return scratch
 
     def hand_over(self, folder: Path) -> None:
-        """Lets the sandbox's user write in this folder."""
+        """Gives a folder to the user as whom the sandbox runs, if that is not the worker's own."""
         if self.kind.startswith("user:"):
             shutil.chown(folder, self.kind.removeprefix("user:"))
 
@@ -71,7 +76,11 @@ class Sandbox:
     def command(
         self, scratch: Path, inner: Sequence[str], filling: Path | None = None
     ) -> list[str]:
-        """An install, which is `filling` a folder, may write there and use the network."""
+        """Wraps the command `inner` so that it runs in the sandbox, and may write in `scratch`.
+
+        `filling` is given for a target's `install` command, which may also write in that folder and
+        use the network.
+        """
         mounts = self._mounts(scratch, filling) if self.kind in TIGHT else []
         if self.kind in TIGHT:
             inner = ["prlimit", f"--nproc={self._thread_ceiling()}", "--", *inner]
@@ -79,7 +88,8 @@ class Sandbox:
             walls = "--unshare-all --unshare-user --die-with-parent --cap-drop ALL --chdir /"
             walls += " --share-net" if filling else ""
             walls += " --dev /dev --proc /proc"
-            # Whatever could be written in memory would escape the limit on disk.
+            # These places are kept in memory. They are made read-only, since files there would not
+            # count against the job's limit on disk.
             hidden = [place for option, place in pairwise(mounts) if option == "--tmpfs"]
             for place in (*hidden, "/dev", "/"):
                 mounts += ["--remount-ro", place]
@@ -96,7 +106,10 @@ class Sandbox:
         return list(inner)
 
     def _thread_ceiling(self) -> int:
-        """A fork bomb outruns the worker's measuring, so the kernel stops it further on."""
+        """The count of threads at which the kernel refuses more: twice the job's limit.
+
+        A fork bomb grows faster than the worker can measure it.
+        """
         _, allowed = resource.getrlimit(resource.RLIMIT_NPROC)
         ceiling = 2 * self.limits.threads
         return ceiling if allowed == resource.RLIM_INFINITY else min(ceiling, allowed)
@@ -113,7 +126,10 @@ class Sandbox:
         return mounts.words()
 
     def flaw(self) -> str | None:
-        """Tries it out: it must run Winnow, and must keep the secrets."""
+        """Tries the sandbox out, and says why it will not do, or gives None if it will.
+
+        It must be able to run Winnow, and must keep the worker's secrets from being read.
+        """
         files = [str(path) for path in self.secrets if path.is_file()]
         probe = [sys.executable, "-P", "-c", _PROBE, *(files if self.kind != "none" else [])]
         try:
@@ -156,7 +172,10 @@ def choose_sandbox(
     readable: Sequence[Path] = (),
     writable: Sequence[Path] = (),
 ) -> Sandbox:
-    """Raises BadInputError unless what is wanted works. It settles for less only if told to."""
+    """Gives the sandbox that the configuration asks for, or raises BadInputError if none works.
+
+    Only `if-possible` falls back to one that does not hide the machine's files and network.
+    """
     if wanted not in (*_TRIED_FOR, *TIGHT, "none") and not wanted.startswith("user:"):
         raise BadInputError(
             f"sandbox {wanted!r}: use auto, bubblewrap, unshare, user:NAME, none or if-possible"

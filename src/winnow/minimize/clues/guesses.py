@@ -1,23 +1,21 @@
 """Guesses at which inputs a bug needs. They decide what is tried first, and nothing else.
 
 An input is suspect if it is recent, if its fault is still in force at the end, or if it touched a
-suspect thing. Things (links, switches, ports, hosts) are suspect if the witness names them, or if
-a suspect input touched them.
+suspect thing. Things (links, switches, ports, hosts) are suspect if the evidence for the violation
+names them, or if a suspect input touched them.
 """
 
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
 
-from winnow.minimize.clues.history import TracedInput, link_name
-from winnow.trace.scenarios.kinds import RECOVERY_OF, REPLICAS
+from winnow.minimize.clues.history import OutlinedInput
+from winnow.trace.scenarios.kinds import RECOVERY_OF
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Violation, Witness
 
 _MOST = 0.6
 _EXPECTED_CAUSE_INPUTS = 4.0
-_WITNESSES_HEEDED = 4
 # How much of a thing's suspicion falls on inputs that only came near it.
 _NEARBY_SHARE = 0.25
 # How much of an input's suspicion falls on the things that it touched.
@@ -27,15 +25,14 @@ _LATEST_INPUTS = 6
 
 
 def guess_suspicion(
-    steps: list[TracedInput], violation: Violation, topology: Topology
+    steps: list[OutlinedInput], violation: Violation, topology: Topology
 ) -> list[float]:
-    """For each step, the chance that the bug needs it."""
+    """Estimates, for each input of a failing trace, the chance that the bug needs it."""
     if not steps:
         return []
     named: dict[str, float] = {}
-    for rank, witness in enumerate(violation.witnesses[:_WITNESSES_HEEDED]):
-        for thing, suspicion in _things_named(witness, violation.invariant, topology):
-            named[thing] = max(named.get(thing, 0.0), suspicion / (1 + rank))
+    for thing, suspicion in _things_named(violation.witnesses[0], topology):
+        named[thing] = max(named.get(thing, 0.0), suspicion)
     by_time = _by_time_and_kind(steps)
     first_hand = list(map(_either, by_time, _by_things(steps, named)))
     touched = dict(named)
@@ -53,19 +50,13 @@ def switches_of_place(place: str) -> list[int]:
     return [int(number) for number in re.findall(r"(?<![:\d])\d+", place)]
 
 
-def _things_named(
-    witness: Witness, invariant: str, topology: Topology
-) -> Iterator[tuple[str, float]]:
+def _things_named(witness: Witness, topology: Topology) -> Iterator[tuple[str, float]]:
     yield witness.place, 0.6
     switches = switches_of_place(witness.place)
     yield from ((f"switch {switch}", 0.3) for switch in switches)
-    yield from ((f"switch {hop.switch}", 0.08) for hop in witness.path)
-    yield from ((link_name(one.switch, two.switch), 0.15) for one, two in pairwise(witness.path))
     # Most faults are in the routes to a host, and the sender is just one of many.
     for position, host in enumerate(witness.hosts):
         yield f"host {host}", 0.4 if position else 0.15
-    if invariant in ("crash", "one-master"):
-        yield REPLICAS, 0.1
     if not switches:
         # An error message, or an invariant of the user's own, may name anything.
         words = set(re.findall(r"[\w:.]*\w", witness.text.partition(": ")[2] or witness.text))
@@ -75,7 +66,7 @@ def _things_named(
                 yield f"host {each.name}", 0.5
 
 
-def _by_time_and_kind(steps: list[TracedInput]) -> list[float]:
+def _by_time_and_kind(steps: list[OutlinedInput]) -> list[float]:
     last = steps[-1]
     commonness = Counter(step.line.do for step in steps)
     undone = {step.failure for step in steps}
@@ -95,11 +86,11 @@ def _by_time_and_kind(steps: list[TracedInput]) -> list[float]:
     return [min(_MOST, suspicion) for suspicion in suspicions]
 
 
-def _is_lasting(step: TracedInput) -> bool:
+def _is_lasting(step: OutlinedInput) -> bool:
     return step.had_effect and step.line.do in RECOVERY_OF and step.line.do != "hold"
 
 
-def _by_things(steps: list[TracedInput], suspects: dict[str, float]) -> list[float]:
+def _by_things(steps: list[OutlinedInput], suspects: dict[str, float]) -> list[float]:
     later_inputs: defaultdict[tuple[str, float], int] = defaultdict(int)
     suspicions = []
     for step in reversed(steps):
@@ -114,7 +105,10 @@ def _by_things(steps: list[TracedInput], suspects: dict[str, float]) -> list[flo
 
 
 def _calibrated(suspicions: list[float]) -> list[float]:
-    """The clues rank well, but between them they accuse more inputs than a cause has."""
+    """Scales down the estimates of how likely each input is to be needed for the bug.
+
+    The raw ones rank the inputs well, but add up to more inputs than a bug usually needs.
+    """
     sharpened = [min(_MOST, suspicion) ** 1.5 for suspicion in suspicions]
     scale = min(1.0, _EXPECTED_CAUSE_INPUTS / sum(sharpened))
     return [scale * suspicion for suspicion in sharpened]

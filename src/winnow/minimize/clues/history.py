@@ -2,7 +2,8 @@
 
 from collections import Counter
 from collections.abc import Hashable
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from winnow.trace.events import Caught, Input, Settle, Trace
 from winnow.trace.scenarios.kinds import (
@@ -12,33 +13,43 @@ from winnow.trace.scenarios.kinds import (
     exact_kind_of,
     subject_of,
 )
-from winnow.trace.scenarios.lines import Line, Selector
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.selecting import contradict
 
 
-@dataclass(frozen=True)
-class TracedInput:
+class OutlinedInput(Struct, frozen=True, array_like=True, gc=False):
+    """What the minimizer knows of one input of a trace.
+
+    A farm stores these as arrays, so new fields go last.
+    """
+
     number: int
-    line: Line
-    burst: int
-    at_s: float
-    had_effect: bool
-    failure: int | None  # for a recovery, the number of the input that it undoes
-    switches: tuple[int, ...]  # those that it names, and those where its hosts began
-    touched: tuple[str, ...]  # named as a witness names its place: "link 7-9", "port 7:3"
-    nearby: tuple[str, ...]
-    kind: str  # what was done, whichever thing it was done to
-    master: int | None
+    burst: int  # how many settles came before it
+    at_s: float  # since the end of the start-up
+    suspicion: float  # a guess at the chance that the bug needs it
+    failure: int | None = None  # for a recovery, the number of the input that it undoes
+    switches: tuple[int, ...] = ()  # no longer used
+    had_effect: bool = True
+    wait_s: float = 0.0
+    kind: str = ""  # what was done, whichever thing it was done to
+    touched: tuple[str, ...] = ()  # named as a violation names its place: "link 7-9", "port 7:3"
+    line: Line = SETTLE
+    master: int | None = None  # just before it
+    nearby: tuple[str, ...] = ()  # things that it came near, such as the switches of a link
 
 
-def read_steps(trace: Trace) -> list[TracedInput]:
+def read_steps(trace: Trace) -> list[OutlinedInput]:
+    """Returns a summary of each input of the trace.
+
+    How suspect it is (`suspicion`) is left at 0.
+    """
     caught = {record.input_number for record in trace.records if isinstance(record, Caught)}
-    home_of = {host.name: host.switch for host in trace.header.topology.hosts}
     port_of = {host.name: (host.switch, host.port) for host in trace.header.topology.hosts}
     lines = (record.line for record in trace.records if isinstance(record, Input))
     uses = Counter(name for line in lines for name, _ in line.arguments or ())
     in_force: dict[Hashable, int] = {}
     holds: list[Input] = []
-    steps: list[TracedInput] = []
+    steps: list[OutlinedInput] = []
     burst = 0
     for record in trace.records:
         if isinstance(record, Settle):
@@ -52,7 +63,7 @@ def read_steps(trace: Trace) -> list[TracedInput]:
         if line.do == "hold":
             holds.append(record)
         elif line.do == "release":
-            ended = [hold for hold in holds if _agree(hold.line.selector, line.selector)]
+            ended = [hold for hold in holds if _is_released(hold.line, line)]
             holds = [hold for hold in holds if hold not in ended]
             failure = ended[0].number if ended else None
         elif line.do in RECOVERY_OF and record.changed:
@@ -60,11 +71,10 @@ def read_steps(trace: Trace) -> list[TracedInput]:
         elif line.do in FAILURE_OF:
             failure = in_force.pop(subject_of(line), None)
         at_s = max(0.0, record.time_us / 1e6 - trace.summary.startup_s)
-        switches = _switches_of(line, home_of)
-        things = _arguments_of(line, uses) if line.arguments else _things_of(line, port_of)
+        touched, nearby = _arguments_of(line, uses) if line.arguments else _things_of(line, port_of)
         kind = exact_kind_of(line, line.replica == record.master)
-        facts = (had_effect, failure, switches, *things, kind, record.master)
-        steps.append(TracedInput(record.number, line, burst, at_s, *facts))
+        facts = failure, (), had_effect, line.wait_s, kind, touched, line, record.master, nearby
+        steps.append(OutlinedInput(record.number, burst, at_s, 0.0, *facts))
         if line.do == "host-move" and line.host and line.switch and line.port and record.changed:
             port_of[line.host] = line.switch, line.port
     return steps
@@ -75,7 +85,11 @@ def link_name(one: int, other: int) -> str:
 
 
 def _arguments_of(line: Line, uses: Counter[str]) -> tuple[tuple[str, ...], tuple[str, ...]]:
-    """One of the target's own inputs acts on the argument that most of them take, as on "net 1"."""
+    """Names the things that a controller-specific input acts on, going by its arguments.
+
+    The argument whose name is commonest in the trace is taken to be what it touched, such as "net
+    1". The others are returned second, as things that it only came near.
+    """
     ranked = sorted(line.arguments or (), key=lambda argument: -uses[argument[0]])
     first, *others = (f"{name} {value}" for name, value in ranked)
     return (first,), tuple(others)
@@ -84,7 +98,7 @@ def _arguments_of(line: Line, uses: Counter[str]) -> tuple[tuple[str, ...], tupl
 def _things_of(
     line: Line, port_of: dict[str, tuple[int, int]]
 ) -> tuple[tuple[str, ...], tuple[str, ...]]:
-    """What an input touched, and what it came near."""
+    """Names the links, switches, ports and hosts that an input touched, and those beside them."""
     if line.a is not None and line.b is not None:
         return (link_name(line.a, line.b),), (f"switch {line.a}", f"switch {line.b}")
     if line.do == "host-send":
@@ -99,15 +113,5 @@ def _things_of(
     return ((), (REPLICAS,)) if line.selector else ((REPLICAS,), ())
 
 
-def _agree(held: Selector | None, released: Selector | None) -> bool:
-    if held is None or released is None:
-        return True
-    pairs = ((getattr(held, name), getattr(released, name)) for name in held.__struct_fields__)
-    return all(ours is None or theirs is None or ours == theirs for ours, theirs in pairs)
-
-
-def _switches_of(line: Line, home_of: dict[str, int]) -> tuple[int, ...]:
-    named = [line.a, line.b, line.switch]
-    named += [selector.switch for selector in (line.selector, line.after) if selector is not None]
-    named += [home_of.get(host) for host in (line.host, line.to) if host is not None]
-    return tuple(sorted({switch for switch in named if switch is not None}))
+def _is_released(hold: Line, release: Line) -> bool:
+    return not (hold.selector and release.selector and contradict(hold.selector, release.selector))

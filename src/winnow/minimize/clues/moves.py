@@ -1,12 +1,12 @@
 """Keeps moves out of a result if all that they did was to put a host somewhere, or to make room.
 
 The fuzzer moves h1 to switch 7, and much later fails a link there. The move is no part of the bug,
-but without it no route crosses that link. So a candidate *starts* the hosts that it concerns where
-the moves that it lacks had put them.
+but without it no route crosses that link. So in a shortened trace, the hosts that matter *start*
+where the moves that were left out had put them.
 
 The fuzzer moves h1 away from port 7:3, and later moves h2 there. Leave out the first move, and the
-second does nothing, since the port is taken. So the first would stay in the result, though all
-that it did was to make room. Instead, the second is rewritten to a free port.
+second does nothing, since the port is taken. So the first would stay in the result, though all that
+it did was to make room. Instead, the second is rewritten to a free port.
 
 Likewise, a host may move to A, then to B, and straight back to A. If an earlier move is kept and
 the one to A is not, the last is rewritten to take it back to where it now came from.
@@ -23,7 +23,7 @@ Port = tuple[int, int]  # a switch, and a port of it
 
 
 def origins_of(moves: Iterable[tuple[int, Line]], topology: Topology) -> dict[int, Port]:
-    """Of all the recorded moves, by number: the port that each left."""
+    """Returns, for each recorded move of a host, the port that it left, by the input's number."""
     port_of = {host.name: (host.switch, host.port) for host in topology.hosts}
     origins = {}
     for number, line in moves:
@@ -35,7 +35,11 @@ def origins_of(moves: Iterable[tuple[int, Line]], topology: Topology) -> dict[in
 def starts_of(
     wanted: Mapping[str, Port], last: Mapping[str, Port], topology: Topology
 ) -> tuple[HostStart, ...]:
-    """The first to want a port gets it. A host that lives there makes way, for where it ended."""
+    """Gives every host a port to start at, and returns the hosts that are not at their usual one.
+
+    A port goes to the first host in `wanted` that asks for it. The host whose usual port that is
+    then starts where the recording left it, which `last` gives.
+    """
     home_of = {host.name: (host.switch, host.port) for host in topology.hosts}
     host_at: dict[Port, str] = {}
     for host, port in wanted.items():
@@ -62,7 +66,10 @@ def to_free_ports(
     topology: Topology,
     has_switch: Callable[[int], bool],
 ) -> dict[int, Line]:
-    """Of these moves, by number, those that must go elsewhere, as they then are."""
+    """Redirects each host move whose destination port is occupied or on a switch that was left out.
+
+    Returns only the moves that were changed, by their input numbers.
+    """
     moves = list(moves)
     port_of = {
         host.name: (host.switch, host.port) for host in topology.hosts if has_switch(host.switch)

@@ -1,4 +1,4 @@
-"""Picks the few switches on which a candidate is likely to show its violation.
+"""Picks a few switches of the topology on which a shortened trace is likely to fail as before.
 
 Say that frames are sent onto link 7-3 after it has failed:
 
@@ -6,16 +6,18 @@ Say that frames are sent onto link 7-3 after it has failed:
          |       |
          4 ----- 8                a way round, without which nothing could be blamed
 
-The way round is made longer than the route wherever the topology allows it. A controller that
-picks among equal paths at random then has no choice, and the link is in use in every replay. So
-the smaller network is often the more dependable one, and needs no input that only steered a path.
+The way round is made longer than the route wherever the topology allows it. A controller that picks
+among equal paths at random then has no choice, and the link is in use in every replay. So the
+smaller network often reproduces the bug more reliably, and needs no input that only steered a path.
 """
 
 from collections import deque
 from collections.abc import Collection, Iterable, Sequence
 from copy import copy
+from itertools import product
 
 from winnow.minimize.clues.guesses import switches_of_place
+from winnow.trace.scenarios.kinds import subject_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.topologies.topology import HostStart, Topology
 from winnow.trace.violation import Witness
@@ -27,6 +29,7 @@ _MOST_WAYS_ROUND = 40
 # A host that moves often needs a few ports to go round. `moves.py` sends the rest there.
 _MOVES_KEPT_IN_PLACE = 3
 _SOME_HOSTS = 5
+_MOST_ROUTES = 12
 
 
 class SwitchPicker:
@@ -52,7 +55,9 @@ class SwitchPicker:
         return self._graph.get(switch, [])
 
     def fewest(self, lines: Sequence[Line]) -> set[int]:
-        """What the inputs name, what the violation needs, and one way between them."""
+        """Picks the smallest network for replaying these inputs: the switches that they name or
+        that the violation needs, and enough others to connect those.
+        """
         moves = [line for line in lines if line.do == "host-move"]
         named = {switch for line in lines for switch in self._named_by(line)}
         named |= self._known(line.switch for line in moves[-_MOVES_KEPT_IN_PLACE:])
@@ -65,7 +70,11 @@ class SwitchPicker:
         return self._joined(named, lines)
 
     def as_recorded(self, lines: Sequence[Line]) -> set[int]:
-        """The same, with the witness's own path and hosts, and every move where it was."""
+        """Picks a small network that stays close to the recording.
+
+        It has the switches that `fewest` picks, those that the failing frame crossed, and those to
+        which the inputs move a host.
+        """
         named = self.fewest(lines) | self._known(line.switch for line in lines) | {*self._place}
         named |= self._known(hop.switch for hop in self._witness.path)
         # A crash names no hosts, but a controller with nothing to route has little to get wrong.
@@ -87,28 +96,41 @@ class SwitchPicker:
         return {each for each in switches if each is not None and each in self._graph}
 
     def _dead_route(self, lines: Sequence[Line]) -> list[int]:
-        """The shortest between two hosts of a tenant that crosses the dead link or switch."""
+        """A short route between two hosts of a tenant that crosses the dead link or switch.
+
+        One that has a longer way round is preferred. With an equally short one, a controller may
+        wrongly believe in the link and still never use it, so that the harm does not show.
+        """
         if not self._place or self._witness.kind not in ("dead-link", "dead-switch"):
             return []
         moved_to = {line.host: line.switch for line in lines if line.do == "host-move"}
-        first, last = self._place[0], self._place[-1]
         tenants: dict[str, set[int]] = {}
         for host in self._topology.hosts:
             tenants.setdefault(host.tenant, set()).add(moved_to.get(host.name) or host.switch)
         routes = []
-        for homes in tenants.values():
-            homes -= {first} if first == last else set()
+        ends = self._place[0], self._place[-1]
+        for tenant, (first, last) in product(tenants.values(), (ends, ends[::-1])):
+            homes = tenant - {first} if first == last else {*tenant}
             before = _shortest(self._graph, first, homes, closed={last} - {first})
-            after = _shortest(self._graph, last, homes - {*before}, closed={*before} - {last})
-            if before and after:
-                routes.append(list(dict.fromkeys([*reversed(before), *after])))
-        return min(routes, key=len, default=[])
+            for _ in range(_SOME_HOSTS if before else 0):
+                after = _shortest(self._graph, last, homes - {*before}, closed={*before} - {last})
+                routes += [list(dict.fromkeys([*reversed(before), *after]))] if after else []
+                homes -= {*after}
+        routes = sorted(routes, key=len)[:_MOST_ROUTES]
+        at_the_end = self._without_faults(_in_force(lines))
+        is_forced = (each for each in routes if len(self._way_round(at_the_end, each)) > len(each))
+        return next(is_forced, routes[0] if routes else [])
 
     def _joined(self, named: set[int], lines: Sequence[Line]) -> set[int]:
-        """With enough other switches that no fault among the inputs cuts the network in two."""
-        sound = self._without_faults(lines)
-        kept = named | self._way_round(sound, self._dead_route(lines)) or {min(self._graph)}
-        # First by what never fails. Whatever that leaves apart is joined by what does.
+        """Returns the `named` switches, with enough others added to keep them connected in spite of
+        the link and switch failures among the inputs.
+        """
+        route = self._dead_route(lines)
+        # A way round a switch that only reboots could be as short as the route, and replace it.
+        sound = self._without_faults(_in_force(lines) if route else lines)
+        kept = named | self._way_round(sound, route) or {min(self._graph)}
+        # Links that never fail are used first. Switches that are still apart are joined by any
+        # link.
         for graph in (sound, self._graph):
             apart = {each for each in kept if graph[each]}
             while apart:
@@ -148,6 +170,11 @@ class SwitchPicker:
         return set(shortest)
 
 
+def _in_force(lines: Sequence[Line]) -> list[Line]:
+    """Keeps only the last input on each link and switch, so that mended failures are left out."""
+    return list({subject_of(line): line for line in lines}.values())
+
+
 def _shortest(
     graph: Graph,
     start: int,
@@ -155,7 +182,7 @@ def _shortest(
     closed: Collection[int] = (),
     free: Collection[int] = (),
 ) -> list[int]:
-    """To the nearest of `ends`, from `start` or any `free` switch. Empty if there is no way."""
+    """The shortest path from `start` or any `free` switch to one of `ends`. Empty if none is."""
     came_from: dict[int, int | None] = dict.fromkeys([start, *sorted(free)])
     waiting = deque(came_from)
     while waiting:

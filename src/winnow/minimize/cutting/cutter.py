@@ -1,146 +1,154 @@
-"""Leaves out parts of a lead, side by side.
+"""Chooses *cuts*: copies of the smallest failing trace so far, with some of its parts left out.
 
-A cut's parts are chosen as if every replay still running will miss, and its size by what is known.
-So cuts that run at the same time leave out different parts, each as boldly as if it were alone.
-Their hits merge by themselves: what any of them left out is hardly suspect any more, and is left
-out of all later cuts.
+A cut's parts are chosen as if no replay that is still running will reproduce the bug, and its size
+by what is really known. So cuts that run at the same time leave out different parts, each as boldly
+as if it were alone. If several of them do reproduce, nothing has to merge them: what any of them
+left out is hardly suspect any more, and is left out of all later cuts.
 """
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
-from typing import NamedTuple
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from typing import Generic, NamedTuple, TypeVar
 
-from winnow.minimize.cutting.belief import Belief, Cut
-from winnow.minimize.cutting.bits import Bits, Indices
-from winnow.minimize.cutting.parts import Parts
+import numpy as np
+
+from winnow.minimize.cutting.belief import Belief, Indices
 from winnow.minimize.evidence.rates import Standard
 from winnow.minimize.evidence.trials import Trial
 
-# A miss with something that the lead does not have may be due to that, and not to what it lacked.
-_UNMASKED_SHARE = 0.8
-# Parts that are this likely to be needless all together are all left out at once.
-_SAFE_AT = 0.7
-# A part that has this much blame to itself explains every other miss without it.
-_EXPLAINS_AT = 4.0
+Member = TypeVar("Member", bound=Hashable)
+
+# The least and the greatest chance that a cut is given. The miss of a longer shot would hardly move
+# the belief, so it would be tried again and again. Parts that are safer than this all go at once.
+_LEAST_CHANCE, _SAFE_CHANCE = 0.2, 0.7
 
 
-class Kept(NamedTuple):
-    members: Bits
-    chance: float  # that nothing else is needed
-
-
-class Cutter:
-    """Cuts a lead along one way of dividing it into parts."""
+class Parts(Generic[Member]):
+    """One way to divide a trace's inputs, or its timing constraints, into groups that the search
+    keeps or leaves out as a whole.
+    """
 
     def __init__(
         self,
-        parts: Parts,
-        trials: Iterable[tuple[Bits, Trial]],
-        standard: Standard,
-        member_cost: float = 0.0,
-        weight: float = 1.0,
+        priors: dict[tuple[Member, ...], float],
+        members_of: Callable[[Trial], Iterable[Member]],
+        goes_first: int | None = None,
     ) -> None:
-        """Each trial comes with the members that it kept. A replay of no members costs 1.
+        """`priors` has, for each group, the chance that the bug needs it. `members_of` says which
+        members a shortened trace kept.
 
-        `weight` is how much its cuts are worth beside those of another cutter.
+        The group at index `goes_first` makes replays slow, so it is left out unless it is probably
+        needed.
         """
-        self._parts = parts
-        self._standard = standard
-        self._member_cost = member_cost
-        self._weight = weight
-        # By the mask of the members that were left out.
-        self._blames: dict[int, float] = {}
-        self._to_suppose: list[Indices] = []
-        self._weigh(trials)
-        self._belief = Belief(parts.priors, self._outcomes())
-        self.is_done = self._belief.is_all_pinned()
-        self._next: tuple[Cut, Bits] | None = None
+        self.goes_first = goes_first
+        self.groups, self.priors = list(priors), np.array([*priors.values()])
+        self.sizes = np.array([len(group) for group in priors])
+        self._members_of = members_of
+        self._left_out: dict[object, Indices] = {}
 
-    def __len__(self) -> int:
-        return len(self._parts)
+    def left_out_by(self, trial: Trial, wholly: bool) -> Indices:
+        """Returns the indices of the groups from which this shortened trace lacks some member, or
+        with `wholly`, every member.
+        """
+        key = trial, wholly, bool(trial.hits), bool(trial.attempts)  # what `members_of` may heed
+        if key not in self._left_out:
+            kept = set(self._members_of(trial))
+            is_gone = kept.isdisjoint if wholly else lambda group: not kept.issuperset(group)
+            self._left_out[key] = np.flatnonzero([*map(is_gone, self.groups)])
+        return self._left_out[key]
 
-    def safe_cut(self) -> Kept | None:
-        """Where one hit proves little, many cuts together may clear parts that none did alone."""
-        cut = self._belief.widest_cut()
-        if cut is None or cut.chance < _SAFE_AT:
+    def without(self, left_out: Indices) -> list[Member]:
+        gone = set(left_out.tolist())
+        return [each for at, group in enumerate(self.groups) if at not in gone for each in group]
+
+
+class Cut(NamedTuple):
+    worth: float  # by what factor it is expected to shrink the candidate, for its replay's cost
+    chance: float  # that none of the parts that it leaves out is needed
+    left_out: Indices
+
+
+class Cutter(Generic[Member]):
+    """Chooses which groups of inputs (or of timing constraints) to leave out of a trace next.
+
+    It works with one way of grouping them, such as by link, and learns from the replays so far
+    which groups the bug is likely to need.
+    """
+
+    def __init__(
+        self, parts: Parts[Member], trials: Iterable[Trial], standard: Standard, cost: float = 0.0
+    ) -> None:
+        """`trials` are the shortened traces that were replayed so far.
+
+        `cost` is the time that each kept input adds to a replay, where a replay with no inputs
+        costs 1.
+        """
+        self.parts = parts
+        self._miss_blame, self._cost = standard.blame(0, 1), cost
+        self._blames: dict[bytes, float] = defaultdict(float)
+        outcomes, running = {}, []
+        for trial in trials:
+            blame = standard.blame(trial.hits, trial.misses)
+            # A miss may be due to any part that lost a member. A hit clears those that lost all.
+            left_out = parts.left_out_by(trial, wholly=blame < 0)
+            if len(left_out):
+                outcomes[left_out.tobytes()] = left_out
+                self._blames[left_out.tobytes()] += blame
+                running += [left_out] * bool(trial.running)
+        self.belief = Belief(parts.priors, [(outcomes[key], self._blames[key]) for key in outcomes])
+        for left_out in () if self.belief.is_settled else running:
+            self.belief.suppose(left_out, self._miss_blame)
+
+    def next_cut(self) -> Cut | None:
+        """Picks the groups to leave out next, so that the replay tells the most for the time it
+        takes.
+
+        Returns None once every group seems to be needed for the bug.
+        """
+        order, chances = self.belief.least_suspect(self.parts.goes_first)
+        if not len(order):
             return None
-        return Kept(self._parts.without(cut.left_out), _SAFE_AT)
-
-    def worth(self) -> float:
-        """Of its next cut: by what factor the lead is expected to shrink, for a replay's cost."""
-        self._next = self._next or self._choose()
-        if self._next is None:
-            return -math.inf
-        cut, kept = self._next
-        shrinking = math.log((len(self._parts.members) + 1) / (len(kept) + 1))
-        return self._weight * cut.chance * shrinking / (1 + self._member_cost * len(kept))
-
-    def take(self) -> Kept:
-        """Its next cut, once `worth` has shown that there is one."""
-        assert self._next is not None
-        ((left_out, chance), kept), self._next = self._next, None
+        kept = self.parts.sizes.sum() - np.cumsum(self.parts.sizes[order])
+        costs, odds = 1 + self._cost * kept, np.clip(chances, 1e-9, 1 - 1e-9)
+        entropy = -odds * np.log(odds) - (1 - odds) * np.log(1 - odds)
+        last = int((entropy / costs * (chances >= _LEAST_CHANCE)).argmax())
         # A belief keeps one chance for each part, so it cannot hold "one of these, but who knows
-        # which". It may then ask for the same wide cut for ever.
-        two_misses = self._standard.blame(0, 2)
-        while len(left_out) > 1 and self._blame_without(kept) >= two_misses:
-            left_out = left_out[: len(left_out) // 2]
-            kept = self._parts.without(left_out)
-        self._to_suppose = [left_out]
-        return Kept(kept, min(chance, _SAFE_AT))
+        # which". It might then ask for the same wide cut for ever, and so that cut is halved.
+        while last and self._blames[np.sort(order[: last + 1]).tobytes()] >= 2 * self._miss_blame:
+            last //= 2
+        shrinking = math.log((self.parts.sizes.sum() + 1) / (kept[last] + 1))
+        return Cut(chances[last] * shrinking / costs[last], chances[last], order[: last + 1])
 
-    def _blame_without(self, kept: Bits) -> float:
-        return self._blames.get(self._parts.members.mask ^ kept.mask, 0.0)
+    def take(self, cut: Cut) -> tuple[list[Member], float]:
+        """Commits to trying this cut, so that the next choices leave out other parts of the trace.
 
-    def _choose(self) -> tuple[Cut, Bits] | None:
-        if self.is_done:
-            return None
-        for left_out in self._to_suppose:
-            self._belief.suppose(left_out, self._standard.blame(0, 1))
-        self._to_suppose = []
-        members_each = len(self._parts.members) / len(self._parts)
-        cut = self._belief.best_cut(self._member_cost * members_each)
-        return None if cut is None else (cut, self._parts.without(cut.left_out))
-
-    def _weigh(self, trials: Iterable[tuple[Bits, Trial]]) -> None:
-        members, (good, bad, _) = self._parts.members.mask, self._standard
-        masked = Standard(_UNMASKED_SHARE * good, _UNMASKED_SHARE * bad)
-        for kept, trial in trials:
-            shared = members & kept.mask
-            if lacking := members ^ shared:
-                standard = self._standard if shared == kept.mask else masked
-                blame = standard.blame(trial.hits, trial.misses)
-                self._blames[lacking] = self._blames.get(lacking, 0.0) + blame
-                if trial.running:
-                    self._to_suppose.append(self._parts.touched_by(lacking))
-
-    def _outcomes(self) -> list[tuple[Indices, float]]:
-        """Without the misses that one part explains by itself."""
-        parts, culprits = self._parts, 0
-        for lacking, blame in self._blames.items():
-            if blame >= _EXPLAINS_AT:
-                culprits |= parts.sole_part(lacking)
-        # A miss may be due to any part that lost a member. A hit clears only those that lost all.
-        outcomes = (
-            (parts.touched_by(lacking) if blame > 0 else parts.within(lacking), blame)
-            for lacking, blame in self._blames.items()
-            if blame < 0 or (blame and (not lacking & culprits or parts.sole_part(lacking)))
-        )
-        return [each for each in outcomes if len(each[0])]
+        Returns the members that it keeps, and the chance that it still has all that the bug needs.
+        """
+        self.belief.suppose(cut.left_out, self._miss_blame)
+        return self.parts.without(cut.left_out), min(float(cut.chance), _SAFE_CHANCE)
 
 
-def best_cuts(cutters: Sequence[Cutter]) -> Iterator[tuple[Cutter, Kept]]:
-    """Each from the cutter whose next cut is worth the most.
+def best_cuts(cutters: Sequence[Cutter[Member]]) -> Iterator[tuple[list[Member], float]]:
+    """Yields shorter versions of a trace to try: what each keeps, and the chance that this is
+    enough.
 
-    The first cutter decides when there is nothing left to cut. It gives no more cuts than it has
-    parts, since further ones would only repeat those.
+    Each cutter groups the trace's parts in its own way, and the one with the most promising offer
+    is taken each time. The first cutter decides when there is nothing left to remove. No more
+    offers are taken than it has groups, since further ones would only repeat those.
     """
     first = cutters[0]
-    if first.is_done:
+    if first.belief.is_settled:
         return
-    if safe := first.safe_cut():
-        yield first, safe
-    for _ in range(len(first)):
-        cutter = max(cutters, key=Cutter.worth)
-        if cutter.worth() == -math.inf:
+    # Where one hit proves little, many cuts together may have cleared parts that none did alone.
+    order, chances = first.belief.least_suspect()
+    if len(order) and chances[-1] >= _SAFE_CHANCE:
+        yield first.parts.without(order), _SAFE_CHANCE
+    next_cuts = {cutter: cutter.next_cut() for cutter in cutters}
+    for _ in first.parts.groups:
+        offers = [(cut, cutter) for cutter, cut in next_cuts.items() if cut]
+        if not offers:
             return
-        yield cutter, cutter.take()
+        cut, cutter = max(offers, key=lambda offer: offer[0].worth)
+        yield cutter.take(cut)
+        next_cuts[cutter] = cutter.next_cut()

@@ -1,1 +1,1 @@
-"""What the replays so far say of each candidate, and which candidate the search builds on."""
+"""What the replays so far say of each shortened trace, and which of them the search builds on."""

@@ -1,8 +1,9 @@
-"""How often a candidate comes back, and how many replays it takes to believe it.
+"""Estimates how often a shortened trace reproduces the bug, and how many replays prove that.
 
-It is Wald's sequential test. Each outcome is likelier under one of two stories: the candidate has
-kept all that matters, or it has lost something. *Blame* is the logarithm of the odds for the
-second. For DEPENDABLE (97% against 71%), a hit takes 0.31 off and a miss adds 2.3:
+It is Wald's sequential test. Each outcome is likelier under one of two stories: the trace has kept
+all that matters, or it has lost something. *Blame* is the logarithm of the odds for the second. For
+DEPENDABLE (97% against 71%), a replay that reproduces the bug (a hit) takes 0.31 off, and one that
+does not (a miss) adds 2.3:
 
     8 hits in a row            blame -2.5    trusted
     1 miss                     needs 16 hits to be trusted
@@ -31,23 +32,33 @@ class Standard(NamedTuple):
         return hits * math.log(of_hit) + misses * math.log(of_miss)
 
     def chance(self, prior: float, hits: int, misses: int) -> float:
-        """That a candidate is a good one, after these outcomes."""
+        """The chance that a shortened trace still has all that the bug needs, after `hits` replays
+        that reproduced the bug and `misses` that did not. `prior` is that chance before any replay.
+        """
         return prior / (prior + (1 - prior) * math.exp(self.blame(hits, misses)))
 
     def is_proved_by(self, trial: Trial) -> bool:
         return self.blame(trial.hits, trial.misses) <= -self.proof
 
     def trusts(self, trial: Trial) -> bool:
-        """One that can have no more replays is judged as it stands."""
+        """Whether a shortened trace has reproduced the bug often enough to pass this test.
+
+        If it may have no more replays, it passes when its outcomes fit the good rate better than
+        the bad one.
+        """
         is_likelier = self.blame(trial.hits, trial.misses) <= 0
         return self.is_proved_by(trial) or (trial.is_spent and is_likelier)
 
     def rules_out(self, trial: Trial) -> bool:
-        """So is one that is still in doubt when it can have no more replays."""
+        """Whether a shortened trace has reproduced the bug too seldom for this test, or has used up
+        its replays without passing.
+        """
         return self.blame(trial.hits, trial.misses) > (-self.proof if trial.is_spent else DECIDED)
 
     def tries_to_trust(self, trial: Trial) -> int:
-        """How many tries it will have had when it is trusted, if the rest all hit."""
+        """How many replays a shortened trace will have had in all when it passes this test, if
+        every further one reproduces the bug.
+        """
         lacking = self.proof + self.blame(trial.hits, trial.misses)
         return trial.tries + max(0, math.ceil(lacking / -self.blame(1, 0)))
 
@@ -56,7 +67,11 @@ DEPENDABLE = Standard(good=0.97, bad=0.71)
 
 
 def counts_of(trials: Iterable[Trial]) -> tuple[int, int]:
-    """Hits and tries since the first hit of each, which is the reason why it was picked."""
+    """Returns how many replays of these traces reproduced the bug, and how many there were.
+
+    Each trace is counted only from after its first success. That one is the reason why the trace
+    was picked, and so would flatter its rate.
+    """
     hits = tries = 0
     for trial in trials:
         if trial.hits:
@@ -66,19 +81,28 @@ def counts_of(trials: Iterable[Trial]) -> tuple[int, int]:
 
 
 def rate_of(trials: Iterable[Trial]) -> float:
-    """With the hope of two more tries, so that a bug is taken to be dependable until it misses."""
+    """Estimates the share of replays in which these traces, taken together, reproduce the bug.
+
+    Two imaginary successes are added, so a bug is taken to be reliable until a replay fails to show
+    it.
+    """
     hits, tries = counts_of(trials)
     return min(BEST_RATE, (hits + 2 * BEST_RATE) / (tries + 2))
 
 
 def advantage(one: Trial, others: Iterable[Trial]) -> float:
-    """By how many standard errors it has hit more often than the others have together."""
+    """By how many standard errors one trace has reproduced the bug more often than the others have
+    together.
+    """
     (first, first_error), (second, second_error) = measured([one]), measured(others)
     return (first - second) / math.hypot(first_error, second_error)
 
 
 def measured(trials: Iterable[Trial]) -> tuple[float, float]:
-    """Their rate and the error of that, on Anscombe's scale, where all rates are equally noisy."""
+    """Returns the rate at which these traces reproduce the bug, and its standard error.
+
+    Both are on Anscombe's arcsine scale, where the error does not depend on the rate.
+    """
     hits, tries = counts_of(trials)
     angle = math.asin(math.sqrt((hits + 3 / 8) / (tries + 3 / 4)))
     return angle, 1 / math.sqrt(4 * tries + 2)

@@ -1,19 +1,21 @@
-"""The attempts so far, counted for each candidate."""
+"""Counts, for each shortened trace that a search has tried, how often the bug came back."""
 
 from bisect import insort
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from winnow.minimize.candidates import Candidates, Faults, Size
-from winnow.minimize.cutting.bits import Bits
 from winnow.minimize.entries import Ended, Entry, Lost, Sealed, Started, Verdict
 from winnow.minimize.slipping import SlipGuard
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.replay.graph import END, Edge
 
-# No candidate is replayed more often than this, its batch aside.
+# Up to this many inputs, a reader can take a candidate in, and every way to improve it is tried.
+FEW_INPUTS = 12
+# No candidate is replayed more often than this, apart from the five replays of a certificate.
 MOST_TRIES = 24
 # A subsequence that is always inconclusive must not hold the search up for ever.
 _INCONCLUSIVE_AS_ONE_MISS = 3
@@ -21,10 +23,9 @@ _INCONCLUSIVE_AS_ONE_MISS = 3
 
 @dataclass(eq=False, slots=True)
 class Trial:
-    """The attempts at one candidate."""
+    """One shortened version of the trace being minimized, and what its replays have shown."""
 
     subsequence: Subsequence
-    inputs: Bits
     size: Size
     faults: Faults
     rank: int = 0  # among the trials, by when it was first started
@@ -34,6 +35,7 @@ class Trial:
     # Those that have started and are not counted yet, by number, with any answers. A miss ends
     # sooner than a hit, so to count answers as they come would make every rate look low at first.
     pending: dict[int, Attempt | None] = field(default_factory=dict)
+    started: int = 0
     lost: int = 0
     is_unsound: bool = False  # its network fails before any input
     has_batch: bool = False  # begun or ended
@@ -47,7 +49,10 @@ class Trial:
 
     @property
     def misses(self) -> int:
-        """For choosing what to try. A verdict counts true misses only."""
+        """How many replays did not reproduce the bug.
+
+        Three inconclusive replays count as one of those. That only guides what is tried next.
+        """
         return self.tries - self.hits
 
     @property
@@ -60,6 +65,11 @@ class Trial:
         return next(each for each in self.attempts if each.outcome == "reproduced")
 
     @property
+    def logged_hit(self) -> int | None:
+        """The number of a replay that reproduced the bug and whose log was kept, or None."""
+        return next((at for at, each in self.logged.items() if each.outcome == "reproduced"), None)
+
+    @property
     def running(self) -> int:
         return len(self.pending)
 
@@ -68,12 +78,14 @@ class Trial:
         return self.verdict is not None or self.is_unsound or self.tries >= MOST_TRIES
 
     def has_setting_of(self, other: "Trial") -> bool:
-        """Whether it had all the switches, orderings and seeds that the other has.
+        """Whether this shortened trace has all the switches, timing constraints and seeds of the
+        other.
 
-        If so, its miss is due to the inputs or the time that it lacked, or to chance.
+        If so, and it did not reproduce the bug, that is due to the inputs or the time that it
+        lacked, or to chance.
         """
         ours, theirs = self.subsequence, other.subsequence
-        added = (edge for edge in theirs.added if edge.line == END or edge.line in self.inputs)
+        added = (edge for edge in theirs.added if edge.line == END or edge.line in ours.inputs)
         return (
             self.size.switches >= other.size.switches
             and ours.orderings in (None, theirs.orderings)
@@ -86,7 +98,7 @@ class Evidence:
     def __init__(self, candidates: Candidates, guard: SlipGuard) -> None:
         self.trials: dict[Subsequence, Trial] = {}  # in the order in which they were first started
         self.leads: list[Trial] = []  # those that have hit, from the simplest up
-        self.flaky: list[Trial] = []  # those that failed their batch
+        self.flaky: list[Trial] = []  # those that failed the five replays of a certificate
         self.running: dict[int, Trial] = {}
         self.spent_s = 0.0
         self.unsound_switches = 0  # of the largest small network that failed before any input
@@ -99,18 +111,27 @@ class Evidence:
         self._logged: set[int] = set()
 
     def trial(self, candidate: Subsequence) -> Trial:
-        """An empty one, if the candidate has never been started."""
+        """Returns the record of a shortened trace's replays, which is empty if it has had none."""
         if trial := self.trials.get(candidate):
             return trial
         size, faults = self._candidates.size_of(candidate), self._candidates.faults_of(candidate)
-        return Trial(candidate, Bits.of(candidate.inputs), size, faults, len(self.trials))
+        return Trial(candidate, size, faults, len(self.trials))
 
     def kin(self, trial: Trial) -> list[Trial]:
-        """All that were started with the same faults, on whichever switches and in any order."""
-        return self.with_faults(trial.faults)
+        """Returns all the traces tried that have the same inputs as this one, whatever their
+        switches and their constraints on the order of events.
+        """
+        return self._by_faults.get(trial.faults, [])
 
-    def with_faults(self, faults: Faults) -> list[Trial]:
-        return self._by_faults.get(faults, [])
+    def a_little_larger(self, lead: Trial) -> Iterator[Trial]:
+        """Yields the traces that never reproduced the bug, although they had all the inputs of
+        `lead` and fewer than twice as many.
+        """
+        inputs = set(lead.subsequence.inputs)
+        for each in self.trials.values():
+            is_of_a_size = lead.size.inputs <= each.size.inputs < 2 * lead.size.inputs
+            if is_of_a_size and not each.hits and inputs.issubset(each.subsequence.inputs):
+                yield each
 
     def record(self, entry: Entry) -> None:
         match entry:
@@ -120,6 +141,7 @@ class Evidence:
                     self.trials[subsequence] = trial
                     self._by_faults[trial.faults].append(trial)
                 trial.pending[number] = None
+                trial.started += 1
                 trial.has_batch |= entry.in_batch
                 if entry.keep_log:
                     self._logged.add(number)
@@ -152,7 +174,10 @@ class Evidence:
             self._take_slips_back(each)
 
     def _take_slips_back(self, trial: Trial) -> None:
-        """Hits of another bug count as misses. A batch that has begun cannot be taken back."""
+        """Stops counting a trace's replays as successes if they turn out to have shown another bug.
+
+        A trace whose certifying replays have begun is left as it is.
+        """
         if trial.hits and not trial.has_batch and self.guard.is_another_bug(trial.first_hit):
             trial.attempts = [replace(each, outcome="missed") for each in trial.attempts]
             trial.logged = {n: replace(each, outcome="missed") for n, each in trial.logged.items()}

@@ -1,1 +1,1 @@
-"""Runs a search on this machine: its processes, and its log on disk."""
+"""Minimizes a trace on this machine: runs the replays, and keeps the search's log on disk."""

@@ -1,9 +1,9 @@
-"""How many replays this machine has room for, as the replays themselves tell. No I/O."""
+"""Runs fewer replays at once when they are starved of CPU, and slowly more again when not."""
 
 import math
 
 _SHRINKING = 0.75
-# One slot comes back for so many rounds of sound replays.
+# One more replay may run at a time after so many rounds in which none was starved.
 _ROUNDS_FOR_A_SLOT = 3
 # If even lone replays keep starving, the load is not ours, and may never end.
 _STARVED_ALONE_TO_STOP_WAITING = 40
@@ -22,7 +22,10 @@ class Crowding:
         return int(min(jobs, self._room))
 
     def learn(self, was_starved: bool, running: int) -> None:
-        """From an attempt that ran with so many in all."""
+        """Adjusts how many replays may run at once, after one has ended.
+
+        `was_starved` says whether it was short of CPU, and `running` how many were running then.
+        """
         if was_starved:
             self._room = max(min(self._room, _SHRINKING * running), 1.0)
             self._starved_alone += running == 1

@@ -1,4 +1,8 @@
-"""Runs a search on this machine. Every entry is on disk before anything is done about it."""
+"""Minimizes a trace on this machine.
+
+Each step of the search is written to a log on disk before it is acted on, so that an interrupted
+search can be resumed.
+"""
 
 import time
 from collections.abc import Callable, Sequence
@@ -49,7 +53,10 @@ class Driver:
         self.ran_to_its_end = True
 
     def run(self, jobs: int, budget_s: float | None, watch: Callable[[], None]) -> None:
-        """Carries on from the folder's entries. `watch` is called after each step."""
+        """Runs the search to its end, resuming from the log in the work folder if there is one.
+
+        It runs `jobs` replays at a time, for at most `budget_s`. `watch` is called after each step.
+        """
         began_s = time.monotonic()
         self._resume()
         with closing(self._pool):
@@ -68,14 +75,18 @@ class Driver:
         self._hand_over()
 
     def _mind_the_time(self, budget_s: float, spent_s: float, slots: int) -> None:
-        """The certificate has to fit into the budget too."""
+        """Tells the search to stop shrinking while there is still time to certify what it has
+        found.
+        """
         left_s = budget_s - spent_s - _TIME_TO_STOP_S
         needed_s = min(self._search.time_to_wrap_up_s(slots), budget_s / 2)
         if left_s <= needed_s or self._search.is_wrapping_up:
             self._search.wrap_up("its time ran out", left_s, slots)
 
     def _hand_over(self) -> None:
-        """The best trace of a search that certified nothing. It never takes the result's name."""
+        """If no shortened trace failed reliably enough to be a result, writes the smallest failing
+        replay instead, to a file with "uncertified" in its name.
+        """
         uncertified = self._ledger.finished and self._ledger.finished.uncertified
         if uncertified:
             log = self._folder.log_path(uncertified.attempt_number)
@@ -112,7 +123,7 @@ class Driver:
         for number, ask in numbered:
             log = self._folder.log_path(number)
             real_time = self._ledger.needs_real_time(ask.in_batch)
-            self._pool.start(number, ask.subsequence, log, ask.limit_s, real_time)
+            self._pool.start(number, ask.subsequence, log, ask.limit_s, real_time, ask.has_rival)
             if real_time:
                 self._sleepers.note_start(number, ask.subsequence, time.monotonic())
 

@@ -18,8 +18,9 @@ from pathlib import Path
 from winnow.replay.attempt import Attempt, Subsequence
 from winnow.trace.errors import BadInputError
 
-# It is given what to replay, where to write the log, and whether it must run in real time.
-Replay = Callable[[Subsequence, Path, bool], Attempt]
+# It is given what to replay, where to write the log, whether it must run in real time, and
+# whether a busy loop shares its core.
+Replay = Callable[[Subsequence, Path, bool, bool], Attempt]
 
 _PR_SET_PDEATHSIG = 1
 _TIME_TO_TIDY_S = 3.0
@@ -55,11 +56,12 @@ class Pool:
         log: Path,
         patience_s: float,
         real_time: bool = False,
+        has_rival: bool = False,
     ) -> None:
         worker = self._idle.pop() if self._idle else _Worker(self._replay)
         self._tasks[number] = _PooledReplay(worker, subsequence, time.monotonic() + patience_s)
         try:
-            worker.connection.send((subsequence, log, real_time))
+            worker.connection.send((subsequence, log, real_time, has_rival))
         except OSError:
             return  # it has died, and `collect` will find that out
 
@@ -67,7 +69,10 @@ class Pool:
         self._dismiss(self._tasks.pop(number).worker)
 
     def collect(self, timeout_s: float) -> dict[int, Attempt]:
-        """Waits for attempts to end. One whose process dies or hangs is inconclusive."""
+        """Waits for replays to end, and returns their outcomes by their numbers.
+
+        A replay whose process dies or hangs is inconclusive.
+        """
         ready = wait([task.worker.connection for task in self._tasks.values()], timeout_s)
         ended = {}
         for number, task in list(self._tasks.items()):
@@ -123,11 +128,11 @@ def _serve(replay: Replay, connection: Connection, parent: int) -> None:
     gc.freeze()
     while True:
         try:
-            subsequence, log, real_time = connection.recv()
+            subsequence, log, real_time, has_rival = connection.recv()
         except EOFError:
             return
         try:
-            attempt = replay(subsequence, log, real_time)
+            attempt = replay(subsequence, log, real_time, has_rival)
         except (BadInputError, OSError) as error:
             attempt = Attempt(
                 "inconclusive", subsequence.identity(), reason=str(error), has_run=False

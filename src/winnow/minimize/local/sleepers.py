@@ -1,8 +1,9 @@
-"""Tells which replays in real time have done their work, and only sleep from now on. No I/O.
+"""Tells when a replay in real time is only sleeping, so that another can start on its core.
 
-Say that a candidate hit in 0.7 s with 2.2 s skipped, of which 2 s were `grace`. In real time its
-last input is in after 0.9 s, and then it needs next to no CPU. So the next replay can have its
-slot, and a batch of five takes 6.5 s on one core, and not 14.5 s.
+Say that a trace reproduced the bug in 0.7 s with 2.2 s of idle time skipped, of which 2 s were the
+final wait for the controller to mend things (`grace`). In real time its last input is in after 0.9
+s, and then it needs next to no CPU. So the next replay can start, and the five that certify a
+result take 6.5 s on one core, and not 14.5 s.
 """
 
 from collections.abc import Collection
@@ -23,15 +24,21 @@ class Sleepers:
         self._has_starved = False
 
     def learn(self, attempt: Attempt) -> None:
-        """Once a replay has been short of CPU, none has to share its slot any more."""
+        """Learns for how long a trace keeps the CPU busy, from a replay of it that reproduced the
+        bug.
+
+        Once any replay has been short of CPU, no more are made to overlap.
+        """
         self._has_starved |= attempt.was_starved
         if attempt.outcome == "reproduced" and attempt.skipped_s:
+            # Its race may not be decided until the violation shows, some time after the last input.
             until_last_input_s = attempt.seconds + max(attempt.skipped_s - self._grace_s, 0)
+            until_harm_s = until_last_input_s + 1.5 * (attempt.late_s or 0.0)
             most_s = _ROOM_FOR_ITS_WORK * attempt.seconds
-            self._awake_for_s[attempt.subsequence] = min(until_last_input_s, most_s)
+            self._awake_for_s[attempt.subsequence] = min(until_harm_s, most_s)
 
     def note_start(self, number: int, subsequence: Subsequence, now_s: float) -> None:
-        """Of a replay in real time."""
+        """Notes that a replay in real time has started, to predict when it will go idle."""
         if awake_for_s := self._awake_for_s.get(subsequence.identity()):
             self._asleep_from_s[number] = now_s + awake_for_s
 

@@ -16,7 +16,7 @@ from winnow.trace.errors import BadInputError
 
 class WorkFolder:
     def __init__(self, path: Path, run_id: str) -> None:
-        """What a search of another trace left here is thrown away."""
+        """Opens and locks the folder. What a search of another trace left in it is thrown away."""
         self.path = path
         self._entries_path = path / "entries.jsonl"
         try:
@@ -48,7 +48,7 @@ class WorkFolder:
         self._file.close()
 
     def remove(self) -> None:
-        """Leaves alone whatever else has been put in the folder."""
+        """Removes the search's files, and the folder too unless something else is in it."""
         self._entries_path.unlink()
         self._remove_logs()
         if not any(self.path.iterdir()):
@@ -92,7 +92,7 @@ class WorkFolder:
 
 
 def write_whole(path: Path, data: bytes) -> None:
-    """The file has its old content or its new, whenever the power fails."""
+    """Replaces a file in one step, so a power cut leaves either its old content or its new."""
     partial = path.with_name(f".{path.name}.partial")
     try:
         partial.write_bytes(data)

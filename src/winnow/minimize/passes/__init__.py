@@ -1,64 +1,77 @@
-"""The kinds of candidate that a search tries, in the order in which they get their slots.
+"""The ways in which the search tries to improve a trace, in order of priority.
 
-A pass is a generator from the lead to proposals. It keeps no position, accepts nothing, and knows
-nothing of slots: `scheduler.py` decides how often each proposal is replayed, and
-`evidence/acceptance.py` whether it becomes the lead. To add a kind of candidate, write one function
-and list it here:
+A *pass* is a generator. It is given the *lead*, which is the best shortened trace so far, and
+proposes *candidates*, which are other traces that might replace it. It keeps no position, accepts
+nothing, and knows nothing of how many replays can run: `scheduler.py` decides how often each
+proposal is replayed, and `evidence/acceptance.py` whether it becomes the lead. To add a kind of
+candidate, write one function and list it here:
 
     def without_the_last_input(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-        shorter = replace(lead.subsequence, inputs=lead.subsequence.inputs[:-1])
-        yield Proposal(bench.candidates.tidied(shorter), chance=0.1)
+        yield Proposal(cut_of(bench, lead, lead.subsequence.inputs[:-1]), chance=0.1)
 
 The chances are guesses. A wrong one costs time, and never the answer.
 """
 
+from winnow.minimize.evidence.rates import DEPENDABLE
+from winnow.minimize.evidence.trials import Trial
 from winnow.minimize.passes import inputs, measuring, opening, orderings, simplifying, steadying
 from winnow.minimize.scheduler import Pass
+from winnow.minimize.workbench import Workbench
 
-_LOOKING = "looking for a first hit"
-_SAME_BUG = "checking that it is the recorded bug"
-_STEADYING = "making it dependable"
-MEASURING = "measuring its rate"
+# Each stage has the words that a user sees while it runs, and its passes.
+Stage = tuple[str, list[Pass]]
 
-BEFORE_ANY_HIT: list[tuple[str, Pass]] = [
-    (_LOOKING, opening.late_messages),
-    (_LOOKING, opening.suspects_on_few_switches),
-    (_LOOKING, opening.suspects),
-    (_LOOKING, opening.most_of_the_trace),
-]
+LOOKING: Stage = "looking for a first hit", [opening.guesses, opening.longer_shots]
+CHECKING: Stage = "checking that it is the recorded bug", [measuring.experiment]
+COMPARING: Stage = "comparing rates", [measuring.best_rate, measuring.control]
+CUTTING: Stage = (
+    "shrinking the inputs and the network",
+    [simplifying.far_fewer_switches, inputs.less_time, inputs.cuts, simplifying.fewer_switches],
+)
+SIMPLIFYING: Stage = ("checking each input", [simplifying.simpler_faults, inputs.each_less_one])
+STEADYING: Stage = (
+    "making it dependable",
+    [
+        steadying.what_was_dropped,
+        steadying.one_ordering,
+        steadying.one_seed_for_all,
+        steadying.late_messages,
+        steadying.aimed_input,
+        steadying.more_time,
+        measuring.measurement,
+        steadying.larger_leads,
+    ],
+)
+ORDERING: Stage = (
+    "shrinking the orderings",
+    [
+        orderings.none,
+        simplifying.fewer_seeds,
+        orderings.built_up,
+        orderings.an_input_instead,
+        orderings.cut_down,
+    ],
+)
+MEASURING: Stage = (
+    "measuring its rate",
+    [orderings.none, measuring.measurement, measuring.close_call],
+)
 
-ON_A_LEAD: list[tuple[str, Pass]] = [
-    (_SAME_BUG, measuring.experiment),
-    (_STEADYING, measuring.champion),
-    (_STEADYING, steadying.unbeaten),
-    (_STEADYING, steadying.first_remedies),
-    ("shrinking the inputs", measuring.control),
-    ("shrinking the network", simplifying.far_fewer_switches),
-    ("shrinking the inputs", opening.suspects_again),
-    ("shrinking the inputs", inputs.without_the_gaps),
-    ("shrinking the inputs", inputs.cuts),
-    ("shrinking the network", simplifying.fewer_switches),
-    ("shrinking the network", simplifying.fewer_paths),
-    ("checking each input", inputs.each_less_one),
-    ("simplifying", simplifying.simpler_faults),
-    ("simplifying", simplifying.fewer_seeds),
-    (_STEADYING, steadying.remedies),
-    (_STEADYING, steadying.larger_leads),
-    ("shrinking the orderings", orderings.none),
-    ("shrinking the orderings", orderings.built_up),
-    ("shrinking the orderings", orderings.an_input_instead),
-    ("shrinking the orderings", orderings.cut_down),
-    (MEASURING, measuring.measurement),
-    (MEASURING, measuring.measurement_of_kin),
-    (_STEADYING, steadying.whole_trace),
-]
 
-# Cuts would tell next to nothing, so only these are tried before the search gives up.
-ON_A_HOPELESS_LEAD: list[tuple[str, Pass]] = [
-    (_SAME_BUG, measuring.experiment),
-    (_STEADYING, steadying.unbeaten),
-    (MEASURING, measuring.measurement),
-    (_STEADYING, steadying.remedies),
-    (_STEADYING, steadying.larger_leads),
-    (_STEADYING, steadying.whole_trace),
-]
+def passes_for(bench: Workbench, lead: Trial) -> list[tuple[str, Pass]]:
+    """Lists the steps that may improve on the best trace so far (`lead`), in order of priority.
+
+    Each comes with the words that the user sees while it runs.
+    """
+    stages = [CHECKING, COMPARING, CUTTING, SIMPLIFYING, ORDERING, MEASURING]
+    if not lead.hits:
+        stages = [LOOKING]
+    elif bench.acceptance.is_hopeless:
+        # Cuts would tell next to nothing, so only remedies are tried before the search gives up.
+        stages = [CHECKING, STEADYING]
+    elif lead.misses:
+        # The less often the lead hits, the more replays each later step takes. So one that has
+        # missed is measured, and then mended, as soon as the coarse cuts are done.
+        first_aid = STEADYING if DEPENDABLE.rules_out(lead) else MEASURING
+        stages.insert(2 if steadying.should_come_first(bench, lead) else 3, first_aid)
+    return [(words, each) for words, passes in stages for each in passes]

@@ -1,113 +1,98 @@
-"""Leaves inputs out, until no single one can go.
-
-A replay does not sit out the time that pruned inputs took, so noise can survive as filler for a
-timer. Some cuts are therefore *paced*: they put gaps in the place of what they leave out. Paced
-cuts have a belief of their own, since a miss in a hurry says nothing of what more time would do.
-"""
+"""Leaves inputs out of the smallest failing trace so far, until no single one can go."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from msgspec.structs import replace
 
-from winnow.minimize.cutting.bits import Bits
+from winnow.minimize.clues.pacing import with_time_at_the_end
 from winnow.minimize.cutting.cutter import Cutter, best_cuts
-from winnow.minimize.cutting.parts import Parts
-from winnow.minimize.evidence.trials import Trial
-from winnow.minimize.scheduler import Proposal
-from winnow.minimize.workbench import FEW_INPUTS, Workbench
-from winnow.replay.attempt import Subsequence
-
-# About this share of bugs needs time to pass between its inputs.
-_NEEDS_TIME = 0.3
-# The gaps of a paced cut add up to so many graces, and twice that after every so many misses.
-_FIRST_PACE_IN_GRACES, _MISSES_FOR_EACH_PACE = 3, 6
+from winnow.minimize.cutting.input_groups import TIME
+from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
+from winnow.minimize.scheduler import FEW_TRIES, Proposal
+from winnow.minimize.workbench import Workbench
+from winnow.replay.attempt import Gap, Subsequence
 
 
 def cuts(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Group testing: of failures with their recoveries, objects or kinds, and then of inputs."""
-    groups = bench.facts.groups_of(lead.subsequence.inputs)
+    """Proposes copies of the best trace so far that lack many of its inputs at once.
+
+    They leave out whole failures with their recoveries, all inputs on one object or of one kind,
+    and at last single inputs. `cutting/` chooses which.
+    """
+    groups, acceptance, pacing = bench.groups_of(lead), bench.acceptance, bench.pacing
     trials = [
-        each for each in bench.evidence.trials.values() if each.hits or each.has_setting_of(lead)
+        each
+        for each in bench.evidence.trials.values()
+        if (not acceptance.is_misleading(each) if each.hits else each.has_setting_of(lead))
     ]
-    trials = [each for each in trials if not bench.acceptance.is_misleading(each)]
-    with_time = [each for each in trials if each.hits or _has_time(each, lead)]
-    standard = bench.acceptance.standard_for_inputs(lead.size.inputs - 1)
-    input_cost = bench.pacing.input_cost_s / bench.pacing.empty_cost_s
-
-    def cutter_of(parts: Parts, is_paced: bool, weight: float = 1.0) -> Cutter:
-        outcomes = ((each.inputs, each) for each in (with_time if is_paced else trials))
-        return Cutter(parts, outcomes, standard, input_cost, weight)
-
-    needs_time = _needs_time(bench, lead)
-    cutters = [cutter_of(groups.pairs, needs_time)]
-    other_pace = None
-    if cutters[0].is_done:
-        cutters = [cutter_of(groups.singles, needs_time)]
+    missed = [each for each in trials if each.rank > lead.rank and not each.hits and each.misses]
+    if len(missed) > FEW_TRIES + len(bench.evidence.running):
+        # The hits of larger candidates mislead, as they do if the trace holds a second cause.
+        trials = [each for each in trials if not each.hits or each.size.inputs < lead.size.inputs]
+    standard = acceptance.standard_for_inputs(lead.size.inputs - 1)
+    weighing = trials, standard, pacing.input_cost_s / pacing.empty_cost_s
+    cutters = [Cutter(groups.pairs, *weighing)]
+    if _has_no_cut(cutters[0]):
+        cutters = [Cutter(groups.singles, *weighing)]
     elif lead.size.inputs > FEW_INPUTS:
-        # A coarser way of dividing them is worth weighing only if it is much coarser.
-        coarse = (
-            parts
-            for parts in (groups.objects, groups.kinds)
-            if 1 < len(parts) <= 0.7 * len(groups.pairs)
-        )
-        cutters += [cutter_of(parts, needs_time) for parts in coarse]
-        other_pace = cutter_of(groups.pairs, not needs_time, _NEEDS_TIME)
-        cutters.append(other_pace)
-    if cutters[0].is_done:
+        cutters += [Cutter(parts, *weighing) for parts in groups.coarse]
+    if _has_no_cut(cutters[0]):
         return
     for each in bench.evidence.running.values():
-        if not each.inputs >= lead.inputs and each.has_setting_of(lead):
+        if each.size.inputs < lead.size.inputs and each.has_setting_of(lead):
             yield Proposal(each.subsequence, chance=0.3, tries=each.tries + 1)
-    for cutter, kept in best_cuts(cutters):
-        is_paced = needs_time != (cutter is other_pace)
-        yield Proposal(cut_of(bench, lead, kept.members, is_paced), kept.chance)
+    # Gaps cost something even when they are skipped. So a long candidate's cuts get three graces of
+    # them at first, and twice as much whenever six cuts with gaps have missed.
+    misses = sum(each.misses for each in missed if each.size.gaps_s)
+    graces = max(3, 1.5 * lead.size.gaps_s / pacing.last_timer_s) * 2 ** min(misses // 6, 10)
+    for kept, chance in best_cuts(cutters):
+        cut = cut_of(bench, lead, kept, graces)
+        is_brief = sum(gap.seconds for gap in cut.gaps) < pacing.last_timer_s / 8
+        yield Proposal(replace(cut, gaps=()) if is_brief else cut, chance)
 
 
-def without_the_gaps(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """A paced cut may have hit for no reason but that it kept the right inputs."""
-    if lead.subsequence.gaps and not _needs_time(bench, lead):
-        yield Proposal(replace(lead.subsequence, gaps=()), chance=0.2)
+def _has_no_cut(cutter: Cutter[int]) -> bool:
+    return all(cutter.parts.groups[at] == (TIME,) for at in cutter.belief.least_suspect()[0])
+
+
+def less_time(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Proposes the best trace so far with its long waits dropped or halved.
+
+    That is tried early, since every later replay would otherwise pay for them.
+    """
+    candidate, graces = lead.subsequence, lead.size.gaps_s / bench.pacing.last_timer_s
+    hurried = (each for each in bench.evidence.a_little_larger(lead) if not each.size.gaps_s)
+    if graces > 1 and not any(each.misses for each in hurried):
+        yield Proposal(replace(candidate, gaps=()), chance=0.3, tries=1)
+    if graces > 2.5:
+        halved = tuple(Gap(gap.before, round(gap.seconds / 2, 2)) for gap in candidate.gaps)
+        yield Proposal(replace(candidate, gaps=halved), chance=0.3, tries=1)
 
 
 def each_less_one(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Beliefs can be wrong, so in the end each input and each pair is left out by itself.
+    """Proposes the best trace so far without each input in turn, and without each failure and its
+    recovery. This is the last check, since the estimates of what is needed can be wrong.
 
-    That is also tried with ample time and all orderings, for which an input may stand in.
+    Each is also tried with ample time and all the recorded timing constraints, since an input may
+    be needed only because it stands in for those.
     """
-    for kept in bench.facts.groups_of(lead.subsequence.inputs).each_less_one:
-        paced = cut_of(bench, lead, kept, is_paced=True)
-        patient = bench.pacing.with_its_last_timers(
-            paced if paced.added else replace(paced, orderings=None)
-        )
-        yield Proposal(patient, chance=0.02)
+    for kept in bench.groups_of(lead).each_less_one:
+        paced = cut_of(bench, lead, [*kept, TIME])
+        patient = with_time_at_the_end(paced, bench.pacing.last_timer_s / 2)
+        yield Proposal(patient if patient.added else replace(patient, orderings=None), chance=0.02)
         yield Proposal(paced if lead.subsequence.gaps else cut_of(bench, lead, kept), chance=0.1)
 
 
-def cut_of(bench: Workbench, lead: Trial, kept: Bits, is_paced: bool = False) -> Subsequence:
-    """The lead with only these inputs."""
-    inputs, candidate = kept.sorted(), lead.subsequence
-    total_s = _time_to_allow_s(bench, lead) if is_paced else 0.0
-    gaps = bench.pacing.gaps_at_same_pace(candidate, inputs, total_s)
-    return bench.candidates.tidied(replace(candidate, inputs=inputs, gaps=gaps))
+def cut_of(
+    bench: Workbench, lead: Trial, kept: Collection[int], graces: float = math.inf
+) -> Subsequence:
+    """Returns a copy of the trace `lead` with only the `kept` inputs.
 
-
-def _needs_time(bench: Workbench, lead: Trial) -> bool:
-    """Whether the lead has gaps, and its inputs have missed more than once without them."""
-    hurried = (each for each in bench.evidence.trials.values() if not each.size.gaps_s)
-    alike = (each for each in hurried if each.inputs >= lead.inputs and each.has_setting_of(lead))
-    return bool(lead.size.gaps_s) and sum(each.misses for each in alike if not each.hits) > 1
-
-
-def _has_time(trial: Trial, lead: Trial) -> bool:
-    return trial.size.gaps_s > 0 and trial.size.gaps_s >= 0.8 * lead.size.gaps_s
-
-
-def _time_to_allow_s(bench: Workbench, lead: Trial) -> float:
-    """The most that the gaps of a paced cut may add up to."""
-    if lead.size.gaps_s or lead.size.inputs <= FEW_INPUTS:
-        return math.inf
-    first_s = _FIRST_PACE_IN_GRACES * bench.pacing.last_timer_s
-    trials = bench.evidence.trials.values()
-    misses = sum(each.misses for each in trials if each.size.gaps_s >= first_s)
-    return first_s * 2.0 ** min(10, misses // _MISSES_FOR_EACH_PACE)
+    If TIME is among them, waits take the place of the inputs that are left out. Those add up to at
+    most `graces` times the time that the controller gets to mend a broken invariant.
+    """
+    inputs = tuple(sorted(number for number in kept if number != TIME))
+    total_s = graces * bench.pacing.last_timer_s
+    gaps = bench.pacing.gaps_at_same_pace(lead.subsequence, inputs, total_s) if TIME in kept else ()
+    return bench.candidates.tidied(replace(lead.subsequence, inputs=inputs, gaps=gaps))

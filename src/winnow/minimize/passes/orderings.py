@@ -1,97 +1,110 @@
-"""Finds the few orderings, gaps among them, that a race needs.
+"""Finds the few *orderings* that a race needs. An ordering is a rule that an input or a message
+waits for some event, and a plain wait counts as one too.
 
-Many bugs are no race at all, and most others need one ordering. So they are first built up from
-none, and only then cut down from all.
+Many bugs are no race at all, and most others need one ordering. So orderings are first built up
+from none, and only then cut down from all.
 """
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from itertools import islice
 
-import numpy as np
 from msgspec.structs import replace
 
-from winnow.minimize.clues.pacing import with_longest_gap_halved
-from winnow.minimize.cutting.bits import Bits
-from winnow.minimize.cutting.cutter import Cutter, best_cuts
-from winnow.minimize.cutting.parts import Parts
+from winnow.minimize.cutting.cutter import Cutter, Parts, best_cuts
 from winnow.minimize.evidence.acceptance import MANY_ORDERINGS
 from winnow.minimize.evidence.rates import DEPENDABLE
-from winnow.minimize.evidence.trials import Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.scheduler import Proposal
-from winnow.minimize.workbench import FEW_INPUTS, Workbench
+from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Gap, Subsequence
-from winnow.replay.graph import Edge, sorted_edges
+from winnow.replay.graph import END, Edge, sorted_edges
 
 Ordering = Edge | Gap
 
-# How many orderings are expected to be needed, by whether they were aimed and ever made any wait.
-_EXPECTED = {(True, True): 1.5, (True, False): 0.2, (False, True): 1.0, (False, False): 0.2}
-_MOST_ALONE = 6
-# A reader can take in this many. In a random bug, each would take dozens of replays to judge.
-_FEW_ORDERINGS = 4
+# With the same faults, the search spends at most so many replays on their orderings.
 _MOST_REPLAYS = 300
 
 
 def none(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    is_aimed = any(map(_is_aimed, lead.binding))
-    bare = keeping(lead, ())
-    # Most bugs need no seed either, and to try both at once saves a round.
-    unseeded = bench.evidence.trial(replace(lead.subsequence, seeds=()))
-    if lead.size.seeds and not unseeded.misses:
+    """Proposes the best trace so far with no constraints at all on the order of events.
+
+    Its random seeds are dropped too: most bugs need neither, and to drop both at once saves proving
+    each step.
+    """
+    bare, unseeded = keeping(lead, ()), replace(lead.subsequence, seeds=())
+    if lead.size.seeds and not bench.evidence.trial(unseeded).misses:
         bare = replace(bare, seeds=())
-    yield Proposal(bare, chance=0.3 if is_aimed else 0.5)
+    yield Proposal(bare, chance=0.3 if any(map(_is_aimed, lead.binding)) else 0.5)
 
 
 def built_up(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Each of the likeliest alone, and then all that the inputs were aimed at."""
-    orderings = orderings_of(lead)
-    if lead.orderings is None or _has_few_enough(lead):
-        return
-    aimed = [each for each in orderings if _is_aimed(each)]
-    # Those of the last inputs are nearest to the failure.
-    likeliest = sorted(orderings, key=lambda each: (_binds(lead, each), _is_aimed(each)))
-    for each in reversed(likeliest[-_MOST_ALONE:]):
-        yield Proposal(keeping(lead, [each]), chance=0.08)
-    yield Proposal(keeping(lead, aimed), chance=0.1)
+    """Proposes the best trace so far with only one of its timing constraints, for each of the
+    likeliest. Then it proposes it with just its waits and the events that its inputs were aimed at.
+    """
+    if _is_open(bench, lead):
+        yield from (Proposal(each, chance=0.08) for each in each_alone(lead))
+        yield Proposal(keeping(lead, filter(_is_aimed, orderings_of(lead))), chance=0.1)
+
+
+def each_alone(lead: Trial) -> Iterator[Subsequence]:
+    """Yields copies of a trace that each keep just one of its timing constraints, the likeliest
+    first.
+
+    Among equally likely constraints the later ones go first, since they are nearest to the failure.
+    """
+    ranked = sorted(orderings_of(lead), key=lambda each: _clues(lead, each))
+    return (keeping(lead, [each]) for each in reversed(ranked[-7:]))
 
 
 def an_input_instead(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Dozens of orderings can imitate a fault that has been cut, such as a crash that kept a
-    replica from answering. The fault says what happened, so the next larger leads are tried."""
-    if lead.ordering_count > MANY_ORDERINGS:
-        larger = (each for each in bench.evidence.leads if each.size.inputs > lead.size.inputs)
-        for each in islice(larger, 3):
-            aimed = filter(_is_aimed, orderings_of(each))
-            for candidate in keeping(each, ()), keeping(each, aimed):
-                if len(candidate.inputs) + len(_listed(candidate)) <= FEW_INPUTS:
-                    yield Proposal(candidate, chance=0.03, is_remedy=True)
+    """Proposes going back to a trace with a few more inputs, if the best has many timing
+    constraints.
+
+    Dozens of constraints can imitate a fault that was left out, such as a crash that kept a replica
+    from answering. The fault is easier to understand, so the larger traces are tried with few
+    constraints or none.
+    """
+    larger = [it for it in bench.evidence.leads if lead.size.inputs < it.size.inputs <= FEW_INPUTS]
+    for each in (*larger[:2], *larger[-1:]) if lead.ordering_count > MANY_ORDERINGS else ():
+        for kept in [], [*filter(_is_aimed, orderings_of(each))]:
+            if each.size.inputs + len(kept) <= FEW_INPUTS:
+                yield Proposal(keeping(each, kept), chance=0.03, is_remedy=True)
 
 
 def cut_down(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Group testing, as for the inputs. Gaps are then made shorter."""
-    orderings, kin = orderings_of(lead), bench.evidence.kin(lead)
-    is_enough = _has_few_enough(lead) or sum(each.tries for each in kin) >= _MOST_REPLAYS
-    if lead.orderings is None or not orderings or is_enough:
+    """Proposes copies of the best trace so far that lack many of its timing constraints at once, as
+    is done with inputs. When no more can go, it proposes to halve the longest wait.
+    """
+    if not _is_open(bench, lead):
         return
-    numbers = {each: number for number, each in enumerate(orderings)}
+    clues = {each: _clues(lead, each) for each in orderings_of(lead)}
+    # Of the orderings that ever made something wait, one or two are expected to be needed.
+    counts = Counter(clues.values())
+    priors: dict[tuple[Ordering, ...], float] = {
+        (each,): min(0.5, (1.2 if clue[0] else 0.2) / counts[clue]) for each, clue in clues.items()
+    }
     trials = [
-        (Bits.of([numbers[it] for it in _listed(each.subsequence) if it in numbers]), each)
-        for each in kin
+        each
+        for each in bench.evidence.kin(lead)
         if each.subsequence.orderings is not None and each.size.switches == lead.size.switches
         if each.hits or lead.subsequence.seeds in ((), each.subsequence.seeds)
     ]
-    positions = np.arange(len(orderings))
-    standard = bench.acceptance.standard_for(bench.evidence.trial(keeping(lead, ())))
-    cutter = Cutter(Parts(positions, positions, _priors(lead, orderings)), trials, standard)
-    # One that has hit is followed up, though the belief has moved on.
-    hopeful = (each for _, each in trials if each.hits or each.running)
-    for each in sorted(hopeful, key=lambda each: each.size):
-        yield Proposal(each.subsequence, chance=0.1)
-    for _, kept in best_cuts([cutter]):
-        yield Proposal(keeping(lead, (orderings[at] for at in kept.members)), kept.chance / 2)
-    if cutter.is_done and (shorter := with_longest_gap_halved(lead.subsequence)):
-        yield Proposal(shorter, chance=0.1)
+    cutter = Cutter(Parts(priors, _listed), trials, bench.acceptance.without_an_ordering)
+    # The simplest cut that has hit and is not ruled out is followed up, though the belief moves on.
+    hopeful = (
+        it for it in trials if it.hits and not bench.acceptance.standard_for(it).rules_out(it)
+    )
+    if simplest := min(hopeful, key=lambda each: each.size, default=None):
+        yield Proposal(simplest.subsequence, chance=0.3)
+    yield from (Proposal(it.subsequence, tries=it.tries + 1) for it in trials if it.running)
+    yield from (Proposal(keeping(lead, kept), chance / 2) for kept, chance in best_cuts([cutter]))
+    between = (gap for gap in lead.subsequence.gaps if gap.before != END and gap.seconds >= 0.5)
+    if cutter.belief.is_settled and (
+        longest := max(between, key=lambda gap: gap.seconds, default=None)
+    ):
+        halved = Gap(longest.before, round(longest.seconds / 2, 2))
+        gaps = tuple(halved if gap is longest else gap for gap in lead.subsequence.gaps)
+        yield Proposal(replace(lead.subsequence, gaps=gaps), chance=0.1)
 
 
 def orderings_of(lead: Trial) -> list[Ordering]:
@@ -99,32 +112,45 @@ def orderings_of(lead: Trial) -> list[Ordering]:
 
 
 def keeping(lead: Trial, kept: Iterable[Ordering]) -> Subsequence:
-    """The lead with only these orderings."""
+    """Returns a copy of the trace `lead` that has only these timing constraints and waits."""
     kept = set(kept)
     edges = sorted_edges(each for each in kept if isinstance(each, Edge))
     gaps = tuple(gap for gap in lead.subsequence.gaps if gap in kept)
     return replace(lead.subsequence, orderings=edges, gaps=gaps, added=())
 
 
-def _listed(candidate: Subsequence) -> tuple[Ordering, ...]:
+def _is_open(bench: Workbench, lead: Trial) -> bool:
+    """Whether it is worth more replays to find out which of this trace's constraints on the order
+    of events the bug needs.
+    """
+    # In a bug that comes by chance, each ordering would take dozens of replays to judge.
+    has_few_enough = DEPENDABLE.rules_out(lead) and lead.ordering_count <= 4
+    has_budget = sum(each.tries for each in bench.evidence.kin(lead)) < _MOST_REPLAYS
+    return lead.orderings is not None and has_budget and not has_few_enough
+
+
+def _listed(trial: Trial) -> tuple[Ordering, ...]:
+    candidate = trial.subsequence
     return (*(candidate.orderings or ()), *candidate.added, *candidate.gaps)
 
 
-def _has_few_enough(lead: Trial) -> bool:
-    return DEPENDABLE.rules_out(lead) and lead.ordering_count <= _FEW_ORDERINGS
-
-
-def _priors(lead: Trial, orderings: list[Ordering]) -> np.ndarray:
-    added = lead.subsequence.added
-    clues = [(_is_aimed(each) or each in added, _binds(lead, each)) for each in orderings]
-    counts = Counter(clues)
-    return np.array([min(0.5, _EXPECTED[clue] / counts[clue]) for clue in clues])
-
-
-def _binds(lead: Trial, ordering: Ordering) -> bool:
-    return isinstance(ordering, Gap) or ordering in lead.binding
+def _clues(lead: Trial, ordering: Ordering) -> tuple[bool, bool]:
+    """Returns two signs that the bug needs a timing constraint: whether it ever made anything wait,
+    and whether it was put there on purpose.
+    """
+    has_bound = isinstance(ordering, Gap) or ordering in lead.binding
+    return has_bound, _is_aimed(ordering) or ordering in lead.subsequence.added
 
 
 def _is_aimed(ordering: Ordering) -> bool:
-    """Whether it is time, or a line's own `after`, and not one of the many orders of messages."""
-    return isinstance(ordering, Gap) or ordering.rule in ("aim", "late", "wait", "ending")
+    """Whether a timing constraint was meant: it is a wait, or an event that an input was aimed at.
+
+    The others are the many that only copy the order in which messages happened to come.
+    """
+    return isinstance(ordering, Gap) or ordering.rule not in (
+        "after",
+        "before",
+        "race",
+        "pace",
+        "election",
+    )

@@ -1,75 +1,75 @@
-"""Moves the lead to a handful of switches, and rewrites its faults to simpler ones.
+"""Moves the best trace so far to a handful of switches, and rewrites its faults to simpler ones.
 
 Switches are not cut at random, which would mostly leave the network in pieces. `clues/network.py`
-makes three networks around the lead. Faults are rewritten so that one bug ends in one form:
+makes three networks around the inputs. Faults are rewritten so that one bug ends in one form:
 
     switch 7 goes down          link 7-3 goes down
     switch 7 comes up     ->    link 7-3 comes up
     link 7-3 goes down          link 7-3 goes down
 
 The reboot was only a way to fail the link. All inputs of one kind on one thing are rewritten
-together, and each keeps its number and its id. Moves of hosts are rewritten in every candidate: see
-`clues/moves.py`.
+together, and each keeps its number and its id. Moves of hosts are rewritten in every shortened
+trace: see `clues/moves.py`.
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterator
-from itertools import islice
+from collections.abc import Hashable, Iterable, Iterator
 
 from msgspec.structs import replace
 
-from winnow.minimize.candidates import complexity_of
+from winnow.minimize.candidates import SwitchChoice, complexity_of
 from winnow.minimize.clues.network import SwitchPicker
-from winnow.minimize.evidence.trials import Trial
+from winnow.minimize.evidence.trials import FEW_INPUTS, Trial
 from winnow.minimize.scheduler import Proposal
-from winnow.minimize.workbench import FEW_INPUTS, Workbench
+from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import Subsequence
 from winnow.trace.scenarios.kinds import FAILURE_OF, simpler_forms, subject_of, undo_of
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.seeds import simpler_seeds
 
-# With more, the inputs name so many switches that there is little to gain.
+# More inputs than this name so many switches that a smaller network would gain little.
 _MOST_INPUTS_ON_FEW_SWITCHES = 128
-_MOST_LINKS_OF_A_SWITCH = 3
 
 
 def far_fewer_switches(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """This comes early: every later replay starts sooner, and has fewer paths to choose from."""
-    if not bench.shrinks_topology or lead.size.inputs > _MOST_INPUTS_ON_FEW_SWITCHES:
-        return
-    smaller = (e for e in bench.evidence.trials.values() if e.size.switches < lead.size.switches)
-    misses = sum(each.misses for each in smaller if each.inputs >= lead.inputs)
-    candidate = bench.candidates.on_switches(lead.subsequence, SwitchPicker.as_recorded)
-    if bench.evidence.unsound_switches < len(candidate.switches or ()) <= lead.size.switches / 2:
-        yield Proposal(candidate, chance=0.3 / (1 + misses) ** 2)
-    if lead.size.inputs <= FEW_INPUTS and not misses:
-        yield from islice(fewer_switches(bench, lead), 1)
+    """Proposes the best trace so far on a network with at most half of its switches.
+
+    This is tried early, since every later replay then starts sooner and has fewer paths to take. If
+    the bug does not come back, it is not tried again until half of the inputs have gone.
+    """
+    larger = bench.evidence.a_little_larger(lead)
+    if not any(each.misses and each.size.switches < lead.size.switches for each in larger):
+        for each in _on_networks(bench, lead.subsequence, [SwitchPicker.as_recorded]):
+            if len(each.switches or ()) <= lead.size.switches / 2:
+                yield Proposal(each, chance=0.3)
 
 
 def fewer_switches(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    if not bench.shrinks_topology or lead.size.inputs > _MOST_INPUTS_ON_FEW_SWITCHES:
-        return
-    for choose in (SwitchPicker.fewest, SwitchPicker.as_recorded, SwitchPicker.with_neighbours):
-        candidate = bench.candidates.on_switches(lead.subsequence, choose)
-        if len(candidate.switches or ()) > bench.evidence.unsound_switches:
-            yield Proposal(candidate, chance=0.2)
+    choices = SwitchPicker.fewest, SwitchPicker.as_recorded, SwitchPicker.with_neighbours
+    yield from (Proposal(each, 0.2) for each in _on_networks(bench, lead.subsequence, choices))
 
 
-def fewer_paths(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """An input may be needed only to close a path, which a network without that input lacks."""
-    if not bench.shrinks_topology or lead.size.inputs > FEW_INPUTS:
-        return
-    on_switches = bench.candidates.on_switches
-    fewest = on_switches(lead.subsequence, SwitchPicker.fewest).switches
-    for kept in bench.facts.groups_of(lead.subsequence.inputs).each_less_one:
-        smaller = on_switches(replace(lead.subsequence, inputs=kept.sorted()), SwitchPicker.fewest)
-        is_sound = len(smaller.switches or ()) > bench.evidence.unsound_switches
-        if is_sound and smaller.switches not in (fewest, lead.subsequence.switches):
-            yield Proposal(smaller, chance=0.03)
+def _on_networks(
+    bench: Workbench, candidate: Subsequence, choices: Iterable[SwitchChoice]
+) -> Iterator[Subsequence]:
+    """Yields the shortened trace on each of the smaller networks that `choices` pick.
+
+    It omits those with too few switches: no more than in a network that has already broken an
+    invariant before any input went in.
+    """
+    if bench.shrinks_topology and len(candidate.inputs) <= _MOST_INPUTS_ON_FEW_SWITCHES:
+        for choose in choices:
+            smaller = bench.candidates.on_switches(candidate, choose)
+            if len(smaller.switches or ()) > bench.evidence.unsound_switches:
+                yield smaller
 
 
 def fewer_seeds(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Each replay draws afresh the controller's seeds that it does not name."""
+    """Proposes the best trace so far without each of the controller's recorded random seeds in
+    turn.
+
+    A replay draws a seed that is left out afresh, which shows whether the bug depends on it.
+    """
     for seeds in simpler_seeds(bench.candidates.seeds_of(lead.subsequence)):
         candidate = replace(lead.subsequence, seeds=seeds)
         yield Proposal(candidate, chance=0.2)
@@ -78,10 +78,12 @@ def fewer_seeds(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
 
 
 def simpler_faults(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """They are tried again once the orderings are few.
+    """Proposes the best trace so far with one of its faults rewritten to a simpler one, such as a
+    kill in place of a pause. That is tried again once the trace has few timing constraints left.
 
-    A replica that is killed sends and gets less than one that is paused. To wait for all that the
-    recording had makes the next input late, so the first tries may have missed for that alone.
+    A replica that is killed sends and gets less than one that is paused. To wait for all the
+    recorded messages then makes the next input late, so the first tries may have failed to
+    reproduce the bug for that alone.
     """
     candidate = lead.subsequence
     if candidate.orderings:
@@ -113,8 +115,9 @@ def _simpler_than(bench: Workbench, lead: Subsequence, number: int, line: Line) 
     if line.do == "switch-down" and line.switch is not None:
         for other in _likely_neighbours(bench, lead, line.switch):
             yield Line("link-down", a=min(line.switch, other), b=max(line.switch, other))
-        if (master := bench.candidates.inputs[number].master) is not None:
-            yield Line("channel-down", switch=line.switch, replica=master)
+        # A controller that uses no roles has no master, and mostly just one replica.
+        master = bench.candidates.inputs[number].master or 0
+        yield Line("channel-down", switch=line.switch, replica=master)
     if line.do in ("controller-pause", "partition"):
         yield Line("controller-crash", replica=line.replica, process=line.process)
     if line.do == "partition":
@@ -123,9 +126,11 @@ def _simpler_than(bench: Workbench, lead: Subsequence, number: int, line: Line) 
 
 
 def _likely_neighbours(bench: Workbench, lead: Subsequence, switch: int) -> list[int]:
-    """Those across a link that the lead fails anyway come first."""
+    """Returns up to three switches that are linked to this one, so that a link's failure can be
+    tried in place of the switch's. Those across a link that fails anyway come first.
+    """
     lines = bench.candidates.lines_of(lead).values()
     ends = {end for line in lines if switch in (line.a, line.b) for end in (line.a, line.b)}
     neighbours = bench.candidates.network.neighbours(switch)
     present = [each for each in neighbours if lead.switches is None or each in lead.switches]
-    return sorted(present, key=lambda each: each not in ends)[:_MOST_LINKS_OF_A_SWITCH]
+    return sorted(present, key=lambda each: each not in ends)[:3]

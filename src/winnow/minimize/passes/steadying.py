@@ -1,186 +1,190 @@
-"""Tries to make a shaky lead dependable.
+"""Tries to make a shortened trace reproduce its bug every time, if it does so only now and then.
 
-A *remedy* adds what the lead may lack: an ordering, time, or an input that was cut. If none does
-clearly better, the controller decides by chance. The lead then stays, and its rate is stated.
+A *remedy* adds what the trace may lack: a constraint on the order of events, time, or an input that
+was left out. If no remedy does clearly better, the controller decides by chance, and the result
+says so.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import wraps
+from itertools import chain
 
 from msgspec.structs import replace
 
+from winnow.minimize.clues.network import SwitchPicker
 from winnow.minimize.clues.pacing import with_time_at_the_end
 from winnow.minimize.evidence.acceptance import LEAST_RATE, TRIES_TO_MEASURE
 from winnow.minimize.evidence.rates import DEPENDABLE, rate_of
 from winnow.minimize.evidence.trials import Trial
-from winnow.minimize.passes.measuring import TRIES_TO_COMPARE, measurement
-from winnow.minimize.scheduler import FEW_TRIES, Proposal
+from winnow.minimize.passes.orderings import each_alone, keeping
+from winnow.minimize.scheduler import FEW_TRIES, Pass, Proposal
 from winnow.minimize.workbench import Workbench
 from winnow.replay.attempt import MAX_INPUTS_WITH_HISTORY, Subsequence
 from winnow.replay.derive.late import late_edges
-from winnow.replay.graph import END, Edge, sorted_edges
-from winnow.replay.proposals import edges_of_hit, propose_edges
+from winnow.replay.graph import Edge
 from winnow.trace.seeds import simpler_seeds
 
-# A controller has about a dozen classes of messages.
-_MOST_CLASSES = 14
-_MOST_AWAITED = 3
 
+def should_come_first(bench: Workbench, lead: Trial) -> bool:
+    """Whether to make the best trace so far more reliable before shrinking it any further.
 
-def unbeaten(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """Where most candidates miss, one that has hit twice and never missed is followed up."""
-    if bench.acceptance.rate < 0.5:
-        for each in bench.evidence.leads:
-            if each.hits > 1 and not each.misses:
-                yield Proposal(each.subsequence, chance=0.03, is_remedy=True)
-
-
-def first_remedies(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """A lead that misses every other time is hard to cut, so it is mended first.
-
-    If that did nothing, the remedies wait for a lead of half the size, or for the last one.
+    A trace that reproduces the bug only every other time is hard to shrink, so it is mended first.
+    If that did nothing, it is not tried again until the trace is half the size, or cannot shrink
+    any more.
     """
     similar = (each for each in bench.evidence.leads if each.size.inputs < 2 * lead.size.inputs)
     shaky = {each.faults for each in similar if _mostly_misses(each)}
-    if shaky == {lead.faults} and lead.size.inputs <= MAX_INPUTS_WITH_HISTORY:
-        yield from remedies(bench, lead)
-        yield from larger_leads(bench, lead)
+    is_short = lead.size.inputs <= MAX_INPUTS_WITH_HISTORY
+    return is_short and shaky == {lead.faults} and DEPENDABLE.rules_out(lead)
 
 
 def _mostly_misses(lead: Trial) -> bool:
-    """A miss that ends in another violation is the doing of inputs that are yet to be cut."""
+    """Whether this trace's replays mostly pass, and have done so at least a few times.
+
+    A replay that ends in another violation is not counted, since that is the doing of inputs that
+    have yet to be left out.
+    """
     misses = sum(each.violation is None for each in lead.attempts)
     return misses >= FEW_TRIES and misses > lead.hits
 
 
-def remedies(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    if not DEPENDABLE.rules_out(lead):
-        return
-    # They are made from the first with these faults, so they stay the same as the lead moves on.
-    kin = [each for each in bench.evidence.kin(lead) if each.hits]
-    first = next(each for each in kin if each.size.switches <= lead.size.switches)
-    for each in (first.subsequence, kin[0].subsequence, replace(lead.subsequence, orderings=None)):
+def what_was_dropped(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+    """Proposes to give an unreliable trace back the recorded timing constraints, random seeds or
+    switches that shrinking took from it.
+
+    On a larger network each step takes the controller longer, which may make a race easier to win.
+    """
+    earliest = next(each for each in bench.evidence.kin(lead) if each.hits).subsequence
+    recorded = replace(lead.subsequence, orderings=None)
+    for each in (_first_like(bench, lead).subsequence, earliest, recorded):
         yield Proposal(each, chance=0.3, is_remedy=True)
-    for remedy in REMEDIES if lead.size.inputs <= MAX_INPUTS_WITH_HISTORY else ():
-        yield from (Proposal(each, 0.03, is_remedy=True) for each in remedy(bench, first))
-    yield from measurement(bench, lead)
+    if earliest.switches:
+        wider = bench.candidates.on_switches(earliest, SwitchPicker.with_neighbours)
+        for each in wider, bench.candidates.tidied(replace(earliest, switches=None)):
+            yield Proposal(each, chance=0.1, is_remedy=True)
 
 
 def larger_leads(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """An input that helps may have been cut. It is in the next larger lead, in the bursts of the
-    lead's own inputs, or at any rate in the largest lead that is not too dear to replay."""
-    if not DEPENDABLE.rules_out(lead):
-        return
+    """Proposes larger traces, in case an input that makes the bug likelier was left out.
+
+    Such an input may be in the next larger trace that reproduced the bug, or have gone in together
+    with the inputs that are left. At any rate it is in the largest trace that is cheap to replay.
+    """
     is_desperate = bool(bench.evidence.flaky) or rate_of([lead]) < 0.5
     larger = [
-        each
+        each.subsequence
         for each in bench.evidence.leads
         if each.size[:2] > lead.size[:2] and (is_desperate or not bench.is_dear(each, lead))
     ]
-    largest = larger[-1] if larger else lead
-    bursts = bench.facts.groups_of(lead.subsequence.inputs).with_their_bursts
-    padded = bench.candidates.tidied(Subsequence((largest.inputs | bursts).sorted()))
-    for candidate in (*(each.subsequence for each in larger[:1]), padded, largest.subsequence):
+    bursts = {bench.candidates.inputs[number].burst for number in lead.subsequence.inputs}
+    padded = {each.number for each in bench.outline.inputs if each.burst in bursts}
+    padded.update(*(each.inputs for each in larger[-1:]))
+    with_bursts = bench.candidates.tidied(Subsequence(tuple(sorted(padded))))
+    for candidate in (*larger[:1], with_bursts, *larger[-1:]):
         yield Proposal(candidate, chance=0.2, is_remedy=True)
-
-
-def whole_trace(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
-    """If the lead hits too seldom for a batch: the very first hit may have lacked an input."""
     if lead.tries >= TRIES_TO_MEASURE and rate_of(bench.evidence.kin(lead)) < 1.2 * LEAST_RATE:
         yield Proposal(bench.candidates.whole, chance=0.03, is_remedy=True)
 
 
-def _confined_faults(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
-    """To kill all of a replica may also cost its store an election, or may not, as chance has it.
-    So its faults are confined to each of its processes in turn."""
-    candidate, processes = first.subsequence, bench.outline.processes
-    lines = bench.candidates.lines_of(candidate).items()
-    whole = [
-        (n, line) for n, line in lines if line.do.startswith("controller-") and not line.process
-    ]
-    for process in processes if whole and len(processes) > 1 else ():
-        confined = {number: replace(line, process=process) for number, line in whole}
-        rewrites = dict(candidate.rewrites) | confined
-        yield replace(candidate, rewrites=tuple(sorted(rewrites.items())))
-
-
-def _awaited_events(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
-    """Aims an input at one event that a timer brings, in place of all else that times it.
-
-    Say that a link must fail just after an election, which takes from 0.2 to 0.6 s. The recorded
-    wait is too long for a quick election, and the recorded limit too short for a slow one. "Wait
-    for the leader, however long it takes" mostly hits.
+def _first_like(bench: Workbench, lead: Trial) -> Trial:
+    """Returns the first trace that reproduced the bug with the same faults as `lead`, and on as few
+    switches.
     """
-    edges, grace_s = _edges_of_first_hit(bench, first), bench.pacing.last_timer_s
-    awaited = [each for each in edges if each.first and not (each.then or each.is_at_settle)]
-    # What comes sooner than this is an answer to the input before, and no timer's work.
-    awaited = [each for each in awaited if each.seconds >= grace_s / 10]
-    # The last inputs are nearest to the failure, and a logged change comes before what it sets off.
-    awaited.sort(key=lambda each: (-each.line, not (each.first and each.first.state), each.seconds))
-    for edge in awaited[:_MOST_AWAITED]:
-        patient = replace(edge, seconds=max(edge.seconds, grace_s / 2))
-        others = [each for each in edges if each.line != edge.line]
-        yield replace(first.subsequence, orderings=(), added=(patient,))
-        yield replace(first.subsequence, orderings=(), added=sorted_edges([patient, *others]))
+    kin = bench.evidence.kin(lead)
+    return next(each for each in kin if each.hits and each.size.switches <= lead.size.switches)
 
 
-def late_messages_of(bench: Workbench, trial: Trial) -> Iterator[Subsequence]:
-    """No recording says in which order a replica read what it was given at once. So each class of
-    messages is held to the end of its burst in turn (`replay/derive/late.py`)."""
-    hits = [each for each in trial.attempts if each.outcome == "reproduced"]
-    # The first runs only, so that later ones do not change the candidates.
-    histories = [each.history for each in (*hits[:1], *trial.attempts[:2]) if each.history]
-    for edge in late_edges(histories)[:_MOST_CLASSES]:
-        yield replace(trial.subsequence, orderings=None, added=(edge,))
+def _remedy(make: Callable[[Workbench, Trial], Iterable[Subsequence]]) -> Pass:
+    """Decorates a function that yields variants of a trace, so that the search tries them as ways
+    to make the bug come back more reliably.
+
+    The function is always given the same trace for the same faults, so that its variants are not
+    tried anew whenever the best trace gets simpler.
+    """
+
+    @wraps(make)
+    def propose(bench: Workbench, lead: Trial) -> Iterator[Proposal]:
+        if lead.size.inputs <= MAX_INPUTS_WITH_HISTORY:
+            for each in make(bench, _first_like(bench, lead)):
+                yield Proposal(each, chance=0.03, is_remedy=True)
+
+    return propose
 
 
-def _learned_orderings(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
-    """Those of its first hit, taken as a recording, and those that tell hits from misses."""
-    candidate = first.subsequence
-    if of_hit := _edges_of_first_hit(bench, first):
-        yield replace(candidate, orderings=(), added=sorted_edges(of_hit))
-    measured = (each for each in bench.evidence.kin(first) if each.tries >= TRIES_TO_COMPARE)
-    if shaky := next((each for each in measured if each.hits and each.misses), None):
-        key = shaky.subsequence, "telling"
-        if key not in bench.learned:
-            attempts = shaky.attempts[:TRIES_TO_COMPARE]
-            hits = [each for each in attempts if each.outcome == "reproduced"]
-            bench.learned[key] = propose_edges(hits, [it for it in attempts if it not in hits])
-        for count in (1, 3) if bench.learned[key] else ():
-            added = sorted_edges([*shaky.subsequence.added, *bench.learned[key][:count]])
-            yield replace(shaky.subsequence, added=added)
+@_remedy
+def one_ordering(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
+    """Yields the trace with none of its timing constraints, and then with each likely one alone.
+
+    One recorded constraint may win the race while the others spoil it, or all may spoil it.
+    """
+    return chain([keeping(first, ())], each_alone(first))
 
 
-def _one_seed_for_all(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
-    """The bug may need its leader's seed, and another replica may lead next time."""
+@_remedy
+def one_seed_for_all(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
+    """Yields copies of the trace in which all replicas get the same one of its random seeds.
+
+    The bug may need the seed of the replica that leads, and another may lead next time.
+    """
     named = bench.candidates.seeds_of(first.subsequence)
     for seeds in simpler_seeds(named):
         if len(seeds) == len(named):
             yield replace(first.subsequence, seeds=seeds)
 
 
-def _more_time(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
-    """The replay may be ending just as a timer is about to fire, or its inputs may be closer
-    together than they were. Or a gap is so long that a timer now and then fires too early."""
+@_remedy
+def aimed_input(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
+    return with_last_input_aimed(bench, first)
+
+
+def with_last_input_aimed(bench: Workbench, trial: Trial) -> Iterator[Subsequence]:
+    """Yields copies of the trace in which the last input waits for a message, one for each kind.
+
+    A replica may have begun its answer to one input when the next arrived, with nothing to show for
+    it in the recording. Trying each kind of message in turn may find that moment again.
+    """
+    patience_s = bench.pacing.last_timer_s / 4
+    for kind in dict.fromkeys(edge.then for edge in _classes_of_messages(trial) if edge.then):
+        aim = Edge("aim", trial.subsequence.inputs[-1], first=kind, seconds=patience_s)
+        yield replace(trial.subsequence, orderings=None, added=(aim,))
+
+
+@_remedy
+def late_messages(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
+    return with_late_messages(first)
+
+
+def with_late_messages(trial: Trial) -> Iterator[Subsequence]:
+    """Yields copies of the trace that each delay one kind of message until the controller has done
+    all else (`replay/derive/late.py`).
+
+    No recording says in which order a replica read the messages that it was given at once, so each
+    kind is tried in turn.
+    """
+    for edge in _classes_of_messages(trial):
+        yield replace(trial.subsequence, orderings=None, added=(edge,))
+
+
+def _classes_of_messages(trial: Trial) -> list[Edge]:
+    """For each kind of message in this trace's replays, a rule that delivers it after all the
+    others.
+
+    A controller has about a dozen kinds. Only the first replay and the first that reproduced the
+    bug are read, so that the answer does not change as more replays end.
+    """
+    hits = [each for each in trial.attempts if each.outcome == "reproduced"]
+    return late_edges([it.history for it in (*hits[:1], *trial.attempts[:1]) if it.history])[:14]
+
+
+@_remedy
+def more_time(bench: Workbench, first: Trial) -> Iterator[Subsequence]:
+    """Yields copies of the trace with other waits, in case the bug depends on a timer.
+
+    The replay may be ending just as that timer is about to fire, or its inputs may be closer
+    together than they were. Or a wait is so long that the timer now and then fires too early.
+    """
     candidate, grace_s = first.subsequence, bench.pacing.last_timer_s
-    yield with_time_at_the_end(candidate, grace_s)
+    yield with_time_at_the_end(candidate, 1.5 * grace_s)
     gaps = bench.pacing.gaps_at_same_pace(bench.candidates.whole, candidate.inputs, 4 * grace_s)
     yield replace(candidate, gaps=gaps)
-    if any(gap.before != END for gap in first.subsequence.gaps):
-        yield bench.pacing.with_all_time_at_the_end(first.subsequence)
-
-
-def _edges_of_first_hit(bench: Workbench, trial: Trial) -> list[Edge]:
-    key = trial.subsequence, "of its first hit"
-    if key not in bench.learned:
-        bench.learned[key] = list(edges_of_hit(trial.first_hit))
-    return bench.learned[key]
-
-
-REMEDIES = (
-    _one_seed_for_all,
-    _confined_faults,
-    _awaited_events,
-    late_messages_of,
-    _learned_orderings,
-    _more_time,
-)
+    yield with_time_at_the_end(replace(candidate, gaps=()), 1.5 * grace_s)

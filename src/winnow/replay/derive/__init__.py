@@ -1,1 +1,3 @@
-"""From a recording to a causal graph, and from the graph to a scenario. No I/O."""
+"""Works out from a recording which events must wait for which, and writes that as a scenario that
+can be played. No I/O.
+"""

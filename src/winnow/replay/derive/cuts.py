@@ -4,11 +4,12 @@ An input cuts the stream of events in two. Here it fell between an update and it
 
     link-up ---- update ---- link-down ---- ack ---- flow-mods
 
-`after` gives  update -> link-down.  `before` gives  link-down -> ack  and  link-down -> flow-mods.
-If the line was aimed at the update, by an `after` of its own, `aim` gives that edge instead.
+The rule `after` makes link-down wait for the update. The rule `before` holds the ack and the
+flow-mods until link-down is in. If the recorded input itself waited for the update, by an `after`
+of its own, the rule `aim` makes it wait for that alone.
 
-Each wave is tied only to the line before it and the line after it. Lines keep their order, so the
-rest follows.
+Each event is ordered only against the input before it and the input after it. Inputs keep their own
+order, so the rest follows.
 """
 
 from collections import Counter
@@ -17,13 +18,13 @@ from collections.abc import Hashable, Iterator
 from msgspec.structs import replace
 
 from winnow.replay.derive import limits
-from winnow.replay.derive.pruning import WRITES, Expected, Window, at_any_switch, by_role
+from winnow.replay.derive.pruning import Expected, Window, at_any_switch, by_role
 from winnow.replay.graph import Edge, Rule
-from winnow.replay.history import Aim, Habits, PlayedLine, Wave
+from winnow.replay.history import Habits, PlayedLine, Wave
 from winnow.trace.scenarios.lines import WAVE_S, Selector
 from winnow.trace.scenarios.selecting import contradict
 
-# Later waves than this are not counted: by then two runs hardly ever agree on the count.
+# An ordering may name the second or third message of a kind. Beyond that, two runs seldom agree.
 _MOST_WAVES = 3
 # Enough to keep a line from going in with the one before, so that the controller reads that first.
 _A_MOMENT_S = 0.0001
@@ -39,7 +40,12 @@ def edge_to(
     first: Selector | None = None,
     then: Selector | None = None,
 ) -> Edge:
-    """An edge that the opener of one window carries, counted from the opener of another."""
+    """Makes a timing constraint for the input that begins `windows[index]`.
+
+    A window is the stretch of the recording from one kept input to the next. The constraint counts
+    its events and its time from the input that begins `windows[since]`, or from the step just
+    before if `since` is None.
+    """
     numbers = [each.opener.number for each in windows[: index + 1]]
     line = next(number for number in reversed(numbers) if number is not None)
     counted_from = None if since is None else numbers[since]
@@ -47,7 +53,11 @@ def edge_to(
 
 
 def kept_wait_s(windows: list[Window], index: int, habits: Habits) -> float:
-    """For how long a line waits again, once the line before is done. 0 if only events time it."""
+    """How many seconds a replay waits before an input, once the input before it has gone in.
+
+    The recorded pause is kept if it was long enough for a timer to matter. A shorter one gives 0,
+    and the input then goes in as soon as the events before it have come.
+    """
     window, step = windows[index], windows[index].opener
     before = windows[index - 1] if index and windows[index - 1].has_cause else None
     seconds = sum(_meant_wait_s(each, habits) for each in (window.merged if before else [step]))
@@ -61,20 +71,26 @@ def kept_wait_s(windows: list[Window], index: int, habits: Habits) -> float:
 
 
 def _meant_wait_s(step: PlayedLine, habits: Habits) -> float:
-    """An `after` that never came was only time passing."""
+    """The part of the recorded wait before an input that was there to let time pass, and so must be
+    kept in a replay.
+
+    If the input waited for an event that never came, all of that time counts.
+    """
     seconds = step.line.wait_s if step.aim else step.waited_us / 1e6
     is_meant = limits.is_long_wait(seconds, habits) or (habits.is_scripted and step.line.wait_s)
     return seconds if is_meant else 0.0
 
 
 def aim(windows: list[Window], habits: Habits) -> Iterator[Edge]:
-    """A line that waited for an event waits for that event again, and goes the moment it comes."""
+    """Yields constraints that make each input which was timed to an event in the recording wait for
+    that event again, and go in the moment it comes.
+    """
     for index, window in enumerate(windows):
         target, before = window.opener.aim, windows[index - 1] if index else None
         if target is None:
             continue
-        # With nothing before it in its burst, the event was the work of a timer that was still
-        # running. With only pruned inputs before it, it was theirs.
+        # If only pruned inputs came before the event in its burst, it will not come again. If no
+        # input at all came before it, a timer sent it, and will do so again.
         if not (target.is_chatter or window.is_sure or (before and before.has_cause)):
             continue
         fingerprint = by_role(target.fingerprint, before or window, habits)
@@ -95,23 +111,25 @@ def aim(windows: list[Window], habits: Habits) -> Iterator[Edge]:
 
 
 def after(windows: list[Window], habits: Habits) -> Iterator[Edge]:
-    """A line waits for the last thing that was said in each conversation since the line before."""
+    """Yields constraints that make each input wait for the last message that each pair of nodes
+    exchanged before it in the recording.
+    """
     present = _present_in(windows)
     for index in range(1, len(windows)):
         before, target = windows[index - 1], windows[index].opener.aim
+        # To wait for anything else would make an aimed line late for its instant. But a heartbeat
+        # comes again and again, so a line that was aimed at one needs the other events too.
+        if target and not target.is_chatter:
+            continue
         wait_s = kept_wait_s(windows, index, habits)
         latest = {
             _conversation_of(each): each
             for each in before.expected
-            # Any heartbeat of any member would pass for such a one.
+            # Any heartbeat of any member of a store would be mistaken for such a message.
             if not (each.wave.is_anonymous and each.wave.is_like_chatter)
         }
         for last in latest.values():
             fingerprint = at_any_switch(last.fingerprint)
-            # A line that is aimed at an instant must not be made late for it by a guess.
-            is_a_guess = not last.is_sure or fingerprint.type in WRITES
-            if target and (is_a_guess or _comes_with(target, last)):
-                continue
             came_after_s = max(last.wave.sent_us - before.opener.done_us, 0) / 1e6
             seconds = limits.to_await(came_after_s, last.is_sure, habits)
             if seconds < wait_s:
@@ -123,33 +141,29 @@ def after(windows: list[Window], habits: Habits) -> Iterator[Edge]:
             alike = [
                 each for each in present[index - 1] if _takes_in(fingerprint, each.fingerprint)
             ]
-            since = _earliest_without(fingerprint, present, windows, index - 1, habits)
             first = _nth(fingerprint, _count(fingerprint, alike))
-            yield edge_to("after", windows, index, since, seconds, first=first)
+            yield edge_to("after", windows, index, index - 1, seconds, first=first)
 
 
 def _conversation_of(wave: Expected) -> Hashable:
-    """A client and its server take turns, so both directions of their connection are one."""
+    """Returns a key that is equal for all the messages between the same two ends, of any kind.
+
+    A client and its server take turns, so both directions of their connection share a key.
+    """
     if wave.wave.route and not wave.wave.is_anonymous:
         return wave.wave.route.connection
     fingerprint = at_any_switch(wave.fingerprint)
     return replace(fingerprint, type=None, subtype=None, contains=None, hex=None, offset=None)
 
 
-def _comes_with(target: Aim, wave: Expected) -> bool:
-    """Whether it was sent in the same go, by the same replica."""
-    one, other = target.fingerprint, wave.wave.fingerprint
-    speakers = [each.sender if each.replica is None else each.replica for each in (one, other)]
-    is_near = abs(target.sent_us - wave.wave.sent_us) < 1e6 * WAVE_S / 3
-    return is_near and speakers[0] == speakers[1] and not target.is_chatter
-
-
 def before(windows: list[Window], habits: Habits) -> Iterator[Edge]:
-    """What was delivered after a line is held until that line is in, should it come early."""
+    """Yields constraints that hold a message back until an input has gone in, if the recording
+    delivered that message soon after that input.
+    """
     present = _present_in(windows)
     done: set[tuple[Hashable, int]] = set()
-    waves = [each for window in windows for each in (*window.expected, *window.due_only)]
-    # The broad classes first, since holding one holds its narrow ones too.
+    waves = [each for window in windows for each in window.expected]
+    # Those that name no switch come first, since holding them holds those at each switch too.
     for each in sorted(waves, key=lambda each: each.fingerprint.switch is not None):
         fingerprint, index = each.fingerprint, each.delivered_in
         start = min(each.sent_in, index - 1)
@@ -167,25 +181,31 @@ def before(windows: list[Window], habits: Habits) -> Iterator[Edge]:
         if not _can_be_told_apart(each, earlier, _is_long(windows, start, habits)):
             continue
         done |= covered
-        if not earlier:
-            start = _earliest_without(fingerprint, present, windows, start, habits)
         line_us = windows[index].opener.time_us
         seconds = limits.to_hold((line_us - windows[start].opener.time_us) / 1e6, habits)
-        # What came long after the line was in no race with it. To hold its like can only do harm.
+        # A message that came long after the line was in no race with it, and is not held.
         if each.wave.sent_us - line_us <= 1e6 * seconds:
             then = _nth(fingerprint, _count(fingerprint, earlier) + 1)
             yield edge_to("before", windows, index, start, seconds, then=then)
 
 
 def _can_be_held(wave: Wave) -> bool:
-    """A log line cannot be held, and a packet-in could be the very report of an input. To hold a
-    kind of message at every member of a store, on a guess, would stop that store."""
+    """Whether a replay may hold events like these back.
+
+    A log line cannot be held. A packet-in could be the switch's report of the input itself. And to
+    hold one kind of message at every member of a store would stop that store, so that is done only
+    if the recording kept that message waiting too.
+    """
     fingerprint = wave.fingerprint
-    return not (fingerprint.state or fingerprint.type == "PACKET_IN" or wave.is_anonymous)
+    was_kept_waiting = (wave.delivered_us or 0) - wave.sent_us > 1e6 * WAVE_S
+    is_a_guess = wave.is_anonymous and not (was_kept_waiting and wave.held_by is None)
+    return not (fingerprint.state or fingerprint.type == "PACKET_IN" or is_a_guess)
 
 
 def _can_be_told_apart(wave: Expected, earlier: list[Expected], is_long: bool) -> bool:
-    """Whether a hold would be sure to meet this wave, and not chatter or an earlier wave."""
+    """Whether a rule that holds this kind of message back would catch the very message that is
+    meant, and not a heartbeat or an earlier message of the same kind.
+    """
     is_broad = _is_broad(wave.fingerprint)
     if wave.wave.is_like_chatter:
         return not (earlier or is_broad or is_long)
@@ -193,7 +213,11 @@ def _can_be_told_apart(wave: Expected, earlier: list[Expected], is_long: bool) -
 
 
 def _present_in(windows: list[Window]) -> list[list[Expected]]:
-    """What the gate will count from each line on: what is sent then, or is still in flight."""
+    """Lists, for each input, the events that were sent after it or were still held when it went in.
+
+    These are the ones that a replay will count when it is to wait for the second or the third
+    message of some kind.
+    """
     present: list[list[Expected]] = [[] for _ in windows]
     for window in windows:
         for each in window.expected:
@@ -203,23 +227,8 @@ def _present_in(windows: list[Window]) -> list[list[Expected]]:
     return present
 
 
-def _earliest_without(
-    fingerprint: Selector,
-    present: list[list[Expected]],
-    windows: list[Window],
-    start: int,
-    habits: Habits,
-) -> int:
-    """How far back one may look for an event, which may be early, without finding another."""
-    while start and windows[start - 1].has_cause and not _is_long(windows, start - 1, habits):
-        if any(_takes_in(fingerprint, other.fingerprint) for other in present[start - 1]):
-            break
-        start -= 1
-    return start
-
-
 def _takes_in(fingerprint: Selector, other: Selector) -> bool:
-    """Whether it names the other's events too, as one that leaves the switch open does."""
+    """Whether every event that matches the description `other` also matches `fingerprint`."""
     is_same_kind = (fingerprint.type, fingerprint.state) == (other.type, other.state)
     is_at_its_switch = fingerprint.switch in (None, other.switch)
     return is_same_kind and is_at_its_switch and not contradict(fingerprint, other)
@@ -231,7 +240,9 @@ def _is_long(windows: list[Window], index: int, habits: Habits) -> bool:
 
 
 def _count(fingerprint: Selector, waves: list[Expected]) -> int:
-    """As the gate counts: on each channel by itself."""
+    """How often events that match `fingerprint` came among these, counting a run of them without a
+    pause as one. Each channel is counted by itself, as it is during a replay.
+    """
     if _is_broad(fingerprint) or any(
         each.wave.is_like_chatter or each.wave.is_anonymous for each in waves
     ):
@@ -241,7 +252,9 @@ def _count(fingerprint: Selector, waves: list[Expected]) -> int:
 
 
 def _is_broad(fingerprint: Selector) -> bool:
-    """It names OpenFlow messages, at whichever switch."""
+    """Whether a description of messages matches a type of OpenFlow message at any switch, and not
+    only at one.
+    """
     return fingerprint.type is not None and fingerprint.switch is None
 
 

@@ -1,19 +1,20 @@
-"""The rule that makes one class of messages come last, and so holds a narrow window open.
+"""Delays one kind of message until all else is done, so that a replay wins a narrow race.
 
 A replica that is given two messages at once reads them in an order that no recording shows:
 
     delivered:   flow table of switch 3,  news of a failed link
     read:        news of a failed link,   and it crashes, since it has no table yet
 
-Either order fits the records, so no edge between the two can be derived. But with the table held
-until the burst is over, whatever races with it wins, at whichever replica and however it is named.
+Either order fits the records, so the recording gives no rule for which must go first. But with the
+table held until the controller has dealt with the latest inputs, whatever races with it wins, at
+whichever replica and however it is named.
 
 Two things in a recording say which messages to hold:
 
     unanswered     a replica crashed after it was given an answer and other news at once
     last_writers   equal replicas wrote different things to one entry, and one of them wrote last
 
-Where neither does, the search tries the classes in turn (`late_edges`).
+Where neither does, the search tries the kinds of message in turn (`late_edges`).
 """
 
 import struct
@@ -39,7 +40,11 @@ _FLOW_MOD = struct.Struct("!24xB5xH18xH")  # the table, the priority and the len
 
 
 def unanswered(trace: Trace, burst: list[Mark], habits: Habits) -> tuple[Edge, ...]:
-    """A crashed replica's last requests, if news from elsewhere reached it with their answers."""
+    """Returns rules that hold back the last requests of a replica that crashed just as a peer's
+    message reached it.
+
+    It probably read that message before the answers to its requests, and holding them repeats that.
+    """
     violation, inputs = trace.summary.violation, burst[:-1]
     if not (violation and violation.invariant == "crash" and inputs):
         return ()
@@ -77,7 +82,12 @@ def _is_a_question(kind: str) -> bool:
 
 
 def last_writers(trace: Trace, bursts: list[list[Mark]], habits: Habits) -> tuple[Edge, ...]:
-    """For each hop of the witness's frame, the last race that decided an entry for it."""
+    """Returns rules that let the same replica write last to a flow entry as in the recording.
+
+    They are for controllers with no master, whose replicas may write different things to one entry.
+    For each switch on the path of the frame that went wrong, the last such race is repeated by
+    delaying the winner's flow-mods.
+    """
     violation = trace.summary.violation
     if not violation or any(mark.record.master is not None for burst in bursts for mark in burst):
         return ()  # a switch obeys only its master
@@ -111,7 +121,11 @@ class _Write(NamedTuple):
 
 
 def _may_fit(write: _Write, witness: Witness) -> bool:
-    """It is on the frame's way, and in the table of the entry that is to blame, if one is."""
+    """Whether a flow-mod may have affected the frame that shows the violation.
+
+    It must be for a switch and an ingress port on that frame's path. If some entry is known to be
+    at fault, it must also be for that entry's table.
+    """
     switch, table, _, match = write.entry
     if witness.entry and not witness.entry.startswith(f"table={table} "):
         return False
@@ -120,7 +134,7 @@ def _may_fit(write: _Write, witness: Witness) -> bool:
 
 
 def _writes_in(trace: Trace, start: int, end: int) -> Iterator[_Write]:
-    """The flow-mods that were delivered between two positions, the latest first."""
+    """Yields the flow-mods delivered between two records of the trace, the latest first."""
     for position in reversed(range(start, end)):
         record = trace.records[position]
         if not isinstance(record, Message | Outcome) or record.fate is not Fate.DELIVERED:
@@ -137,7 +151,11 @@ def _writes_in(trace: Trace, start: int, end: int) -> Iterator[_Write]:
 
 
 def late_edges(histories: Sequence[History]) -> list[Edge]:
-    """One for each class of messages that is in a race in these runs, the latest first."""
+    """For each kind of message in these runs, returns a rule that holds it back until the
+    controller has done all else in answer to the inputs around it.
+
+    The rules for the last inputs come first, since those are nearest to the failure.
+    """
     edges: dict[tuple[int, Selector | None], Edge] = {}
     for history in histories:
         for burst in reversed(history.bursts):
@@ -165,19 +183,29 @@ def _late_edges_in(burst: Burst, habits: Habits) -> Iterator[Edge]:
 
 
 def _class_of(wave: Wave, contested: Container[int | None]) -> Selector | None:
-    """Who takes part in a race is often chance, so it names nobody, unless it is a last writer."""
+    """Describes all messages of the same kind as these, so that a replay can hold them back.
+    Returns None if holding them would decide no race.
+
+    The description names no replica, since who takes part in a race is often chance, unless several
+    replicas write to the same switch.
+    """
     whole = wave.fingerprint
     if whole.type == "FLOW_MOD" and whole.switch in contested:
         return replace(whole, subtype=None)
     is_heard = _is_a_question(whole.type) if whole.type else not whole.state
     kind = replace(whole, switch=None, replica=None, sender=None, receiver=None)
-    return kind if is_heard and kind != Selector() and not wave.is_due_only else None
+    return kind if is_heard and kind != Selector() else None
 
 
 def _late(
     kind: Selector, since: int | None, last: int | None, after_s: float, habits: Habits
 ) -> Edge:
-    """`after_s` is how long after the burst's last input the messages came."""
+    """Returns a rule that holds messages of this kind back, from input `since` until after input
+    `last`.
+
+    In the recording they came `after_s` seconds after that input. They are held for longer than
+    that, by the time that the controller needs to do all else.
+    """
     assert last is not None
     seconds = max(after_s, 0.0) + limits.to_finish_s(habits)
     return Edge("late", last, since, then=kind, seconds=seconds, is_at_settle=True)

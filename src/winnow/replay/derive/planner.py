@@ -1,9 +1,10 @@
-"""Makes the plan for a replay: prunes the recording, derives its edges, and writes a scenario.
+"""Makes the plan for one replay: chooses the inputs, works out what each must wait for, and writes
+a scenario.
 
     records --reading--> history --pruning--> windows --rules--> edges --writing--> scenario
 
-The scenario is played by the gate, just as one that a person wrote. So nothing is enforced that
-is not an edge, and an export is the very thing that was replayed.
+That scenario is played just like one that a person wrote. So a replay enforces nothing but the
+waits that are listed in it, and an exported scenario is the very thing that was replayed.
 """
 
 from collections.abc import Callable, Container, Iterable, Iterator
@@ -33,7 +34,6 @@ BURST_RULES: list[BurstRule] = [
     cuts.after,
     cuts.before,
     races.as_written,
-    races.at_switches,
     races.among_reports,
     timers.wait,
 ]
@@ -46,7 +46,10 @@ def edges_in(burst: Burst, kept: Container[int], habits: Habits) -> Iterator[Edg
 
 
 class Planner:
-    """Keep one for as long as the same trace is replayed: it remembers the bursts it has read."""
+    """Makes the plans for the replays of one trace: which inputs go in, and what each waits for.
+
+    It remembers each stretch of the trace that it has read, for the next plan.
+    """
 
     def __init__(self, trace: Trace, study: Study) -> None:
         self._trace = trace
@@ -83,12 +86,12 @@ class Planner:
         edges = list(
             self._derive(bursts, kept) if subsequence.orderings is None else subsequence.orderings
         )
-        edges = _with_short_ending(edges, kept, subsequence.longest_ending_s)
         edges += subsequence.added
         edges += _gap_edges(subsequence, kept)
         edges = [edge for edge in edges if _can_happen(edge, switches)]
-        cues = cues_of(bursts, set(kept), rewrites, switches, study.habits)
-        cues = list(with_roles(cues, self._trace.header.target))
+        cues = cues_of(bursts, set(kept), rewrites, switches)
+        if not study.has_local_stores:
+            cues = list(with_roles(cues, self._trace.header.target))
         cues, placed = with_edges(cues, edges, self._burst_of)
         return ReplayPlan(
             tuple(cues),
@@ -106,6 +109,7 @@ class Planner:
             yield from edges_in(burst, is_kept, study.habits)
         yield from timers.between_bursts(study.bursts[1:], is_kept, study.habits)
         yield from study.late
+        yield from study.elections
         yield from timers.ending(study.onset, kept, study.habits)
 
     def _burst(self, index: int) -> Burst:
@@ -131,11 +135,3 @@ def _gap_edges(subsequence: Subsequence, kept: list[int]) -> Iterator[Edge]:
     for gap in subsequence.gaps:
         if gap.before in previous:
             yield Edge("gap", gap.before, previous[gap.before], seconds=gap.seconds)
-
-
-def _with_short_ending(edges: list[Edge], kept: list[int], longest_s: float | None) -> list[Edge]:
-    at_the_end = [edge for edge in edges if edge.line == END and edge.rule != "gap"]
-    if longest_s is None or not kept or all(edge.seconds <= longest_s for edge in at_the_end):
-        return edges
-    shortened = [Edge("ending", END, kept[-1], seconds=longest_s)] if longest_s else []
-    return [edge for edge in edges if edge not in at_the_end] + shortened

@@ -1,12 +1,13 @@
-"""What is left of a burst once some of its inputs are gone.
+"""Works out which recorded events a replay can still expect, once some inputs are left out.
 
-A black box does not say what caused an event, so each is put down to all the inputs before it in
-its burst. Say the burst was
+A black box does not say what caused an event, so any earlier input of the same *burst* may have. A
+burst is the inputs that went in since the network was last left to go quiet. Say that the burst was
 
     link 1-5 down,  update,  link 2-7 down,  update,  flow-mods,  host moves
 
-and the first input is pruned. The first update had no kept cause, so it is not expected, and costs
-no wait. The second is expected, but not *sure*, since it may have been the pruned input's.
+and the first input is left out. No kept input came before the first update, so it is not expected,
+and the replay does not wait for it. The second update is expected, but it is not sure to come,
+since the first input may have caused it too.
 """
 
 from collections.abc import Container, Iterable
@@ -25,7 +26,7 @@ WRITES = ("FLOW_MOD", "GROUP_MOD", "METER_MOD", "BARRIER_REQUEST")
 
 
 class Expected(NamedTuple):
-    """A wave that the replay is likely to see again."""
+    """A group of recorded events that the replay is likely to see again."""
 
     wave: Wave
     fingerprint: Selector  # with no more detail than will be the same next time
@@ -36,28 +37,34 @@ class Expected(NamedTuple):
 
 @dataclass
 class Window:
-    """From a kept line to the next, or to the end of the settle."""
+    """The stretch of a recording from one input that a replay keeps to the next, with the events to
+    expect in it.
+    """
 
     opener: PlayedLine
     is_sure: bool  # no input that did anything has been pruned from the burst before the opener
     has_cause: bool  # a kept input of the burst has done something, the opener included
     # Those that were pruned from just before the opener, and the opener itself.
     merged: list[PlayedLine]
-    # No election is under way, so every replica's role is known. And who has been cut off.
+    # Whether no election is under way, so that every replica's role is known.
     is_led: bool
-    failed: frozenset[ReplicaName | None]
+    failed: frozenset[ReplicaName | None]  # the replicas that this burst has cut off so far
     expected: list[Expected] = field(default_factory=list)
-    due_only: list[Expected] = field(default_factory=list)  # to be held, but never waited for
 
 
 def windows_of(burst: Burst, kept: Container[int], habits: Habits) -> list[Window]:
-    """The settle opens a window only if it has to wait, or has holds to end."""
+    """Divides a burst (the inputs between two waits for a quiet network) at each input that is
+    kept.
+
+    The wait at its end begins a stretch of its own, if it waits for something more or has held
+    messages to release.
+    """
     holds = {step.number for step in burst if step.line.do == "hold" and step.had_effect}
     holds = {number for number in holds if number in kept}
     is_kept = [step.number is not None and step.number in kept for step in burst]
     is_kept[-1] = bool(holds or burst[-1].line.wait_s or burst[-1].line.after)
     named = _named_by(step for step, stays in zip(burst, is_kept, strict=True) if stays)
-    # What is said to a switch that only pruned inputs named was their doing.
+    # If only pruned inputs brought a switch up, its handshake will not happen again.
     unnamed = _named_by(step for step in burst if step.line.do == "switch-up") - named
     window_of_step = [sum(is_kept[: index + 1]) - 1 for index in range(len(burst))]
 
@@ -98,13 +105,12 @@ def windows_of(burst: Burst, kept: Container[int], habits: Habits) -> list[Windo
             if not is_delayed:
                 wave = replace(wave, delivered_us=wave.sent_us)
             expected = Expected(wave, fingerprint, is_sure, len(windows) - 1, delivered_in)
-            (window.due_only if wave.is_due_only else window.expected).append(expected)
+            window.expected.append(expected)
     for window in windows:
-        for waves in (window.expected, window.due_only):
-            waves[:] = [
-                each._replace(fingerprint=by_role(each.fingerprint, window, habits))
-                for each in waves
-            ]
+        window.expected = [
+            each._replace(fingerprint=by_role(each.fingerprint, window, habits))
+            for each in window.expected
+        ]
     return windows
 
 
@@ -113,14 +119,16 @@ def _named_by(steps: Iterable[PlayedLine]) -> set[int]:
 
 
 def at_any_switch(fingerprint: Selector) -> Selector:
-    """To wait for a write at one switch is to bet on the path."""
+    """Widens the description of a flow-mod or a like write so that it matches at any switch, since
+    the controller may choose another path in the next run.
+    """
     return replace(fingerprint, switch=None) if fingerprint.type in WRITES else fingerprint
 
 
 def by_role(fingerprint: Selector, window: Window, habits: Habits) -> Selector:
-    """Leaves out the replicas that will be others next time.
+    """Removes from an event's description the numbers of replicas that may differ in a replay.
 
-    Which backup answers the leader first is chance, and so is who speaks up in an election.
+    Which backup answers the master first is chance, and so is who speaks up during an election.
     """
     if not habits.has_leader:
         return fingerprint
@@ -132,5 +140,5 @@ def by_role(fingerprint: Selector, window: Window, habits: Habits) -> Selector:
     else:
         return fingerprint
     loose = replace(fingerprint, **{name: None for name in ends if ends[name] not in known})
-    # With no end and no content, it would name OpenFlow too.
+    # An empty selector would name OpenFlow messages too, and this one names only those of peers.
     return replace(loose, contains="") if loose == Selector() else loose

@@ -1,6 +1,7 @@
-"""Reads the records of a run as a history, a burst at a time.
+"""Turns the records of a run into its summary (history.py), one burst at a time.
 
-A replay that keeps three inputs of a trace of 200,000 events reads three bursts.
+A burst is the inputs between two waits for the network to go quiet. So a replay that keeps three
+inputs of a trace of 200,000 events reads only three bursts.
 """
 
 from bisect import bisect_left
@@ -23,7 +24,7 @@ _CRASH_SLACK_US = 50_000
 
 
 class Mark(Struct, frozen=True, array_like=True):
-    """A line among the records."""
+    """An input, or a wait for the network to go quiet, with its index among the trace's records."""
 
     position: int
     record: Input | Settle
@@ -42,7 +43,11 @@ class Mark(Struct, frozen=True, array_like=True):
 
 
 def find_bursts(records: Sequence[Record]) -> list[list[Mark]]:
-    """The first is the start-up. A run that a crash cut short gets the settle that it lacks."""
+    """Divides a trace's inputs into groups, each ended by a wait for the network to go quiet.
+
+    The first group is the start-up. If a crash ended the run in the middle of a group, the wait at
+    its end is made up.
+    """
     bursts: list[list[Mark]] = [[]]
     for position, record in enumerate(records):
         if type(record) is Input or type(record) is Settle:
@@ -55,7 +60,12 @@ def find_bursts(records: Sequence[Record]) -> list[list[Mark]]:
 
 
 def _lost_settle(marks: list[Mark], end_us: int) -> Settle:
-    """The crash came while a line waited, with the holds in force. They must last until then."""
+    """Makes up the final wait for a quiet network, for a run that a crash ended before it got
+    there.
+
+    If one of the last inputs was a `hold`, its message was still held at the crash. That final wait
+    would release it, so it begins somewhat later than the crash came.
+    """
     last = marks[-1].record
     waited_us = 0
     if any(mark.record.line.do == "hold" for mark in marks):
@@ -71,7 +81,9 @@ def switches_named_by(line: Line) -> set[int]:
 
 
 class BurstReader:
-    """Reads one burst. `before` is the settle that ended the last."""
+    """Summarizes one group of a trace's inputs, from one wait for a quiet network to the next, with
+    the events that followed each input. `before` is the wait that ended the previous group.
+    """
 
     def __init__(
         self,
@@ -93,7 +105,11 @@ class BurstReader:
         self._gatherer = WaveGatherer(records, fingerprinter, quiet_s, self._named, catchers)
 
     def _start_of(self, previous: Mark, mark: Mark) -> int:
-        """A settle is recorded when it ends, but takes effect when it begins."""
+        """Returns the index of the trace's record at which an input, or a wait for quiet, took
+        effect.
+
+        A wait did so before its own record, which marks its end.
+        """
         if mark.number is not None:
             return mark.position
         span = range(previous.position + 1, mark.position)
@@ -105,7 +121,7 @@ class BurstReader:
         bounds = [self._previous[0].position + 1, *self._starts, self._marks[-1].position]
         for index, (start, end) in enumerate(pairwise(bounds), start=-1):
             self._gatherer.read(index, range(start, end))
-        waves = self._gatherer.waves([mark.time_us for mark in self._marks])
+        waves = self._gatherer.waves(len(self._marks))
         return tuple(replace(self._step(at), waves=tuple(some)) for at, some in enumerate(waves))
 
     def _step(self, index: int) -> PlayedLine:
@@ -117,7 +133,7 @@ class BurstReader:
             mark.time_us,
             waited_us=max(mark.time_us - previous.done_us, 0),
             aim=self._aim(index),
-            races=tuple(each for each in record.line.orderings if each.first and each.then),
+            races=tuple(each for each in record.line.orderings if each.is_a_race),
         )
         if isinstance(record, Settle):
             # Its own record has the master at its end.
@@ -130,12 +146,17 @@ class BurstReader:
             leaders=record.leaders,
         )
         if record.line.do in ("drop", "hold"):
-            victim = self._victim(record)
-            return replace(step, had_effect=victim is not None, victim=victim)
+            has_caught = record.number in self._victims
+            return replace(step, had_effect=has_caught, victim=self._victim(record))
         return replace(step, reporters=self._reporters(index)) if record.line.host else step
 
     def _aim(self, index: int) -> Aim | None:
-        """None too if it had come before the last line, or is that line's own report."""
+        """Returns the event that the input at `index` was timed to, by the `after` of its scenario
+        line.
+
+        None if it has no `after`, if that event never came, or if it was only a switch's report of
+        the input before, which comes at once in every run.
+        """
         after = self._marks[index].record.line.after
         if after is None:
             return None
@@ -154,18 +175,24 @@ class BurstReader:
         return None
 
     def _victim(self, trap: Input) -> Selector | None:
-        if trap.number not in self._victims:
+        """Describes the very message that a `drop` input caught, so that a replay loses that one
+        again.
+        """
+        if trap.line.do != "drop" or trap.number not in self._victims:
             return None
         message = self._records[self._victims[trap.number]]
         assert isinstance(message, Message)
         fingerprint = self._fingerprinter.fingerprint_of(message)
         # Controllers shuffle their flow-mods, and it matters which entry is lost.
-        if trap.line.do == "drop" and fingerprint.type == "FLOW_MOD":
+        if fingerprint.type == "FLOW_MOD":
             match = message.data[FLOW_MOD_MATCH_AT:]
             fingerprint = replace(fingerprint, hex=match[: int.from_bytes(match[2:4])].hex())
         return _narrowed(trap.line.selector or Selector(), fingerprint)
 
     def _reporters(self, index: int) -> tuple[int, ...]:
+        """Lists the switches that sent a packet-in for the frame of the input at `index`, in the
+        order in which the controller answered them with a flow-mod.
+        """
         reported: set[int] = set()
         answered: dict[int, None] = {}
         for position in range(self._marks[index].position, self._marks[index + 1].position):
@@ -179,6 +206,8 @@ class BurstReader:
 
 
 def _narrowed(selector: Selector, fingerprint: Selector) -> Selector:
-    """The selector, with what it left open taken from the event that it met."""
+    """Narrows a scenario's description of messages (`selector`) to one event that it matched, by
+    filling in the fields that it left open from that event's `fingerprint`.
+    """
     given = {name: value for name, value in asdict(selector).items() if value not in (None, "")}
     return replace(fingerprint, **given | {"nth": None})

@@ -1,13 +1,14 @@
-"""The rules that give a controller's timers their time.
+"""The rules that give a controller's timers their time in a replay.
 
-A timer leaves no mark in a recording but the time that passed. Keeping all of it would make every
-replay as long as the recording, so time is kept only where there is a sign that it mattered:
+A timer leaves no mark in a recording except the time that passed. To keep all of that time would
+make every replay as long as the recording, so it is kept only where there is a sign that it
+mattered:
 
-    wait     a line came after a silence
-    pace     nothing was pruned between two bursts, so they stay as far apart as they were
-    ending   the violation came well after the last input that touched what its witness names
+    wait     the input came after a silence
+    pace     no input was left out between two groups, so they stay as far apart as they were
+    ending   the violation came well after the last input that touched the broken link or host
 
-Timers that none of this reveals are left to the search, which can ask for a gap.
+The search finds any other timer by trying longer waits.
 """
 
 import struct
@@ -25,7 +26,7 @@ from winnow.trace.events import Message, Trace
 from winnow.trace.scenarios.kinds import touched_by
 from winnow.trace.scenarios.openflow_types import TYPE_NUMBERS, type_of
 
-# Where all the long waits of a trace come to this many graces or less, pruning drops none.
+# If all the long waits of a trace add up to at most this many times `grace`, all are kept.
 _WAITS_KEPT_IN_GRACES = 2
 # Timers that are longer than this are left to the search.
 _LONGEST_IN_GRACES = 3
@@ -35,14 +36,16 @@ _MARGIN = 1.2
 _CRASH_MARGIN = 1.5
 _EXPIRY_MARGIN = 2  # controllers jitter their timeouts
 _JUST_BEFORE_IN_GRACES = 0.25
-_PAUSE_IN_DELAYS = 2  # a delay is measured on the idle clock, which is slow
+_PAUSE_IN_DELAYS = 2  # the controller's batching delay is learned without its busy time
 _WRITES = ("FLOW_MOD", "GROUP_MOD")
 _FLOW_REMOVED = struct.Struct("!xB16xBxI")  # the type, the reason and the flow's age in seconds
 _TIMEOUT_REASONS = (0, 1)
 
 
 def wait(windows: list[Window], habits: Habits) -> Iterator[Edge]:
-    """A line that came after a silence waits as long again."""
+    """Yields waits, so that an input that came after a silence in the recording waits as long
+    again.
+    """
     for index in range(len(windows)):
         if seconds := kept_wait_s(windows, index, habits):
             yield edge_to("wait", windows, index, None, seconds)
@@ -51,7 +54,12 @@ def wait(windows: list[Window], habits: Habits) -> Iterator[Edge]:
 def between_bursts(
     bursts: Sequence[list[Mark]], kept: Container[int], habits: Habits
 ) -> Iterator[Edge]:
-    """The `pace` edges, and the `wait` edges that pruned and empty bursts leave behind."""
+    """Yields the waits that keep the time between one burst of inputs and the next.
+
+    A burst is a group of inputs after which the network is left to go quiet. Two bursts with no
+    input left out between them stay as far apart as they were. Where inputs were left out, the long
+    waits among them are passed on to the next input that is kept.
+    """
     long_s = [_long_waits_s(burst, habits) for burst in bursts]
     keeps_all_waits = sum(long_s) <= _WAITS_KEPT_IN_GRACES * habits.grace_s
     last: Mark | None = None  # the first kept input of the last burst that had one
@@ -82,7 +90,9 @@ def _long_waits_s(burst: list[Mark], habits: Habits) -> float:
 
 
 class Onset(Struct, frozen=True):
-    """When the violation came, as seen from the inputs."""
+    """How long after each input the violation came, and which inputs touched the place
+    that broke.
+    """
 
     ago_s: dict[int, float] = {}  # from each input to the violation, the latest first
     named: frozenset[int] = frozenset()  # the last inputs that touched what the witness names
@@ -91,7 +101,11 @@ class Onset(Struct, frozen=True):
 
 
 def ending(onset: Onset, kept: Sequence[int], habits: Habits) -> Iterator[Edge]:
-    """A hit pays nothing for these, since the wait ends with the violation."""
+    """Yields the waits that keep a replay running until a timer has had time to bring the
+    violation.
+
+    They do not slow a replay that reproduces the bug, since the wait ends when the violation comes.
+    """
     grace_s, is_kept = habits.grace_s, set(kept)
     named_s = [onset.ago_s[number] for number in onset.named & is_kept]
     reach_s = max((each for each in named_s if each <= _LONGEST_IN_GRACES * grace_s), default=0.0)
@@ -110,7 +124,10 @@ def ending(onset: Onset, kept: Sequence[int], habits: Habits) -> Iterator[Edge]:
 
 
 def find_onset(trace: Trace, marks: list[Mark]) -> Onset:
-    """`marks` are all the lines of the trace, from the start-up on."""
+    """Works out when the trace's violation came, and which inputs last touched what broke.
+
+    `marks` are all the trace's inputs and waits for a quiet network, from the start-up on.
+    """
     grace_s, violation = trace.header.target.check.grace_s, trace.summary.violation
     if not (violation and marks[1:]):
         return Onset()
@@ -138,7 +155,9 @@ def find_onset(trace: Trace, marks: list[Mark]) -> Onset:
 
 
 def _onset_s(trace: Trace, since: Mark, last: Mark) -> float:
-    """The violation may have come with any write that kept the last settle from ending."""
+    """Returns the latest time at which the violation may have begun: that of the controller's last
+    write to a switch, during the final wait for the network to go quiet.
+    """
     onset_us = last.time_us
     longest_pause_us = 1e6 * _PAUSE_IN_DELAYS * trace.summary.quiet_s
     latest_us = onset_us + 1e6 * _JUST_BEFORE_IN_GRACES * trace.header.target.check.grace_s
@@ -151,7 +170,7 @@ def _onset_s(trace: Trace, since: Mark, last: Mark) -> float:
 
 
 def _expired_lifetime_s(trace: Trace, since_s: float, until_s: float) -> float:
-    """Of the oldest flow that timed out in this while."""
+    """The age of the oldest flow entry that timed out between these two times, or 0 if none did."""
     longest_s = 0
     for record in reversed(trace.records):
         if record.time_us < 1e6 * since_s:

@@ -1,13 +1,13 @@
-"""Gathers the events of one burst into waves.
+"""Groups recorded events into *waves*: events of one kind, between the same nodes, with no pause.
 
     FLOW_MOD to 4, FLOW_MOD to 9, FLOW_MOD to 9, heartbeat, FLOW_MOD to 7, BARRIER_REPLY from 7
 
-If a line of the burst names switch 7, that is two waves: flow-mods to switch 7, and flow-mods to
-any switch. The heartbeat is chatter, and the reply goes with its request.
+If one of the inputs around them names switch 7, those are two waves: flow-mods to switch 7, and
+flow-mods to any switch. The heartbeat is left out, and so is the reply, which always follows its
+request at once.
 """
 
-from bisect import bisect_left
-from collections.abc import Container, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Container, Hashable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -31,7 +31,9 @@ _UNASKED = ("FLOW_REMOVED", "PACKET_IN")
 
 
 def is_report(event: Message | StateChange, records: Sequence[Record]) -> bool:
-    """Whether a switch sent it because of an input, and so sends it at once in every run."""
+    """Whether a switch sent this message as its direct report of an input, such as a port status
+    after a link fails. Such a message comes at once in every run.
+    """
     return _is_from_a_switch(event) and type(records[event.cause]) in (Input, Connection)
 
 
@@ -40,12 +42,14 @@ def _is_from_a_switch(event: Message | StateChange) -> bool:
 
 
 def _replica_of(event: Message | StateChange) -> int:
-    """Of a message to or from a switch, or of a change of state."""
+    """The replica that logged a change of state, or that exchanged this message with a switch."""
     return ~min(event.source, event.dest) if isinstance(event, Message) else event.replica
 
 
 def _route_of_call(event: Message | StateChange) -> MessageRoute | None:
-    """None unless it is a client's call or a server's answer."""
+    """The connection of a message between a client and a server. None for a message
+    between peers.
+    """
     if not (isinstance(event, Message) and event.route):
         return None
     return event.route if event.label or event.route.sender != event.route.receiver else None
@@ -64,7 +68,9 @@ class _GrowingWave:
 
 
 class WaveGatherer:
-    """Call `read` for each stretch of the burst in turn, and then `waves`."""
+    """Groups the events that follow some inputs into *waves*: runs of events of one kind, between
+    the same nodes, with no pause. Call `read` for the records after each input, and then `waves`.
+    """
 
     def __init__(
         self,
@@ -74,10 +80,13 @@ class WaveGatherer:
         named: Container[int],
         catchers: Mapping[int, int],
     ) -> None:
-        """`named` has switches, and `catchers` the drop or hold that caught each position."""
+        """`named` has the switches that the inputs name.
+
+        `catchers` gives, for the position of each message that a drop or a hold caught, that
+        input's number.
+        """
         self._records = records
         self._fingerprinter = fingerprinter
-        self._quiet_us = round(1e6 * quiet_s)
         self._named = named
         self._catchers = catchers
         self._filter = ChatterFilter(records, fingerprinter.profile, quiet_s)
@@ -88,7 +97,11 @@ class WaveGatherer:
         self._blocking: dict[Hashable, int] = {}  # the position of the message that a hold caught
 
     def read(self, line: int, positions: range) -> None:
-        """The records that follow the line with this index, or -1 for those before the first."""
+        """Takes in the trace's records at these `positions`, which follow the input whose index is
+        `line`.
+
+        An index of -1 stands for the records before the first input.
+        """
         for position in positions:
             record = self._records[position]
             if type(record) is Outcome:
@@ -135,14 +148,14 @@ class WaveGatherer:
         if wave := self._held.pop(outcome.message, None):
             wave.delivered_us, wave.delivered_after = outcome.time_us, line
 
-    def waves(self, lines_us: list[int]) -> list[list[Wave]]:
-        """For each line, given their times, the waves that were sent after it, or were due."""
-        waves: list[list[Wave]] = [[] for _ in lines_us]
-        sent = [each for each in self._waves if each.sent_after >= 0]
-        for wave in sent:
-            waves[wave.sent_after].append(self._finished(wave))
-        for due in self._cut_short(sent, lines_us):
-            waves[due.delivered_after].append(due)
+    def waves(self, lines: int) -> list[list[Wave]]:
+        """Returns, for each input, the runs of like events that were sent after it and before the
+        next.
+        """
+        waves: list[list[Wave]] = [[] for _ in range(lines)]
+        for wave in self._waves:
+            if wave.sent_after >= 0:
+                waves[wave.sent_after].append(self._finished(wave))
         return waves
 
     def _finished(self, wave: _GrowingWave) -> Wave:
@@ -156,29 +169,3 @@ class WaveGatherer:
             wave.held_by,
             route=_route_of_call(wave.first),
         )
-
-    def _cut_short(self, sent: list[_GrowingWave], lines_us: list[int]) -> Iterator[Wave]:
-        """The sequels that never came, each put after the last line that it may have waited for."""
-        next_in: dict[Hashable, _GrowingWave] = {}  # each conversation
-        for wave in reversed(sent):
-            if not wave.is_named or isinstance(wave.first, StateChange):
-                continue
-            source, dest = wave.first.source, wave.first.dest
-            following = next_in.get(conversation := frozenset(ends_of(wave.first)))
-            next_in[conversation] = wave
-            sequel = self._fingerprinter.profile.sequels.get(wave.form.kind)
-            if sequel is None or wave.delivered_us is None:
-                continue
-            until_us = wave.delivered_us + self._quiet_us
-            if following and following.form.kind == sequel.kind:
-                continue
-            if following:
-                until_us = min(until_us, following.first.time_us)
-            line = bisect_left(lines_us, until_us) - 1
-            if line > wave.delivered_after:
-                ends = (dest, source) if sequel.is_reply else (source, dest)
-                is_like_chatter = self._fingerprinter.is_like_chatter(sequel.kind)
-                fingerprint = self._fingerprinter.with_ends(sequel.content, *ends)
-                yield Wave(
-                    fingerprint, lines_us[line], None, line, is_like_chatter, is_due_only=True
-                )

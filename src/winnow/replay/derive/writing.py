@@ -1,7 +1,7 @@
-"""Writes the kept inputs and the edges among them as a scenario.
+"""Writes the inputs that a replay keeps as a scenario, with what each must wait for.
 
-An edge names inputs by their numbers in the original trace, and a scenario counts lines backwards.
-With inputs 5 and 9 of one burst kept:
+Each such constraint is an *edge*. An edge names inputs by their numbers in the original trace, and
+a scenario counts lines backwards. With inputs 5 and 9 of one burst kept:
 
     Edge("after", line=9, since=5, first=UPDATE, seconds=0.04)
 
@@ -17,31 +17,28 @@ from collections.abc import Container, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from winnow.replay.derive.pruning import Window, by_role, windows_of
-from winnow.replay.graph import END, Edge
-from winnow.replay.history import Burst, Habits, PlayedLine
+from winnow.replay.graph import END, START, Edge
+from winnow.replay.history import Burst
 from winnow.replay.plan import PlacedEdge
 from winnow.testbed.gate.player import Cue
-from winnow.trace.scenarios.lines import SETTLE, Line, Ordering, Selector
-from winnow.trace.scenarios.selecting import contradict
+from winnow.trace.scenarios.lines import SETTLE, Line, Ordering
 
 
 def cues_of(
     bursts: list[Burst],
     kept: Container[int],
     rewrites: Mapping[int, Line],
-    switches: Container[int],
-    habits: Habits,
+    switches: Iterable[int],
 ) -> list[Cue]:
     cues = []
     for burst in bursts:
-        for window in windows_of(burst, kept, habits):
-            step = window.opener
-            if step.number is None:
+        for step in burst:
+            if step.number is None or step.number not in kept:
                 continue
             line = rewrites.get(step.number, step.line)
-            if step.victim and line.selector == step.line.selector:
-                line = replace(line, selector=_trap_for(window, burst, switches, habits))
+            is_as_recorded = line.selector == step.line.selector
+            if step.victim and is_as_recorded and step.victim.switch in (None, *switches):
+                line = replace(line, selector=step.victim)
             is_armed = step.had_effect or step.number in rewrites or line.selector is None
             cues.append(
                 Cue(
@@ -57,34 +54,14 @@ def cues_of(
     return [*cues, Cue(SETTLE, is_last=True)]
 
 
-def _trap_for(window: Window, burst: Burst, switches: Container[int], habits: Habits) -> Selector:
-    """Catches what the drop or hold caught before, and not just the first thing that fits."""
-    step = window.opener
-    written, victim = step.line.selector or Selector(), step.victim or Selector()
-    if not window.is_led:
-        victim = replace(by_role(victim, window, habits), **_replicas_in(written))
-    if victim.switch is not None and victim.switch not in switches:
-        victim = replace(victim, switch=None, hex=written.hex)
-    # The same `release` must still end it.
-    releases = [each.line.selector or Selector() for each in burst if _is_release_of(each, step)]
-    if any(contradict(victim, each) and not contradict(written, each) for each in releases):
-        return written
-    return victim
-
-
-def _replicas_in(selector: Selector) -> dict[str, object]:
-    ends = {name: getattr(selector, name) for name in ("replica", "sender", "receiver")}
-    return {name: replica for name, replica in ends.items() if replica is not None}
-
-
-def _is_release_of(other: PlayedLine, hold: PlayedLine) -> bool:
-    return hold.line.do == "hold" and other.line.do == "release" and other.time_us >= hold.time_us
-
-
 def with_edges(
     cues: list[Cue], edges: Iterable[Edge], burst_of: Mapping[int, int]
 ) -> tuple[list[Cue], list[PlacedEdge]]:
-    """An edge whose line is gone is left out, and so is one that has nothing left to order."""
+    """Writes each timing constraint on to the line of the scenario that has to enforce it.
+
+    A constraint is dropped if its input was left out, or if no line remains for it to count its
+    events or its time from.
+    """
     layout = _Layout(cues, burst_of)
     # A line does no waiting of its own: all of that is edges.
     lines = [
@@ -104,6 +81,10 @@ def with_edges(
             if line.wait_s < edge.seconds:
                 lines[index] = replace(line, wait_s=edge.seconds)
                 placed.append(PlacedEdge(edge, index, "wait"))
+        elif edge.rule == "election":
+            ordering = Ordering(edge.first, edge.then, edge.seconds, since=index - since)
+            lines[index] = replace(line, orderings=(*line.orderings, ordering))
+            placed.append(PlacedEdge(edge, index, len(line.orderings)))
         elif edge.rule == "late":
             orderings = (*line.orderings, Ordering(then=edge.then, since=index - since))
             wait_s = max(line.wait_s, edge.seconds)
@@ -125,12 +106,19 @@ def with_edges(
 
 
 def _longest_waits_first(edge: Edge) -> float:
-    """A line has one `wait`. The others are then needless, and the limits are counted from it."""
+    """A sort key for timing constraints that puts the longest plain wait first.
+
+    A line of a scenario has only one `wait`, so any shorter ones for that line are needless.
+    """
     return 0.0 if edge.first or edge.then else -edge.seconds
 
 
 class _Layout:
-    """Finds the cues that an edge's input numbers stand for."""
+    """Finds the lines of a replay's scenario that a timing constraint refers to.
+
+    The constraint names inputs by their numbers in the original trace, and many of those have been
+    left out.
+    """
 
     def __init__(self, cues: list[Cue], burst_of: Mapping[int, int]) -> None:
         self._burst_of = burst_of
@@ -150,15 +138,24 @@ class _Layout:
     def carrier_of(self, edge: Edge) -> int | None:
         if edge.line == END:
             return self._last
+        if edge.line == START:
+            return 0
         if edge.is_at_settle:
             return self._settle_of.get(self._burst_of.get(edge.line, -1))
-        if edge.first and edge.then:
+        if edge.first and edge.then and edge.rule != "election":
             return self._at_or_before(edge.line)  # a race goes on if the line before it is pruned
         return self._index_of.get(edge.line)
 
     def start_of(self, edge: Edge, carrier: int) -> int | None:
-        """Events can be counted from an earlier input of the burst, but time cannot."""
-        if edge.first and edge.then:
+        """Returns the index of the scenario line from which a timing constraint counts, or None.
+
+        If the input that it names was left out, events are counted from an earlier input, provided
+        that no wait for a quiet network lies between. Time is not, since the wait would then end at
+        another moment.
+        """
+        if edge.line == START:
+            return -1
+        if edge.rule == "election" or (edge.first and edge.then):
             return carrier
         if edge.since is None:
             return carrier - 1 if not edge.then or carrier > self._first_of[carrier] else None
@@ -169,7 +166,9 @@ class _Layout:
         return start if self._first_of[carrier] <= start < carrier else None
 
     def _at_or_before(self, number: int) -> int | None:
-        """The last kept input up to this one, if it is of the same burst."""
+        """Returns the index in the scenario of this input, or if it was left out, of the last kept
+        one before it. None if a wait for a quiet network lies between the two.
+        """
         at = bisect_right(self._kept, number) - 1
         is_same_burst = at >= 0 and self._burst_of[self._kept[at]] == self._burst_of.get(number)
         return self._index_of[self._kept[at]] if is_same_burst else None

@@ -1,14 +1,15 @@
-"""Finds the forms of event that are periodic in a recording.
+"""Finds the messages and log lines that a controller repeats on a timer, such as heartbeats.
 
-On each channel, take the intervals between one wave of a form and the next:
+A replay must not wait for those, since they come whatever the inputs are. For each type of event
+and each pair of sender and receiver, we take the times between one occurrence and the next:
 
     heartbeat   50 49 51 50 310 50 50 48 ...      steady but for an election, all through the run
     vote        1900 4200 700                      not steady
     retry       100 101 99                         steady, but only for a moment
     update      70 71 70 69 ...                    steady only because the inputs were
 
-Only the first is periodic. Channels are pooled, so it does not matter whether one leader keeps the
-beat or every replica its own, and a short run with few beats on each channel still shows it.
+Only the first is periodic. The intervals of all pairs are judged together. So it does not matter
+whether one leader sends the heartbeats or every replica does, and a short run is enough.
 """
 
 from bisect import bisect
@@ -21,9 +22,10 @@ from winnow.trace.events import Input, Message, Node, Record, Settle, StateChang
 from winnow.trace.scenarios.lines import WAVE_S
 
 _INTERVALS_TRIED = 20
-_STEADY_RATIO = 1.25  # to the usual interval, either way
-# The share of the intervals that must be steady, and of the run that those must cover. Elections
-# and crashes are gaps in any beat, but a few events may well be evenly spaced by chance.
+_STEADY_RATIO = 1.25  # an interval is steady if it is within this factor of the usual one
+# This share of the intervals must be steady, and those must cover this share of the run. It is low,
+# because elections and crashes interrupt any heartbeat. It is higher for an event that came only a
+# few times, because those may be evenly spaced by chance.
 _MANY_BEATS = 25
 _SHARE_OF_MANY, _SHARE_OF_FEW = 0.35, 0.65
 _FEWEST_BEATS = 3
@@ -37,6 +39,11 @@ Span = tuple[int, int]
 def periodic_labels(
     events: list[tuple[str, Message | StateChange]], records: Sequence[Record]
 ) -> frozenset[str]:
+    """Returns the labels of the events that recur at a steady interval.
+
+    `events` pairs each event with a label for its type. Events with one label that are sent within
+    a few milliseconds of each other count as one occurrence.
+    """
     starts_us: dict[str, dict[tuple[Node, Node], list[int]]] = defaultdict(
         lambda: defaultdict(list)
     )
@@ -47,7 +54,7 @@ def periodic_labels(
             starts_us[label][ends].append(event.time_us)
         latest_us[label, *ends] = event.time_us
     inputs_us = [record.time_us for record in records if type(record) is Input]
-    # A controller need not beat while it starts.
+    # The start-up is left out, since a controller may send no heartbeats until it is over.
     began_us = next((each.time_us for each in records if type(each) in (Input, Settle)), 0)
     length_us = records[-1].time_us - began_us if records else 0
     return frozenset(
@@ -60,9 +67,15 @@ def periodic_labels(
 
 
 def _keeps_a_beat(spans: list[Span], inputs_us: list[int], length_us: int) -> bool:
+    """Whether one type of event recurs on a timer of its own, and not because the inputs did.
+
+    Each of `spans` is the time from one occurrence to the next. `inputs_us` has the times of the
+    inputs, and `length_us` is the length of the run.
+    """
     if len(spans) < _FEWEST_BEATS:
         return False
-    # Not the median: the acks of updates come between those of heartbeats, and may be more.
+    # The usual interval is the commonest one. The median would mislead, because the acks of updates
+    # come between the acks of heartbeats, and may outnumber them.
     intervals_us = sorted(end - start for start, end in spans)
 
     def count_near(interval_us: int) -> int:
@@ -76,7 +89,8 @@ def _keeps_a_beat(spans: list[Span], inputs_us: list[int], length_us: int) -> bo
         if 1 / _STEADY_RATIO < (end - start) / usual_us < _STEADY_RATIO
     ]
     covered_us = _covered_us(steady)
-    # Two elections give hundreds of channels the same interval, so beats are counted in time.
+    # Repetitions are counted by the time that they cover. Otherwise two elections, which give
+    # hundreds of channels one and the same interval, would look like hundreds of heartbeats.
     beats = round(covered_us / usual_us)
     share = _SHARE_OF_MANY if beats >= _MANY_BEATS else _SHARE_OF_FEW
     if len(steady) < share * len(spans) or covered_us < share * length_us:
@@ -91,6 +105,7 @@ def _keeps_a_beat(spans: list[Span], inputs_us: list[int], length_us: int) -> bo
 
 
 def _covered_us(spans: list[Span]) -> int:
+    """The total time that lies within at least one of these spans, which may overlap."""
     total_us = reached_us = 0
     for start, end in sorted(spans):
         total_us += max(end - max(start, reached_us), 0)
@@ -99,11 +114,15 @@ def _covered_us(spans: list[Span]) -> int:
 
 
 def _follows_inputs(spans: list[Span], inputs_us: list[int]) -> bool:
-    """What an input causes is better foretold by that input than by the last of its own form."""
+    """Whether the inputs cause these events, and no timer does.
+
+    They do if the time since the latest input varies less than the time since the previous event.
+    """
     lags = [end - inputs_us[at - 1] for _, end in spans if (at := bisect(inputs_us, end))]
     return _spread(lags) <= _spread([end - start for start, end in spans])
 
 
 def _spread(values: list[int]) -> float:
+    """The median distance of the values from their median, which a few outliers do not change."""
     middle = median(values)
     return median(abs(value - middle) for value in values)

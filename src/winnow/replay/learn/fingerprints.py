@@ -1,6 +1,6 @@
-"""Gives each event of a recording its fingerprint, and tells work from chatter.
+"""Gives each recorded event a *fingerprint*, by which a replay knows it again.
 
-A fingerprint is a selector that the same event would fit in any other run:
+A fingerprint is a description that the same event would fit in any other run:
 
     a FLOW_MOD, xid 0x5e1f, cookie 0x91    switch 7, to-switch, FLOW_MOD, add, replica 0
     {"type":"update","term":8,...}         from 0, to 1, contains "update"
@@ -9,7 +9,7 @@ A fingerprint is a selector that the same event would fit in any other run:
     the log line "leader is 2"             state "leader", replica 1
 
 *Chatter* is what a controller says all the time, with no input to drive it: heartbeats, echoes,
-polls and LLDP. It is never waited for, unless a line was aimed at it.
+polls and LLDP. It is never waited for, unless an input was timed to it.
 """
 
 from collections.abc import Hashable, Sequence
@@ -26,40 +26,39 @@ from winnow.trace.scenarios.openflow_types import full_type_of
 from winnow.trace.scenarios.shapes import body_of, words_of
 from winnow.trace.targets.processes import PEER_PORT
 
-# What looks like chatter and comes later than this after some work is taken for the next beat.
+# A message that looks like a heartbeat counts as a reaction to work only if it follows this soon.
 AT_ONCE_S = 0.01
 _MAX_CACHED = 20_000
 
 
-class Sequel(Struct, frozen=True, array_like=True):
-    """What nearly always comes next in a conversation: an ack after an update."""
-
-    kind: str
-    content: Selector
-    is_reply: bool  # it goes the other way
-
-
 class ControllerProfile(Struct, frozen=True):
-    """What was learned about a controller from one recording. See profile.py."""
+    """What one recording shows about a controller's messages: how to read the type of each, and
+    which are sent on a timer. profile.py learns it.
+    """
 
-    dialects: dict[str, Dialect] = {}  # by the stream of messages that speaks each
-    # The processes whose part goes by chance, such as the members of a store. See `with_ends`.
+    dialects: dict[str, Dialect] = {}  # how to read the kind of a message, for each port and sender
+    # The processes whose roles differ from run to run, such as the members of a store.
     interchangeable: frozenset[str] = frozenset()
     owners: dict[str, str] = {}  # the process that listens at each port
-    periodic: frozenset[str] = frozenset()  # the forms that keep a beat
-    probes: frozenset[str] = frozenset()  # echoes, reads and frames, which count as if they did
-    sequels: dict[str, Sequel] = {}  # by the kind that they follow
+    periodic: frozenset[str] = frozenset()  # the names of the forms that are sent on a timer
+    probes: frozenset[str] = frozenset()  # echoes, polls and LLDP, which are treated as periodic
 
 
 class Form(NamedTuple):
-    """A heartbeat is often an empty form of a busier kind, so a form is finer than a kind."""
+    """The type of an event, at two levels of detail: its `kind`, and a finer `name`.
+
+    The finer name includes the size and the words of a message. It is needed because a heartbeat is
+    often just an empty message of a kind that also carries real updates.
+    """
 
     name: str  # "FLOW_MOD add", "state leader", or a kind with its size and words: "ack/4/9c1e"
     kind: str  # "FLOW_MOD add", "state leader", "peer ack"
-    content: Selector  # names the kind, whoever sends it
+    content: Selector  # matches every message of this kind, whoever sends it
 
 
 class Fingerprinter:
+    """Names events in a way that holds from run to run, so that a replay can wait for them."""
+
     def __init__(self, profile: ControllerProfile) -> None:
         self.profile = profile
         self._forms: dict[object, Form] = {}
@@ -108,7 +107,9 @@ class Fingerprinter:
         return Form(f"{name}/{size}{wording}", f"peer {name}", content)
 
     def is_like_chatter(self, kind: str) -> bool:
-        """Whether the fingerprints of this kind fit some chatter too."""
+        """Whether a replay that waited for this kind of message could mistake a heartbeat, a poll
+        or an echo for it, because those are of the same kind.
+        """
         return kind.removeprefix("peer ") in self._periodic_kinds
 
     def fingerprint_of(self, event: Message | StateChange) -> Selector:
@@ -119,10 +120,12 @@ class Fingerprinter:
         return replace(content, replica=event.replica) if is_known else content
 
     def with_ends(self, content: Selector, source: Node, dest: Node) -> Selector:
-        """Which member leads a store is chance, and so is the member that a client calls.
+        """Adds a message's sender and receiver to `content`, the description by which a replay
+        knows it again, as far as they will be the same next time.
 
-        So a fingerprint gives a replica's number only at the controller's end of a message, where
-        a replay sees who plays which part, and at a machine that is no replica.
+        Which member leads a store is chance, and so is the member that a client calls. So a
+        replica's number is added only at the controller's end of a message, where a replay can see
+        which replica has which role, and at a machine that is no replica.
         """
         if dest >= 0:
             return replace(content, switch=dest, direction="to-switch", replica=~source)
@@ -142,7 +145,10 @@ class Fingerprinter:
 
 
 def ends_of(message: Message) -> tuple[Hashable, Hashable]:
-    """Who speaks, and to whom. Two processes of one replica are two, and so are two ports."""
+    """Returns a key for the sender of a message and one for its receiver.
+
+    The keys tell apart two processes of one replica, and two ports of one process.
+    """
     route = message.route
     if route is None:
         return message.source, message.dest
@@ -153,28 +159,28 @@ def ends_of(message: Message) -> tuple[Hashable, Hashable]:
 
 
 class ChatterFilter:
-    """Is shown the events of one run in their order, and says which are chatter.
+    """Tells chatter (heartbeats, echoes and polls) from work (what an input has caused).
 
-    Work often looks just like chatter: the ack of an update like that of a heartbeat, a handshake's
-    question like a poll, a host's frame like a probe. So whatever its form, a message is work if
+    It must be shown the events of one run in their order, because the two often look alike. The ack
+    of an update looks like the ack of a heartbeat, and a request in a handshake looks like a poll.
+    So a message that looks like chatter still counts as work if
 
-    - it is the usual sequel of the last work between the same two ends; or
-    - a switch sent it because of an input, or of work; or
-    - it is a request that follows at once on a switch's answer to work (a role request, on any
-      work); or
-    - it passes on a frame that was work.
+        - it is a peer's immediate answer to work, as the ack of an update is;
+        - a switch sent it because of an input, or because of work;
+        - it is a request that follows at once on a switch's answer to work (for a role request, on
+          any work); or
+        - it is a packet-out that passes on a frame which was work.
     """
 
     def __init__(
         self, records: Sequence[Record], profile: ControllerProfile, quiet_s: float
     ) -> None:
         self._records = records
-        self._profile = profile
         self._chatter = profile.periodic | profile.probes
         self._quiet_us = 1e6 * quiet_s
-        self._due: dict[Hashable, tuple[str, float]] = {}  # a kind, and until when
+        self._due: dict[Hashable, tuple[str, float]] = {}  # the kind that is next, and by when
         self._work: set[int] = set()
-        self._answers: dict[Hashable, int] = {}  # the latest to work, from each switch
+        self._answers: dict[Hashable, int] = {}  # where each switch last answered some work
 
     def is_chatter(self, position: int, form: Form) -> bool:
         event = self._records[position]
@@ -186,7 +192,7 @@ class ChatterFilter:
         if event.source >= 0:
             is_prompted = isinstance(self._records[event.cause], Input | Connection)
             is_chatter &= not (is_prompted or event.cause in self._work)
-        elif self._due.get(way, ("",))[0] == form.kind:
+        elif way in self._due and form.kind.startswith(self._due[way][0]):
             is_chatter &= event.time_us > self._due.pop(way)[1]
         elif is_chatter and event.dest >= 0 and "_REQUEST" in form.kind:
             prompt = event.cause if "ROLE" in form.kind else self._answers.get(back)
@@ -199,8 +205,8 @@ class ChatterFilter:
         until_us = event.time_us + self._quiet_us
         if form.content.type == "PACKET_IN":
             self._due[back] = form.kind.replace("PACKET_IN", "PACKET_OUT"), until_us
-        elif sequel := self._profile.sequels.get(form.kind):
-            self._due[back if sequel.is_reply else way] = sequel.kind, until_us
+        elif max(event.source, event.dest) < 0 and form.name not in self._chatter:
+            self._due[back] = "peer", event.time_us + 1e6 * AT_ONCE_S
         return False
 
     def _follows_at_once(self, message: Message, prompt: int | None) -> bool:

@@ -29,47 +29,54 @@ from winnow.trace.scenarios.shapes import body_at, body_of, chunk_head_bytes, is
 _MOST_KINDS = 32
 _HEAD_BYTES = 24  # a binary message's tag is among these
 _WIDEST_TAG_BYTES = 4
-_MOST_PARSED = 2000  # of one stream's messages
+_MOST_PARSED = 2000  # messages of one format that are looked at
 _NEARLY_ALL, _HARDLY_ANY = 0.98, 0.02
 _NAME = re.compile(r"[A-Za-z][\w./-]{0,47}")
-# These are more often the upper bytes of a number than a kind, so the search goes on behind them.
+# These values are more often the upper bytes of a number than a type, so we look behind them too.
 _PADDING = (0x00, 0xFF)
 
 
 class ByteTag(Struct, frozen=True):
+    """Where a binary protocol has the field that gives the type of a message."""
+
     offset: int  # in the message's body
-    width: int  # with the bytes in front of it that never change
-    further: dict[int, "ByteTag"] = {}  # for values that do not yet say which kind it is
+    width: int  # in bytes, counting those just in front of it that never change
+    further: dict[int, "ByteTag"] = {}  # where to look next, for a value such as 00 or ff
 
 
 class Dialect(Struct, frozen=True):
-    """How the messages of one stream say their kind."""
+    """How to tell the type of each message that one process of the controller sends on one port."""
 
-    json_tag: tuple[str, ...] = ()  # the keys that lead to it
+    json_tag: tuple[str, ...] = ()  # the keys that lead to the JSON field with the type
     byte_tag: ByteTag | None = None
-    common_words: frozenset[bytes] = frozenset()  # nearly every message has them
-    is_readable: bool = True  # False if a read may begin anywhere, and shows no kind
+    common_words: frozenset[bytes] = frozenset()  # in nearly every message, so they name no type
+    is_readable: bool = True  # False if there is no framing, and the bytes show no type
 
 
 class MessageKind(NamedTuple):
+    """The type of a message: a name for people, and a filter that matches all of that type."""
+
     name: str  # "vote_request", "0x04" or "POST /v3/kv/txn"
     content: Selector  # fits every message of this kind
 
 
 class _Sample(NamedTuple):
-    connection: Hashable  # and its direction
+    connection: Hashable  # which connection it was sent on, and in which direction
     body: bytes
     size_bytes: int
 
 
 def stream_of(message: Message) -> str:
-    """A client's calls and a server's answers have a header each, but equals speak alike."""
+    """Returns a key for the messages that share one format: the port, and the process that sends.
+
+    A client's requests and a server's answers thus get different keys, since their headers differ.
+    """
     route = message.route
     return f"{route.channel} {route.sender} {message.label}" if route else message.label
 
 
 def kind_of(message: Message, dialect: Dialect) -> MessageKind:
-    """The name is empty if the message does not say."""
+    """Reads the type of a message between processes. Its name is empty if none can be found."""
     body = body_of(message.data)
     if dialect.byte_tag and (found := _read_tag(dialect.byte_tag, body)):
         offset, tag = found
@@ -90,21 +97,25 @@ def kind_of(message: Message, dialect: Dialect) -> MessageKind:
 
 
 def learn_dialect(messages: Sequence[Message], is_framed: bool) -> Dialect:
-    """From the messages of one stream, in their order."""
+    """Works out where these messages give their type. They must share one format, and be in order.
+
+    `is_framed` is False if the target names no framing, so that a "message" is whatever one read
+    returned.
+    """
     some = messages[:: len(messages) // _MOST_PARSED + 1]
     bodies = [body_of(each.data) for each in some]
     counts = Counter(word for body in bodies for word in set(words_of(body)[0]))
     common = frozenset(word for word, count in counts.items() if count >= _NEARLY_ALL * len(some))
     text_share = sum(map(is_text, bodies)) / len(some)
     if messages[0].label:
-        # A label says enough, but for a stream that carries a binary protocol of its own in chunks.
+        # An HTTP message's label gives its type, unless its chunks carry another, binary protocol.
         is_tunnel = text_share < _HARDLY_ANY and chunk_head_bytes(messages[0].data) > 0
         return Dialect(byte_tag=_find_byte_tag(_samples_of(messages)) if is_tunnel else None)
     # MessagePack and its like spell their keys out, and a word makes a better name than a byte.
     with_words = sum(is_text(body) or bool(words_of(body[:_HEAD_BYTES])[0]) for body in bodies)
     if with_words >= _NEARLY_ALL * len(some):
         return Dialect(_find_json_tag(some), common_words=common)
-    # Reads that are now text and now binary are pieces of something that needs its framing.
+    # Without a framing, a mix of text and binary reads cannot be trusted to begin with a header.
     tag = _find_byte_tag(_samples_of(messages)) if is_framed or text_share < _HARDLY_ANY else None
     return Dialect(byte_tag=tag, common_words=common, is_readable=is_framed or tag is not None)
 
@@ -120,7 +131,10 @@ def _parsed(message: Message) -> object:
 
 
 def _fields_in(value: object, depth: int) -> Iterator[tuple[tuple[str, ...], object]]:
-    """Each field, with the keys that lead to it. Of a list only the first item is looked at."""
+    """Yields the fields of a JSON value, `depth` levels deep, each with the keys that lead to it.
+
+    Of a list, only the first item is looked at.
+    """
     if isinstance(value, list):
         value = {"first": value[0]} if value else {}
     for key, inner in value.items() if isinstance(value, dict) and depth else ():
@@ -135,6 +149,7 @@ def _names_in(document: object) -> dict[tuple[str, ...], str]:
 
 
 def _find_json_tag(messages: Sequence[Message]) -> tuple[str, ...]:
+    """Returns the keys that lead to the JSON field which gives the type, such as ("method",)."""
     documents = [_parsed(each) for each in messages]
     shapes = [frozenset(path for path, _ in _fields_in(each, depth=3)) for each in documents]
     names = [_names_in(each) for each in documents]
@@ -144,11 +159,12 @@ def _find_json_tag(messages: Sequence[Message]) -> tuple[str, ...]:
         if 1 < len(set(values) - {None}) <= _MOST_KINDS:
             # How many bits it takes to guess a message's keys, given this field's value.
             doubts[path] = _bits_in(zip(values, shapes, strict=True)) - _bits_in(values)
-    # A tag is in the envelope. A field further in may say more, but only of some kinds.
+    # The outermost field wins. One further in may say more, but only some types of message have it.
     return min(doubts, key=lambda path: (len(path), round(doubts[path]), path), default=())
 
 
 def _bits_in(values: Iterable[Hashable]) -> float:
+    """The entropy of these values: how many bits it takes to write them all down."""
     counts = Counter(values)
     return sum(count * log2(counts.total() / count) for count in counts.values())
 
@@ -164,7 +180,7 @@ def _samples_of(messages: Sequence[Message]) -> list[_Sample]:
 
 
 def _read_tag(tag: ByteTag, body: bytes) -> tuple[int, bytes] | None:
-    """Where the bytes that tell the message's kind begin, and those bytes."""
+    """Returns the offset and bytes of the type field in a message, or None if it is too short."""
     if tag.offset >= len(body):
         return None
     if further := tag.further.get(body[tag.offset]):
@@ -176,7 +192,12 @@ def _read_tag(tag: ByteTag, body: bytes) -> tuple[int, bytes] | None:
 def _find_byte_tag(
     samples: list[_Sample], first_offset: int = 0, others: Sequence[_Sample] = ()
 ) -> ByteTag | None:
-    """`others` have been told from these by an earlier byte, which a selector will not name."""
+    """Finds the first byte of these binary messages that looks like a type field.
+
+    If that byte is 00 or ff, the search calls itself to look further into just those messages.
+    `others` are then the rest. A replay's filter for messages can name only one field, so a field
+    that would also match one of `others` is rejected.
+    """
     width = 1
     for offset in range(first_offset, _HEAD_BYTES):
         samples = [each for each in samples if offset < len(each.body)]
@@ -201,6 +222,9 @@ def _find_byte_tag(
 
 
 def _is_a_tag(samples: list[_Sample], offset: int) -> bool:
+    """Whether the byte at `offset` of these binary messages may be their type field: it takes a few
+    values, and is neither a counter nor a length.
+    """
     by_connection: dict[Hashable, list[int]] = defaultdict(list)
     for each in samples:
         by_connection[each.connection].append(each.body[offset])
@@ -212,7 +236,11 @@ def _is_a_tag(samples: list[_Sample], offset: int) -> bool:
 
 
 def _is_a_counter(connections: list[list[int]]) -> bool:
-    """A term or a sequence number takes few values too, but leaves each behind for good."""
+    """Whether a byte counts upwards. `connections` has its values on each connection, in order.
+
+    A Raft term or a sequence number may take few values, as a type field does, but it never returns
+    to an earlier one.
+    """
     steps = left_behind = 0
     for values in connections:
         last_seen = {value: at for at, value in enumerate(values)}
@@ -223,7 +251,7 @@ def _is_a_counter(connections: list[list[int]]) -> bool:
 
 
 def _is_a_length(samples: list[_Sample], offset: int) -> bool:
-    """As its lower byte or its upper one, it goes with the size of the message."""
+    """Whether the byte at `offset` is the lower or the upper byte of the length of its message."""
     pairs = {(each.body[offset], each.size_bytes) for each in samples}
     values = {value for value, _ in pairs}
     lower_byte_of = Counter((size - value) % 256 for value, size in pairs)

@@ -1,7 +1,8 @@
-"""Whether a controller has one leader, or its replicas share the switches out among them.
+"""Tells from a recording whether one replica leads, and whether it stays the leader.
 
-With shares, the master of the most switches is no leader, and two backups are not alike: a
-replica's role is its share, which nearly always goes by its number.
+Some controllers have no leader, and divide the switches among their replicas instead. A replay then
+aims each fault at the recorded replica number, since the same number nearly always gets the same
+switches.
 """
 
 from collections import Counter
@@ -12,18 +13,18 @@ from winnow.trace.scenarios.kinds import FAILURE_OF, KINDS
 from winnow.trace.scenarios.lines import Action
 from winnow.trace.scenarios.openflow_types import full_type_of
 
-_LIONS_SHARE = 0.75
+_LEADERS_SHARE = 0.75  # a replica leads if it is master of at least this share of the switches
 
 
 def is_shared(trace: Trace) -> bool:
-    """As the start-up left it."""
+    """Whether the replicas had divided the switches among them when the start-up ended."""
     masters: dict[int, Node] = {}
     for record in trace.records:
         if isinstance(record, Settle):
             break
         if isinstance(record, Message) and _grants_mastership(record):
             masters[record.source] = record.dest
-    return max(Counter(masters.values()).values(), default=0) < _LIONS_SHARE * len(masters)
+    return max(Counter(masters.values()).values(), default=0) < _LEADERS_SHARE * len(masters)
 
 
 def _grants_mastership(message: Message) -> bool:
@@ -31,7 +32,7 @@ def _grants_mastership(message: Message) -> bool:
 
 
 def is_unsettling(action: Action) -> bool:
-    """After such an input, a new master is no surprise."""
+    """Whether an input of this kind, such as a crash or a partition, may cause a new master."""
     return any(
         KINDS[each].upsets or KINDS[each].delays
         for each in (action, FAILURE_OF.get(action, action))
@@ -39,7 +40,12 @@ def is_unsettling(action: Action) -> bool:
 
 
 def has_steady_master(lines: list[Input | Settle], grace_s: float) -> bool:
-    """Whether the master only ever changed when an input had disturbed it."""
+    """Whether the recording's master only ever changed within `grace_s` of a fault that explains
+    it.
+
+    If so, a replay in which the master changes by itself was disturbed, and its outcome is not
+    counted.
+    """
     disturbed_us = 0
     for before, after in pairwise(lines):
         if is_unsettling(before.line.do):

@@ -1,7 +1,7 @@
-"""Learns from one recording how a controller's messages say their kind, and which are chatter.
+"""Learns a controller's kinds of message from one recording, and which of them are heartbeats.
 
-kinds.py finds the kinds, and beats.py the forms that keep a beat. A target file can overrule the
-latter under [fingerprints].
+kinds.py finds the kinds, and beats.py finds those that are sent on a timer. A target file can
+overrule what is periodic, under [fingerprints].
 """
 
 from collections import defaultdict
@@ -11,17 +11,15 @@ from fnmatch import fnmatchcase
 from msgspec.structs import replace
 
 from winnow.replay.learn.beats import periodic_labels
-from winnow.replay.learn.fingerprints import ChatterFilter, ControllerProfile, Fingerprinter
+from winnow.replay.learn.fingerprints import ControllerProfile, Fingerprinter
 from winnow.replay.learn.kinds import learn_dialect, stream_of
-from winnow.replay.learn.sequels import learn_sequels
 from winnow.trace.events import Message, StateChange, Trace
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.target import Fingerprints, Target
 
 _RECORDS_SAMPLED = 40_000
-_START_UP_SAMPLED = 10_000
-# In a run full of faults their beat is often too ragged to be seen. They change nothing by
-# themselves, and where they are work they follow other work (see ChatterFilter).
+# These OpenFlow types always count as periodic, since in a run full of faults their intervals are
+# often too uneven to show it. ChatterFilter still recognizes those that an input has caused.
 _PROBES = ("ECHO_*", "MULTIPART_*", "PACKET_IN", "PACKET_OUT")
 
 
@@ -36,27 +34,7 @@ def learn_profile(trace: Trace, overrides: Fingerprints) -> ControllerProfile:
     periodic = periodic_labels(named, records) | _named(names, ["*/unreadable"])
     overruled = _named(names, overrides.not_periodic)
     periodic = (periodic | _named(names, overrides.periodic)) - overruled
-    profile = replace(profile, periodic=periodic, probes=_named(names, _PROBES) - overruled)
-    # The start-up has a handshake for every switch, and the rest of a trace may have none.
-    sampled = range(len(trace.records) - len(records), len(trace.records))
-    positions = [*range(min(sampled.start, _START_UP_SAMPLED)), *sampled]
-    forms = {
-        at: (event, fingerprinter.form_of(event))
-        for at in positions
-        if isinstance(event := trace.records[at], Message | StateChange)
-    }
-    quiet_s = trace.summary.quiet_s
-    # Sequels show which of the messages that look like chatter are work, and those have sequels.
-    for _ in range(2):
-        chatter = ChatterFilter(trace.records, profile, quiet_s)
-        work = {at for at, (_, form) in forms.items() if not chatter.is_chatter(at, form)}
-        said = (
-            (event, form, at in work)
-            for at, (event, form) in forms.items()
-            if isinstance(event, Message) and event.source < 0
-        )
-        profile = replace(profile, sequels=learn_sequels(said, quiet_s))
-    return profile
+    return replace(profile, periodic=periodic, probes=_named(names, _PROBES) - overruled)
 
 
 def _learn_streams(events: list[Message | StateChange], target: Target) -> ControllerProfile:
@@ -70,7 +48,7 @@ def _learn_streams(events: list[Message | StateChange], target: Target) -> Contr
         stream: learn_dialect(some, not (some[0].route and some[0].route.channel in opaque))
         for stream, some in streams.items()
     }
-    # The switches show which part each controller plays, unless they are the target's own.
+    # Winnow's switches show which controller is master. Switches that the target brings do not.
     followed = None if target.openflow.own_switches else layout.controller
     return ControllerProfile(
         dialects,
@@ -82,7 +60,11 @@ def _learn_streams(events: list[Message | StateChange], target: Target) -> Contr
 
 
 def _named(names: Iterable[str], patterns: Sequence[str]) -> frozenset[str]:
-    """A pattern may leave out a type's second word, or all of a form but its kind."""
+    """Returns the names of the message types that match any of the target file's glob patterns.
+
+    A pattern may leave details out: "FLOW_MOD" matches "FLOW_MOD add", and "ack" matches an ack of
+    any size.
+    """
     return frozenset(
         name
         for name in names

@@ -13,6 +13,7 @@ from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
 from winnow.diagnosis.diagnose import diagnose
+from winnow.diagnosis.road import road_of
 from winnow.diagnosis.stack import crash_output_of
 from winnow.diagnosis.wording import sentence_of
 from winnow.minimize.certificate import Verified, read_certificate, verified
@@ -20,16 +21,14 @@ from winnow.minimize.entries import NumberedAttempt
 from winnow.replay.attempt import Attempt
 from winnow.report.listing import Filter, nodes_of, rows_of
 from winnow.report.orderings import has_a_burst, orderings_in_words
-from winnow.report.page.sketch import Sketch, sketch_of, switches_of
+from winnow.report.page.sketch import Sketch, sketch_of
 from winnow.report.page.timeline import Timeline, timeline_of
-from winnow.report.shape import shape_of
 from winnow.report.story import early_hits_in_words, rate_in_words, starts_in_words, steps_of
 from winnow.report.why.blame import Blame, blame_of
-from winnow.report.why.chatter import Chatter
 from winnow.report.why.comparison import Comparer, Comparison
-from winnow.report.why.happenings import ToldRun
+from winnow.report.why.happenings import ToldRun, Viewpoint
 from winnow.report.why.rows import trim_folds
-from winnow.report.why.suspects import Suspects
+from winnow.report.why.sources import SourceFile
 from winnow.report.why.wording import describe_input
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Settle, StateChange, Trace
@@ -69,11 +68,11 @@ class ShownReplay(Struct, frozen=True):
 
 class Proof(Struct, frozen=True):
     original_inputs: int
-    original_events: int
     orderings: int
     logs: list[ShownReplay]
     rate: list[str]  # sentences
     starts: list[str]  # sentences, if it failed early or hosts start elsewhere than in the original
+    is_early: bool  # the search had not ended, so some of the result may be needless
     doubt: str = ""  # why it may be another bug than the original's
 
     @property
@@ -101,12 +100,16 @@ class Explanation(Struct, frozen=True):
     doubt: str = ""  # why the violation may be the work of a starved machine
     unjudged: str = ""  # why the lack of a violation proves nothing
     mistake: str = ""  # the diagnosis, as a sentence
+    crash_places: list[str] = []  # "path:number" of the traceback's frames that are in `code`
+    code: list[SourceFile] = []
 
 
 def explain(trace: Trace, beside: Trace | None = None) -> Explanation:
-    """Raises CertificateError for a result whose logs do not bear it out.
+    """Works out all that the page of a failing trace shows, whether or not it was minimized.
 
-    `beside` is a run of the same inputs that passes, to compare with in place of the result's own.
+    `beside` is a passing run of the same inputs, to compare with in place of those that a minimized
+    trace holds. Raises CertificateError if the replay logs in a minimized trace do not support its
+    claim to reproduce the bug.
     """
     if read_certificate(trace.attachments) is None:
         return _explanation_of(trace, None, [], [beside] if beside else [])
@@ -119,11 +122,11 @@ def explain_result(checked: Verified, beside: Trace | None = None) -> Explanatio
     logs = [_log_of(checked.logs[claim.number], claim) for claim in claims]
     proof = Proof(
         original.inputs,
-        original.events,
         certificate.orderings,
         logs,
         rate_in_words(certificate),
         early_hits_in_words(certificate) + starts_in_words(certificate, checked.result),
+        certificate.is_early,
         certificate.doubt,
     )
     failing, passing = [], [*_passing_runs(checked.result)]
@@ -137,7 +140,11 @@ def explain_result(checked: Verified, beside: Trace | None = None) -> Explanatio
 
 
 def _passing_runs(result: Trace) -> Iterator[Trace]:
-    """The certificate says nothing of these, so one that makes no sense is only left out."""
+    """Yields the stored logs of passing runs that lacked just one of a minimized trace's inputs or
+    timing constraints. The bug's page compares the failing run with them.
+
+    They are no part of the result's proof, so one that is damaged is left out and is no error.
+    """
     for name in sorted(name for name in result.attachments if name.startswith(_PASSING)):
         with suppress(BadInputError):
             log = parse_trace(result.attachments[name])
@@ -153,63 +160,54 @@ def _explanation_of(
     shown = list(inputs)[-(_MOST_STEPS if len(inputs) <= _MOST_STEPS or proof else _LAST_STEPS) :]
     start = shown[0] if shown else 0
     steps = {inputs[at].number: step for step, at in enumerate(shown, 1)}
-    chatter, suspects = Chatter(trace), Suspects(trace)
-    run = ToldRun(trace, start, chatter)
-    blame = blame_of(run, suspects, steps)
-    violation = summary.violation
+    viewpoint = Viewpoint(trace, steps)
+    run = ToldRun(trace, start, viewpoint)
+    blame = blame_of(run)
     certificate = read_certificate(trace.attachments)
     diagnosis = (certificate and certificate.diagnosis) or diagnose(trace)
-    at_fault = switches_of(violation.witnesses[0], violation.invariant) if violation else []
+    at_fault = run.suspects.named
     named = [node for at in reversed(shown) for node in nodes_of(inputs[at]) if node >= 0]
     switches = [*at_fault, *named] if len(at_fault) <= 2 else [*named, *at_fault]
     orderings = orderings_in_words(trace) if len(shown) == len(inputs) else []
     if len(orderings) > _MOST_ORDERINGS:
         orderings[_MOST_ORDERINGS:] = [f"and {len(orderings) - _MOST_ORDERINGS:,} more"]
-    told = _story_steps(trace)
+    told, traceback = _story_steps(trace), _traceback_of(trace)
     return Explanation(
         target=header.target.name,
         switches=len(header.topology.switches),
         inputs=len(told),
         events=summary.events,
-        violation=violation,
+        violation=summary.violation,
         unjudged=summary.unjudged,
         steps=told[len(inputs) - len(shown) :],
         orderings=orderings,
         has_a_burst=has_a_burst(trace),
-        timeline=timeline_of(run, suspects, steps, switches, blame),
-        sketch=sketch_of(trace, list(inputs.values()), len(inputs) - len(shown))
-        if trace.header.topology.switches
-        else None,
+        timeline=timeline_of(run, switches, blame),
+        sketch=sketch_of(run, list(inputs.values()), len(inputs) - len(shown)),
         log_tails=_tails_of(trace),
-        shape=shape_of(trace),
+        shape=road_of(trace),
         proof=proof,
         mistake=sentence_of(diagnosis) if diagnosis else "",
-        traceback=_traceback_of(trace),
+        traceback=traceback,
+        crash_places=run.sources.places_named_in(traceback),
         blame=blame,
-        comparisons=_comparisons(run, also_failing, passing, chatter, suspects, steps),
+        comparisons=_comparisons(run, also_failing, passing, viewpoint),
         doubt=summary.doubt and describe_doubt(summary.doubt),
+        code=run.sources.linked_files(),
     )
 
 
 def _comparisons(
-    run: ToldRun,
-    also_failing: Sequence[Trace],
-    passing: Sequence[Trace],
-    chatter: Chatter,
-    suspects: Suspects,
-    steps: dict[int, int],
+    run: ToldRun, also_failing: Sequence[Trace], passing: Sequence[Trace], viewpoint: Viewpoint
 ) -> list[Comparison]:
     def told(trace: Trace) -> ToldRun:
-        shared = (
-            at
-            for at, each in enumerate(trace.records)
-            if type(each) is Input and each.number in steps
-        )
-        return ToldRun(trace, next(shared, len(trace.records)), chatter)
+        inputs = ((at, each) for at, each in enumerate(trace.records) if type(each) is Input)
+        shared = (at for at, each in inputs if each.number in run.steps)
+        return ToldRun(trace, next(shared, len(trace.records)), viewpoint)
 
-    if not (passing and steps and run.trace.summary.violation):
+    if not (passing and run.steps and run.trace.summary.violation):
         return []
-    comparer = Comparer([run, *map(told, also_failing)], suspects, steps)
+    comparer = Comparer([run, *map(told, also_failing)])
     comparisons = [*filter(None, map(comparer.beside, map(told, passing[: 2 * _MOST_COMPARISONS])))]
     comparisons.sort(key=attrgetter("merit"), reverse=True)
     distinct = {tuple(each.without_steps): each for each in reversed(comparisons)}
@@ -222,7 +220,10 @@ def _comparisons(
 
 
 def decode_explanation(data: bytes) -> Explanation | None:
-    """None if another version of Winnow made it."""
+    """Decodes the contents of a bug's page, which a worker has worked out and saved.
+
+    Returns None if another version of Winnow wrote it.
+    """
     with suppress(DecodeError):
         return msgpack.decode(data, type=Explanation)
     return None
@@ -251,10 +252,8 @@ def _log_of(log: Trace, claim: NumberedAttempt) -> ShownReplay:
 def _traceback_of(trace: Trace) -> str:
     before, crash = crash_output_of(trace)
     # Each run has a folder of its own, whose name says nothing.
-    text = re.sub(
-        r'/[^\s"]*winnow-run-\w+/target/', "", "\n".join([*before[-_LINES_BEFORE:], *crash])
-    )
-    return text[:_MOST_TRACEBACK_CHARS]
+    text = "\n".join([*before[-_LINES_BEFORE:], *crash])
+    return re.sub(r'/[^\s"]*winnow-run-\w+/target/', "", text)[:_MOST_TRACEBACK_CHARS]
 
 
 def _tails_of(trace: Trace) -> list[str]:

@@ -1,7 +1,6 @@
-"""Finds a result's orderings among the records of its run, so that a diagram can mark them."""
+"""Finds the events of a run whose order the bug depends on, so that a diagram can mark them."""
 
 from collections import defaultdict
-from collections.abc import Mapping
 
 from winnow.report.orderings import marks_of
 from winnow.report.why.happenings import ToldRun
@@ -11,9 +10,13 @@ from winnow.trace.events import Input
 _MOST_MESSAGE_RACES = 3
 
 
-def races_of(run: ToldRun, steps: Mapping[int, int]) -> list[dict[int, str]]:
-    """Each race as the positions of its records, with a remark for those that are not inputs."""
-    records = run.trace.records
+def races_of(run: ToldRun) -> list[dict[int, str]]:
+    """Finds the events of a run that take part in each race which the bug depends on.
+
+    A race is a map from their positions in the trace to the remark that the page prints beside
+    them.
+    """
+    records, steps = run.trace.records, run.steps
     around_inputs: dict[int, dict[int, str]] = defaultdict(dict)
     among_messages = []
     for mark in marks_of(run.trace):

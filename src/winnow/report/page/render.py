@@ -21,7 +21,7 @@ def stylesheet() -> str:
 
 
 def make_environment(*loaders: BaseLoader) -> Environment:
-    """For the templates that `loaders` find, which may include those of a bug's page."""
+    """Sets up Jinja for the templates of a bug's page, and for any others that `loaders` find."""
     environment = Environment(
         loader=ChoiceLoader([*loaders, PackageLoader("winnow.report.page")]),
         autoescape=True,
@@ -43,7 +43,7 @@ def make_environment(*loaders: BaseLoader) -> Environment:
 
 
 def page_of(explanation: Explanation, file_name: str) -> str:
-    """One file, which runs no script and loads nothing."""
+    """Gives a bug's page as one HTML file, which runs no script and loads nothing."""
     style_hash = base64.b64encode(hashlib.sha256(stylesheet().encode()).digest()).decode()
     template = make_environment().get_template("report.html")
     return template.render(
@@ -68,7 +68,11 @@ def _lanes_in(nodes: set[int], timeline: Timeline) -> list[int]:
 
 
 def _arrow_between(start: Point, end: Point, clearance: float, offset: float) -> str:
-    """An SVG path that stops short of both ends, and keeps to its right of the line between."""
+    """Gives an SVG path for an arrow.
+
+    It stops `clearance` short of both points, and runs `offset` to the right of the straight line,
+    so that opposite arrows do not overlap.
+    """
     length = math.dist(start, end) or 1.0
     along_x, along_y = (end[0] - start[0]) / length, (end[1] - start[1]) / length
     clearance = min(clearance, length / 3)

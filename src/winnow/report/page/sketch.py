@@ -1,23 +1,19 @@
 """Lays out the part of a network that a bug involves, with its faults and its broken path."""
 
 import math
-import re
 from collections import defaultdict
 from contextlib import suppress
 from itertools import pairwise
 from statistics import fmean
-from typing import TYPE_CHECKING
 
 import networkx as nx
 from msgspec import Struct
 
 from winnow.report.listing import nodes_of
-from winnow.trace.events import Input, Trace
+from winnow.report.why.happenings import ToldRun
+from winnow.trace.events import Input
 from winnow.trace.topologies.topology import Topology
 from winnow.trace.violation import Witness
-
-if TYPE_CHECKING:
-    Graph = nx.Graph[int]
 
 WIDTH = 560
 # Switches that nothing names are drawn only while there are fewer than this.
@@ -64,7 +60,10 @@ class Sketch(Struct, frozen=True):
 
 
 class _Faults:
-    """The network as the inputs left it. `steps` numbers the ones that the page tells of."""
+    """Works out which links and switches the inputs left down, and where they left the hosts.
+
+    `steps` gives, for each link or switch, the page's numbers of the inputs that touched it.
+    """
 
     def __init__(self, topology: Topology, inputs: list[Input], first_shown: int) -> None:
         self.down: set[frozenset[int]] = set()  # a link by its two ends, and a switch by itself
@@ -86,24 +85,32 @@ class _Faults:
             elif step > 0 and part:
                 self.steps[part].append(step)
 
+    def of(self, *switches: int) -> tuple[list[int], bool]:
+        """Returns the page's numbers of the inputs that touched a switch, or the link between two,
+        and whether that switch or link is down at the end.
+        """
+        return self.steps.get(frozenset(switches), []), frozenset(switches) in self.down
 
-def switches_of(witness: Witness, invariant: str) -> list[int]:
-    """Those that the witness's place names."""
-    if invariant == "crash" or witness.kind == "custom":
-        return []
-    return [int(number) for number in re.findall(r"(?<![:\d])\d{1,20}", witness.place)]
 
+def sketch_of(run: ToldRun, inputs: list[Input], first_shown: int) -> Sketch | None:
+    """Lays out the drawing of the network for a bug's page: its switches, links, hosts and broken
+    path.
 
-def sketch_of(trace: Trace, inputs: list[Input], first_shown: int) -> Sketch:
-    topology, violation = trace.header.topology, trace.summary.violation
-    witness = violation.witnesses[0] if violation else Witness("", "", "")
-    at_fault = switches_of(witness, violation.invariant if violation else "")
+    Returns None if the controller comes with real switches, so that there is no emulated network.
+    """
+    topology, witness, at_fault = (
+        run.trace.header.topology,
+        run.suspects.witness,
+        run.suspects.named,
+    )
+    if not topology.switches:
+        return None
     faults = _Faults(topology, inputs, first_shown)
     for name in witness.hosts:
         if name in faults.switch_of:
             faults.visits.setdefault((name, faults.switch_of[name]), [])
 
-    graph: Graph = nx.Graph((link.a, link.b) for link in topology.links)
+    graph: nx.Graph[int] = nx.Graph((link.a, link.b) for link in topology.links)
     graph.add_nodes_from(topology.switches)
     named = [*at_fault, *(hop.switch for hop in witness.path)]
     named += [switch for _, switch in faults.visits]
@@ -112,35 +119,22 @@ def sketch_of(trace: Trace, inputs: list[Input], first_shown: int) -> Sketch:
     points, is_round = _laid_out(graph, part, topology)
     hosts = _host_marks(faults, points, is_round)
     path, ends_at = _path_of(witness, at_fault, points, hosts)
-    return Sketch(
-        height=_MARGIN + max((y for _, y in (*points.values(), *(h.at for h in hosts))), default=0),
-        switches=[
-            SwitchMark(
-                number,
-                point,
-                faults.steps.get(frozenset([number]), []),
-                frozenset([number]) in faults.down,
-                is_at_fault=at_fault == [number] and not witness.path,
-            )
-            for number, point in points.items()
-        ],
-        links=[
-            LinkMark(
-                (points[one], points[other]),
-                faults.steps.get(frozenset((one, other)), []),
-                frozenset((one, other)) in faults.down,
-            )
-            for one, other in part.edges
-        ],
-        hosts=hosts,
-        path=path,
-        ends_at=ends_at,
-        hidden_switches=len(graph) - len(part),
-    )
+    switches, links = [], []
+    for number, point in points.items():
+        is_at_fault = at_fault == [number] and not witness.path
+        switches.append(SwitchMark(number, point, *faults.of(number), is_at_fault))
+    for one, other in part.edges:
+        links.append(LinkMark((points[one], points[other]), *faults.of(one, other)))
+    lowest = max((y for _, y in (*points.values(), *(host.at for host in hosts))), default=0)
+    return Sketch(_MARGIN + lowest, switches, links, hosts, path, ends_at, len(graph) - len(part))
 
 
-def _chosen(graph: "Graph", named: list[int]) -> list[int]:
-    """The named switches; then, while there is room, what joins them and what lies beside them."""
+def _chosen(graph: "nx.Graph[int]", named: list[int]) -> list[int]:
+    """Chooses the switches to draw.
+
+    First come those that the bug names, and then, while there is room, those that join them and
+    their neighbours.
+    """
     if len(graph) <= _MOST_SWITCHES // 2:
         return list(graph)
     named = list(dict.fromkeys(named or list(graph)[:1]))[: 2 * _MOST_SWITCHES]
@@ -155,21 +149,22 @@ def _chosen(graph: "Graph", named: list[int]) -> list[int]:
     return [*chosen, *closest[: max(room, 0)]]
 
 
-def _laid_out(graph: "Graph", part: "Graph", topology: Topology) -> tuple[dict[int, Point], bool]:
-    """In tiers if the network has them, with the edge at the bottom; otherwise in a circle."""
+def _laid_out(
+    graph: "nx.Graph[int]", part: "nx.Graph[int]", topology: Topology
+) -> tuple[dict[int, Point], bool]:
+    """Places the switches in tiers, with the hosts' switches at the bottom, or in a circle if the
+    network has no tiers. Also says whether it chose the circle.
+    """
     tier_of = _tiers(graph, topology)
+    points: dict[int, Point] = {}
     if any(tier_of[one] == tier_of[other] for one, other in part.edges):
         radius, order = 60 + 7 * len(part), list(nx.dfs_preorder_nodes(part))
         centre, arc = _MARGIN + _HOST_DROP + radius, 2 * math.pi / len(order)
-        return {
-            switch: (
-                WIDTH / 2 + radius * math.sin(at * arc),
-                centre - radius * math.cos(at * arc),
-            )
-            for at, switch in enumerate(order)
-        }, True
+        for at, switch in enumerate(order):
+            across, up = radius * math.sin(at * arc), radius * math.cos(at * arc)
+            points[switch] = (WIDTH / 2 + across, centre - up)
+        return points, True
     tiers = sorted({tier_of[switch] for switch in part})
-    points: dict[int, Point] = {}
 
     def pull(switch: int) -> tuple[float, int]:
         below = [points[each][0] for each in part[switch] if each in points]
@@ -182,8 +177,11 @@ def _laid_out(graph: "Graph", part: "Graph", topology: Topology) -> tuple[dict[i
     return points, False
 
 
-def _tiers(graph: "Graph", topology: Topology) -> dict[int, int]:
-    """By distance from the nearest switch that is wired like those which have hosts."""
+def _tiers(graph: "nx.Graph[int]", topology: Topology) -> dict[int, int]:
+    """Gives each switch its tier, which is its distance in links from the nearest edge switch.
+
+    An edge switch is one that has the same neighbours as some switch with hosts.
+    """
     with_ports = {host.switch for host in topology.hosts}
     with_ports |= {port.switch for port in topology.spare_ports}
     uplinks = {frozenset(graph[switch]) for switch in with_ports}

@@ -1,4 +1,6 @@
-"""Chooses the lanes and rows of a space-time diagram."""
+"""Chooses what the page's "Step by step" diagram shows: a lane for each replica or switch, and a
+row for each event.
+"""
 
 from collections import Counter
 
@@ -17,7 +19,6 @@ from winnow.report.why.rows import (
     who_of,
     with_gaps,
 )
-from winnow.report.why.suspects import Suspects
 from winnow.trace.events import Node
 from winnow.trace.words import describe_node
 
@@ -44,26 +45,20 @@ class Timeline(Struct, frozen=True):
     last_periodic: list[Said]  # the last of each kind from each sender
 
 
-def timeline_of(
-    run: ToldRun,
-    suspects: Suspects,
-    steps: dict[int, int],
-    switches: list[int],
-    blame: Blame | None,
-) -> Timeline:
-    """The first of `switches` get lanes, or else the busiest."""
-    races = races_of(run, steps)
+def timeline_of(run: ToldRun, switches: list[int], blame: Blame | None) -> Timeline:
+    """Builds the diagram of a run's events for a bug's page, with a lane for each replica.
+
+    The first three of `switches` get lanes of their own; if that list is empty, the busiest
+    switches do.
+    """
+    races = races_of(run)
     remarks = {position: remark for race in races for position, remark in race.items() if remark}
     if blame and blame.writer and blame.writer.said.text.startswith("FLOW_"):
-        remarks[blame.writer.position] = (
-            f"this {'writes' if blame.entry else 'takes away'} the entry"
-        )
-    marks: dict[int, Mark] = {
-        id(each): "suspect"
-        for each in run.happenings
-        if each.switch is not None and suspects.includes(each)
-    }
-    maker = RowMaker(run, suspects, steps)
+        verb = "writes" if blame.entry else "takes away"
+        remarks[blame.writer.position] = f"this {verb} the entry"
+    at_switches = (each for each in run.happenings if each.switch is not None)
+    marks: dict[int, Mark] = {id(each): "suspect" for each in filter(run.is_suspect, at_switches)}
+    maker = RowMaker(run)
     rows = with_gaps(maker.rows(run.happenings, marks, remarks), _MOST_ROWS)
     trim_folds(rows, _MOST_FOLDED_CHARS)
     index_of = {id(row): index for index, row in enumerate(rows)}
@@ -82,7 +77,7 @@ def timeline_of(
         in_a_race=in_a_race,
         end_s=run.time_s(int(run.trace.summary.seconds * 1e6)),
         periodic=len(periodic),
-        last_periodic=_last_of_each_kind(periodic, run, suspects),
+        last_periodic=_last_of_each_kind(periodic, run),
     )
 
 
@@ -104,14 +99,17 @@ def _lanes(run: ToldRun, switches: list[int]) -> tuple[list[Lane], dict[Node, in
     return lanes, {node: lane for lane, node in enumerate(nodes)}
 
 
-def _last_of_each_kind(periodic: list[Happening], run: ToldRun, suspects: Suspects) -> list[Said]:
-    """What the replicas keep telling each other often shows the state that they are stuck in."""
+def _last_of_each_kind(periodic: list[Happening], run: ToldRun) -> list[Said]:
+    """Gives the last heartbeat or poll of each kind.
+
+    What the replicas keep telling each other often shows the state that they are stuck in.
+    """
     kinds: dict[object, list[Happening]] = {}
     for each in periodic:
         kinds.setdefault((each.kind != "peer", each.type, min(each.source, 0)), []).append(each)
     lines = []
     for key in sorted(kinds, key=str)[:_MOST_PERIODIC_LINES]:
         alike = kinds[key]
-        text = shortened(alike[-1].text or run.text_at(alike[-1].position), suspects)
+        text = shortened(alike[-1].text or run.text_at(alike[-1].position), run.suspects)
         lines.append(Said(f"{who_of(alike)}, {len(alike):,} in all", text))
     return lines

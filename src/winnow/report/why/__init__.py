@@ -1,1 +1,1 @@
-"""Says why a run fails: how it differs from runs that pass, and who wrote the entry at fault."""
+"""Says why a run fails: how it differs from passing runs, and who wrote the faulty flow entry."""

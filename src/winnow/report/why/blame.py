@@ -1,18 +1,18 @@
-"""Links the entry at fault to the FLOW_MOD that wrote it, and to what led to that.
+"""Traces the faulty flow entry back to the FLOW_MOD that wrote it, and to what led to that.
 
 A replica's own reasons cannot be seen from outside. So "what led to it" is what that replica last
 heard, said and logged before it wrote. If that was nothing for a long while, a timer did it.
 """
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from operator import attrgetter
 
 from msgspec import Struct
 
+from winnow.diagnosis.route import entry_that_turns_back
 from winnow.report.why.happenings import Happening, ToldRun
 from winnow.report.why.rows import Row, RowMaker, Said
-from winnow.report.why.suspects import Suspects
 from winnow.trace.events import Connection, Fate, Input, Message, Outcome
 from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.violation import Hop
@@ -26,7 +26,7 @@ _TIMER_S = 0.3
 
 
 class Change(Struct, frozen=True):
-    """Something that happened to a switch of the witness."""
+    """One thing that happened to a switch on the broken path, such as a write or a reboot."""
 
     position: int
     switch: int
@@ -44,38 +44,51 @@ class Blame(Struct, frozen=True):
     silence_s: float  # for which the writer had heard only periodic messages, if that was long
     history: list[Change]  # oldest first
     earlier: int  # changes that are left out: the oldest, and those away from the fault first
+    turns_back: bool = False  # the entry is the one in a loop that leads away from the addressee
 
 
-def blame_of(run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> Blame | None:
-    """None if the violation is not one of a switch, as a crash is not."""
+def blame_of(run: ToldRun) -> Blame | None:
+    """Finds the flow entry that is at fault, and the write that made it.
+
+    Returns None if the violation is at no switch, as with a crash.
+    """
+    suspects = run.suspects
     if not suspects.switches or suspects.witness.kind == "custom":
         return None
-    history = _history(run, suspects, steps)
-    writer, switch = _writer_in(history, run, suspects)
-    causes, silence_s = _causes_of(writer, run, suspects, steps) if writer else ([], 0.0)
+    history = _history(run)
+    is_loop = suspects.witness.kind == "loop" and len(suspects.switches) > 1
+    # The witness of a loop has the entry of the hop before its last, which may well be right.
+    turning = entry_that_turns_back(run.trace, suspects.witness) if is_loop else None
+    switch, entry = turning or (suspects.switches[-2 if is_loop else -1], suspects.witness.entry)
+    writer = None if suspects.is_about_roles else _writer_in(history, switch, entry)
+    causes, silence_s = _causes_of(writer, run) if writer else ([], 0.0)
     # In a loop every switch of the round is as much at fault as the one that is named.
     at_fault = _round_of(suspects.witness.path) | {switch}
     telling = sorted(history, key=lambda each: (each is writer, each.switch in at_fault))
     shown = sorted(telling[-_MOST_CHANGES:], key=attrgetter("position"))
-    entry = run.wording.of_openflow(suspects.witness.entry, switch)
-    return Blame(switch, entry, writer, causes, silence_s, shown, len(history) - len(shown))
+    entry, earlier = run.wording.of_openflow(entry, switch), len(history) - len(shown)
+    return Blame(switch, entry, writer, causes, silence_s, shown, earlier, turning is not None)
 
 
 def _round_of(path: Sequence[Hop]) -> set[int]:
-    """The switches that a looping frame keeps coming back to."""
+    """Gives the switches of a loop, without those that the frame only passed on its way there."""
     return {hop.switch for hop in path[path.index(path[-1]) :]} if path else set()
 
 
-def _history(run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> list[Change]:
-    """From the very start, since an entry may be at fault for never having been changed."""
-    records = run.trace.records
+def _history(run: ToldRun) -> list[Change]:
+    """Lists the writes, reboots and other changes that affected the failing frame, at the switches
+    on its path.
+
+    It begins at the start of the run, since an entry may be at fault because it was never changed.
+    """
+    records, suspects = run.trace.records, run.suspects
     outcomes = {each.message: each.fate for each in records if type(each) is Outcome}
     history, step, step_us = [], 0, 0
     for position, record in enumerate(records):
         said, fate, switch = None, "", 0
         if isinstance(record, Input):
             if position >= run.start:
-                step, step_us = steps.get(record.number, step), record.time_us
+                step, step_us = run.steps.get(record.number, step), record.time_us
             if record.line.do == "switch-down" and record.line.switch in suspects.switches:
                 switch = record.line.switch or 0
                 said = Said(f"switch {switch}", "goes down, and loses all its entries")
@@ -91,9 +104,7 @@ def _history(run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> list
             if switch in suspects.switches and type_of(record.data) in _TOLD_TYPES:
                 text = run.text_at(position)
                 if suspects.is_at_a_switch(switch, text):
-                    said = Said(
-                        f"{describe_node(record.source)} → {describe_node(record.dest)}", text
-                    )
+                    said = Said(" → ".join(map(describe_node, (record.source, record.dest))), text)
                     is_lost = outcomes.get(position, record.fate) is not Fate.DELIVERED
                     fate = "lost" if is_lost else "refused" if _is_refused(run, position) else ""
         if said:
@@ -103,25 +114,20 @@ def _history(run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> list
 
 
 def _is_refused(run: ToldRun, position: int) -> bool:
-    """A switch answers at once, as it does when a slave tries to write."""
-    return any(
-        isinstance(each, Message)
-        and each.cause == position
-        and each.source >= 0
-        and type_of(each.data) == "ERROR"
-        for each in run.trace.records[position + 1 : position + 3]
-    )
+    """Says whether the switch answered this message with an error, as it does when a slave tries to
+    write.
+    """
+    following = run.trace.records[position + 1 : position + 3]
+    answers = (each for each in following if type(each) is Message and each.cause == position)
+    return any(each.source >= 0 and type_of(each.data) == "ERROR" for each in answers)
 
 
-def _writer_in(
-    history: list[Change], run: ToldRun, suspects: Suspects
-) -> tuple[Change | None, int]:
-    """With its switch. The entry of a loop is that of the hop before the last."""
-    entry = suspects.witness.entry
-    is_loop = suspects.witness.kind == "loop" and len(suspects.switches) > 1
-    switch = suspects.switches[-2 if is_loop else -1]
-    if suspects.is_about_roles:
-        return None, switch
+def _writer_in(history: list[Change], switch: int, entry: str) -> Change | None:
+    """Finds the last write of this flow entry at the switch.
+
+    If `entry` is empty, because the fault is a missing entry, it finds what last removed one: a
+    delete, a timeout or a reboot.
+    """
     for change in reversed(history):
         if change.fate or change.switch != switch:
             continue
@@ -129,43 +135,38 @@ def _writer_in(
         if entry and text.startswith(("FLOW_MOD add", "FLOW_MOD modify")):
             # A plain modify names no priority.
             if f"{entry[entry.find('match=') :]} " in f"{text} " and f"{entry.split()[0]} " in text:
-                return change, switch
+                return change
         elif not entry and text.startswith(("FLOW_MOD delete", "FLOW_REMOVED", "goes down")):
-            return change, switch
-    return None, switch
+            return change
+    return None
 
 
-def _causes_of(
-    writer: Change, run: ToldRun, suspects: Suspects, steps: Mapping[int, int]
-) -> tuple[list[Row], float]:
+def _causes_of(writer: Change, run: ToldRun) -> tuple[list[Row], float]:
     written = run.trace.records[writer.position]
     if not isinstance(written, Message) or written.source >= 0 or writer.position < run.start:
         return [], 0.0
 
     def is_cause(each: Happening) -> bool:
-        """The other writes of the same reaction, and their barriers, are effects too."""
+        """Whether this event may have led the replica to write the faulty flow entry.
+
+        Its other writes and their barriers are left out, since they are effects of the same
+        decision and not its cause.
+        """
         is_effect = each.kind == "openflow" and (each.source < 0 or each.type == "BARRIER_REPLY")
         is_its_own = written.source in (each.source, each.dest) and each.kind != "settle"
-        return each.kind == "input" or (is_its_own and not is_effect and not each.is_periodic)
+        # A line that was logged just before the write may be read just after it.
+        is_just_logged = each.is_logged and each.time_us - written.time_us < 1000
+        is_earlier = each.position <= writer.position or is_just_logged
+        is_news = is_its_own and not is_effect and not each.is_periodic
+        return is_earlier and (each.kind == "input" or is_news)
 
-    # A line that was logged just before the write may be read just after it.
-    before = [
+    before = [*filter(is_cause, run.happenings)]
+    heard = (
         each
-        for each in run.happenings
-        if is_cause(each)
-        and (
-            each.position <= writer.position
-            or (each.kind in ("log", "state") and each.time_us - written.time_us < 1000)
-        )
-    ]
-    heard_us = max(
-        (
-            each.time_us
-            for each in before
-            if each.kind not in ("log", "state") and each.source != written.source
-        ),
-        default=written.time_us,
+        for each in before
+        if not each.is_logged and (each.kind == "input" or each.dest == written.source)
     )
+    heard_us = max((each.time_us for each in heard), default=written.time_us)
     silence_s = (written.time_us - heard_us) / 1e6
-    rows = RowMaker(run, suspects, steps).rows(before, {}, {})[-_MOST_CAUSES:]
+    rows = RowMaker(run).rows(before, {}, {})[-_MOST_CAUSES:]
     return rows, silence_s if silence_s >= _TIMER_S else 0.0

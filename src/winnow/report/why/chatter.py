@@ -9,7 +9,10 @@ from winnow.trace.events import Message, StateChange, Trace
 
 
 class Chatter:
-    """Learned from one run. It serves for every run of the same controller."""
+    """Knows which of a controller's messages are heartbeats and polls.
+
+    It learns that from one run, and can then be used on any run of the same controller.
+    """
 
     def __init__(self, trace: Trace) -> None:
         self._profile = learn_profile(trace, trace.header.target.fingerprints)
@@ -20,7 +23,9 @@ class Chatter:
             self._profile = replace(plan.profile, periodic=periodic, probes=probes)
 
     def types_in(self, run: Trace, start: int) -> dict[int, tuple[str, bool]]:
-        """By position: the type of each message and change of state, and whether it is periodic."""
+        """Maps the position of each message and change of state to its type, and to whether it is a
+        heartbeat or a poll.
+        """
         fingerprinter = Fingerprinter(self._profile)
         chatter = ChatterFilter(run.records, self._profile, run.summary.quiet_s)
         types = {}

@@ -10,8 +10,8 @@ No two runs of a real controller are alike, so a plain diff is all noise. Two th
 
 1. The runs are compared step by step, as *counts* of like events. The order of FLOW_MODs within one
    reaction is chance, and so is the number of the replica that sent them.
-2. A result has several failing runs. An event is extra only if all of them have it, and missing
-   only if none has. What varies among them cannot be what makes them fail.
+2. A minimized trace comes with several failing runs. An event is extra only if all of them have
+   it, and missing only if none has. What varies among them cannot be what makes them fail.
 """
 
 import re
@@ -23,7 +23,6 @@ from msgspec import Struct
 
 from winnow.report.why.happenings import Happening, ToldRun
 from winnow.report.why.rows import Mark, Row, RowMaker, Said, shortened, who_of, with_gaps
-from winnow.report.why.suspects import Suspects
 from winnow.report.why.wording import describe_input, form_of
 from winnow.trace.events import Input
 
@@ -60,10 +59,17 @@ class Comparison(Struct, frozen=True):
     merit: tuple[int, ...]  # of several comparisons, the one with the greatest is shown first
     idle_steps: list[int] = []  # that do nothing in the passing run alone
     other_starts: list[str] = []  # of hosts, in words
+    # If the passing run ended before the failing one had done all that differs: how long after
+    # its last step that was.
+    ends_early_s: float | None = None
 
 
 class _Class(NamedTuple):
-    """Like events, after one step."""
+    """A key by which events of two runs are matched.
+
+    Events count as alike if they follow the same input, are at the same switch, and read the same
+    once their values are hidden.
+    """
 
     step: int
     switch: int | None
@@ -71,7 +77,10 @@ class _Class(NamedTuple):
 
 
 class _Parting(NamedTuple):
-    """The events of a difference. One side may have none."""
+    """One difference between a failing and a passing run, with the events of each side.
+
+    One side may have none.
+    """
 
     mark: Mark
     step: int
@@ -85,17 +94,21 @@ _Steps = Mapping[int, list[Happening]]  # each begins with its input
 
 
 class Comparer:
-    def __init__(
-        self, failing: Sequence[ToldRun], suspects: Suspects, steps: Mapping[int, int]
-    ) -> None:
-        """The first run is the one that is shown. `steps` has each input's step, by its number."""
+    def __init__(self, failing: Sequence[ToldRun]) -> None:
+        """`failing` has several failing runs of one minimized trace.
+
+        The bug's page shows the first.
+        """
         self._shown = failing[0]
-        self._suspects = suspects
-        self._steps = steps
+        self._steps, self._is_suspect = self._shown.steps, self._shown.is_suspect
         self._failing = [self._classes_of(run) for run in failing]
 
     def beside(self, passing: ToldRun) -> Comparison | None:
-        """None if no step can be compared, as when the run only goes without the last one."""
+        """Compares the failing runs with one passing run.
+
+        Returns None if there is nothing to learn, because that run only lacks the last input or
+        stops too soon.
+        """
         own, theirs = self._by_step(self._shown), self._by_step(passing)
         without = sorted(own.keys() - theirs.keys())
         # Up to an input that is left out the runs are the same, and what that input itself sets off
@@ -104,7 +117,18 @@ class Comparer:
         if not compared:
             return None
         classes = self._classes_of(passing)
-        partings = [*self._partings(classes, compared)]
+        # A run that stopped before a timer was due says nothing of what that timer does.
+        # Any step may have set the timer, so the run must have lasted long enough after each.
+        last, end_us = max(theirs), 1e6 * passing.trace.summary.seconds
+        ends_s = (end_us - theirs[last][0].time_us) / 1e6
+        shared = own.keys() & theirs.keys()
+        covered_us = end_us + min(own[at][0].time_us - theirs[at][0].time_us for at in shared)
+        found = [*self._partings(classes, compared)]
+        partings = [each for each in found if each.passing or each.failing[0].time_us <= covered_us]
+        late = (self._weight_of(each) for each in found if each not in partings)
+        is_cut_short = max(late, default=-1) >= max(map(self._weight_of, partings), default=0)
+        if is_cut_short and not partings:
+            return None
         partings.sort(key=lambda each: (each.step, _since_step_s(each, own, theirs)))
         weightiest = sorted(partings, key=self._weight_of, reverse=True)[:_MOST_DIFFERENCES]
         chosen = [each for each in partings if each in weightiest]
@@ -124,6 +148,7 @@ class Comparer:
         inputs = [each for each in passing.trace.records[passing.start :] if type(each) is Input]
         merit = (
             bool(chosen),
+            not is_cut_short,
             not instead,
             # A recovery whose fault was left out does nothing, and leaves nothing to compare.
             all(each.changed for each in inputs),
@@ -145,22 +170,28 @@ class Comparer:
             merit=tuple(map(int, merit)),
             idle_steps=sorted(self._idle_steps(passing) - self._idle_steps(self._shown)),
             other_starts=_other_starts(self._shown, passing),
+            ends_early_s=ends_s if is_cut_short else None,
         )
 
+    def _inputs_of(self, run: ToldRun) -> dict[int, Input]:
+        inputs = (each for each in run.trace.records if type(each) is Input)
+        return {self._steps[each.number]: each for each in inputs if each.number in self._steps}
+
     def _idle_steps(self, run: ToldRun) -> set[int]:
-        inputs = (each for each in run.trace.records if type(each) is Input and not each.changed)
-        return {self._steps[each.number] for each in inputs if each.number in self._steps}
+        return {step for step, each in self._inputs_of(run).items() if not each.changed}
 
     def _moved_steps(self, passing: ToldRun) -> dict[int, str]:
-        """A replay sends a host elsewhere if it is at its port already, and may miss the master."""
-        own = {each.number: each for each in self._shown.trace.records if type(each) is Input}
+        """Finds the inputs that acted on something else in the passing run than in the failing one,
+        and describes what they did there.
+
+        A host that is already at the port of its move is sent elsewhere, and a fault may miss the
+        master.
+        """
+        own = self._inputs_of(self._shown)
         return {
-            self._steps[each.number]: describe_input(each)
-            for each in passing.trace.records
-            if type(each) is Input
-            and each.number in self._steps
-            and (each.changed or each.line != own[each.number].line)
-            and _aim_of(each) != _aim_of(own[each.number])
+            step: describe_input(each)
+            for step, each in self._inputs_of(passing).items()
+            if (each.changed or each.line != own[step].line) and _aim_of(each) != _aim_of(own[step])
         }
 
     def _partings(self, passing: _Classes, compared: set[int]) -> Iterator[_Parting]:
@@ -170,11 +201,14 @@ class Comparer:
         for like in [each for each in {**shown, **passing} if each.step in compared]:
             ours, theirs = shown.get(like, []), passing.get(like, [])
             variants = {_contents(run.get(like, [])) for run in self._failing}
+            # With one failing run, nothing shows which values are chance, such as a leader's
+            # number.
+            is_steady = len(variants) == 1 and len(self._failing) > 1
             if not theirs and frozenset() not in variants:
                 extra.append(like)
             elif variants == {frozenset()}:
                 missing.append(like)
-            elif theirs and (parting := self._other_values(like.step, theirs, ours, variants)):
+            elif theirs and (parting := self._other_values(like.step, theirs, ours, is_steady)):
                 yield parting
         for like in extra:
             elsewhere = (each for each in passing if each[1:] == like[1:] and each not in shown)
@@ -190,7 +224,10 @@ class Comparer:
             )
 
     def _come_early(self, like: _Class, passing: _Classes) -> _Parting | None:
-        """What is missing after a step may be what every failing run has in excess before it."""
+        """Checks whether events that the failing runs seem to lack after some input have only come
+        early, before that input, in every one of them. If so, they are reported as a change of
+        order.
+        """
         before = like._replace(step=like.step - 1)
         usual = len(passing.get(before, []))
         if not usual or any(len(run.get(before, [])) <= usual for run in self._failing):
@@ -201,40 +238,35 @@ class Comparer:
         return _Parting("reordered", before.step, early, like.step, passing[like])
 
     def _other_values(
-        self,
-        step: int,
-        theirs: list[Happening],
-        ours: list[Happening],
-        variants: set[frozenset[tuple[str, str]]],
+        self, step: int, theirs: list[Happening], ours: list[Happening], is_steady: bool
     ) -> _Parting | None:
-        """Both runs have events of this class. Perhaps they carry other values, or one is lost."""
-        ours_lost, theirs_lost = (
-            [each for each in side if each.ending == "lost"] for side in (ours, theirs)
-        )
-        if ours_lost and not theirs_lost:
+        """Compares like events of a failing run (`ours`) and a passing one (`theirs`).
+
+        Returns a difference if they carry other values, or if the failing run lost one.
+        """
+        ours_lost = [each for each in ours if each.ending == "lost"]
+        if ours_lost and not any(each.ending == "lost" for each in theirs):
             like_it = [each for each in theirs if each.text == ours_lost[0].text] or theirs
             return _Parting("different", step, ours_lost, step, like_it)
-        # With one failing run, nothing shows which values are chance, such as a leader's number.
-        is_steady = len(variants) == 1 and len(self._failing) > 1
-        if not (is_steady and any(map(self._suspects.includes, ours))):
+        if not (is_steady and any(map(self._is_suspect, ours))):
             return None
         only_ours = [each for each in ours if _content(each) not in _contents(theirs)]
         only_theirs = [each for each in theirs if _content(each) not in _contents(ours)]
-        if only_ours and only_theirs:
-            return _Parting("different", step, only_ours, step, only_theirs)
-        mark: Mark = "extra" if only_ours else "missing"
-        return (
-            _Parting(mark, step, only_ours, step, only_theirs) if only_ours or only_theirs else None
-        )
+        if not (only_ours or only_theirs):
+            return None
+        mark: Mark = "missing" if not only_ours else "different" if only_theirs else "extra"
+        return _Parting(mark, step, only_ours, step, only_theirs)
 
     def _weight_of(self, parting: _Parting) -> int:
-        """What names the fault counts most, and then what is logged, changed or out of order."""
+        """Scores a difference between a failing and a passing run, so that the most telling are
+        shown.
+
+        One that names the faulty link, switch or host counts most, and then one that is a log line,
+        a changed value or a change of order.
+        """
         events = parting.failing + parting.passing
-        is_telling = events[0].kind in ("log", "state") or parting.mark in (
-            "reordered",
-            "different",
-        )
-        is_named = any(map(self._suspects.includes, events))
+        is_telling = events[0].is_logged or parting.mark in ("reordered", "different")
+        is_named = any(map(self._is_suspect, events))
         # A store says much at every restart, and little of it is about the controller.
         return 0 if events[0].is_a_stores and not is_named else 1 + 2 * is_named + is_telling
 
@@ -245,10 +277,10 @@ class Comparer:
             same_way = (each for each in events if (each.source < 0) == (events[0].source < 0))
             copies = [each for each in same_way if _content(each) == _content(events[0])]
             ending = "" if events[0].ending == "delivered" else f" [{events[0].ending}]"
-            more = (
-                f" (and {len(events) - len(copies)} like it)" if len(events) > len(copies) else ""
-            )
-            return Said(who_of(copies), shortened(events[0].text, self._suspects) + ending + more)
+            others = len(events) - len(copies)
+            more = f" (and {others} like it)" if others else ""
+            text = shortened(events[0].text, self._shown.suspects) + ending + more
+            return Said(who_of(copies), text, events[0].code)
 
         failing, passing = said(parting.failing), said(parting.passing)
         event = (parting.failing or parting.passing)[0]
@@ -261,9 +293,13 @@ class Comparer:
         )
 
     def _rows(self, run: ToldRun, happenings: list[Happening], marks: dict[int, Mark]) -> list[Row]:
-        """Timed from the step itself, which is the first of `happenings`."""
+        """Makes the table rows in which a bug's page shows the events that followed one input of a
+        run.
+
+        Their times count from that input, which is the first of `happenings`.
+        """
         rest = [each for each in happenings[1:] if each.kind != "settle"]
-        rows = RowMaker(run, self._suspects, self._steps).rows(rest, marks, {})
+        rows = RowMaker(run).rows(rest, marks, {})
         for row in rows:
             row.time_s -= run.time_s(happenings[0].time_us)
         return with_gaps(rows, _MOST_ROWS_IN_A_STEP)
@@ -288,20 +324,21 @@ class Comparer:
         return dict(classes)
 
     def _form_of(self, each: Happening) -> str:
-        """Empty for what is not compared."""
+        """Returns the text by which an event is matched with its like in another run, with details
+        that differ by chance left out. Returns "" for an event that is not compared.
+        """
         is_a_read = each.type.startswith(("BARRIER", "ECHO", "MULTIPART"))
         # Questions that change nothing come and go with the controller's timers.
-        if each.kind in ("input", "settle") or (
-            is_a_read and not (each.is_handshake or each.input_number is not None)
-        ):
+        is_a_poll = is_a_read and not each.is_handshake and each.input_number is None
+        if is_a_poll or each.kind in ("input", "settle"):
             return ""
-        if each.kind in ("log", "state"):
+        if each.is_logged:
             return form_of(each.text)
         if each.kind == "peer":
             # A long message lists what it carries in any order, and is never twice the same.
-            about = " about the fault" if self._suspects.includes(each) else ""
+            about = " about the fault" if self._is_suspect(each) else ""
             return f"{each.type}{about}"
-        if _is_write(each) and self._suspects.includes(each):
+        if _is_write(each) and self._is_suspect(each):
             return each.text.partition(" actions=")[0]
         # Paths are chosen at random, so of other writes only this counts: whether there are any.
         return each.type
@@ -329,7 +366,11 @@ def _other_starts(failing: ToldRun, passing: ToldRun) -> list[str]:
 
 
 def _aim_of(step: Input) -> tuple[object, ...]:
-    """Which replica has which number is chance, so only its part counts."""
+    """Returns a key for what an input acted on, by which two runs can be compared.
+
+    Which replica is elected is chance, so only whether it was the master counts, and not its
+    number.
+    """
     line = step.line
     return line.switch, line.port, line.replica is not None and line.replica == step.master
 

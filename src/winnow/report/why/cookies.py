@@ -1,4 +1,7 @@
-"""Says which entry a delete by cookie is for. As it is sent, it looks like a wipe of the switch."""
+"""Finds the flow entry that a delete by cookie removes.
+
+Without this, such a message would read as if it deleted every entry of the switch.
+"""
 
 import re
 from collections import defaultdict
@@ -17,7 +20,10 @@ class Cookies:
         self._records = trace.records
 
     def describe(self, message: Message) -> str:
-        """Empty unless it deletes by a cookie alone, which only one entry ever had."""
+        """Describes a FLOW_MOD that deletes by a cookie which only one entry ever had.
+
+        Returns "" for any other message.
+        """
         if not _is_flow_mod(message, tables.DELETE):
             return ""
         found = _BY_COOKIE.fullmatch(describe_message(message.data))

@@ -1,13 +1,19 @@
-"""A run as one list of things in words: its records, with the replicas' log lines between them."""
+"""Turns a run into one list of events in words, with the replicas' log lines in their places among
+the messages.
+"""
 
 import re
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from winnow.diagnosis.stack import crash_output_of
 from winnow.report.why.chatter import Chatter
+from winnow.report.why.sources import Sources
+from winnow.report.why.suspects import Suspects
 from winnow.report.why.wording import Wording, form_of, whole_text_of
 from winnow.trace.events import (
     Caught,
@@ -50,9 +56,17 @@ class Happening(Struct, gc=False):
     # Periodic, but it says something else than the last one on its channel did.
     is_changed: bool = False
     is_handshake: bool = False
+    code: str = ""  # of a log line: "path:number" of the statement that printed it, if known
     is_a_stores: bool = False  # a log line of a process beside the controller
     processes: tuple[str, str] = ("", "")  # that sent and got it, where a replica has several
     input_number: int | None = None  # of an input; of a message, the drop or hold that caught it
+
+    @property
+    def is_logged(self) -> bool:
+        """Whether this event is a line of a replica's log, or a change of state that such a line
+        shows.
+        """
+        return self.kind in ("log", "state")
 
     @property
     def switch(self) -> int | None:
@@ -60,15 +74,31 @@ class Happening(Struct, gc=False):
         return max(self.source, self.dest) if is_at_one else None
 
 
-class ToldRun:
-    """A run from the record at `start` on."""
+class Viewpoint:
+    """What is learned from one failing trace and used for every run on its page: the numbers of the
+    steps, which messages are heartbeats, the controller's source, and what the violation names.
+    """
 
-    def __init__(self, trace: Trace, start: int, chatter: Chatter) -> None:
+    def __init__(self, trace: Trace, steps: Mapping[int, int]) -> None:
+        self.steps = steps  # maps an input's number in the trace to its step number on the page
+        self.chatter = Chatter(trace)
+        self.sources = Sources(trace.header.target)
+        self.suspects = Suspects(trace)
+
+
+class ToldRun:
+    """One run, as a list of events in words for a bug's page, from the trace's record at `start`
+    on.
+    """
+
+    def __init__(self, trace: Trace, start: int, viewpoint: Viewpoint) -> None:
+        self.steps, self.suspects = viewpoint.steps, viewpoint.suspects
+        self.sources = viewpoint.sources
         self.trace = trace
         self.start = start
         records = trace.records
         self.origin_us = records[start].time_us if start < len(records) else 0
-        self._types = chatter.types_in(trace, start)
+        self._types = viewpoint.chatter.types_in(trace, start)
         between_replicas = (
             (record, self._types[at][1])
             for at in self._types
@@ -95,6 +125,12 @@ class ToldRun:
     def time_s(self, time_us: int) -> float:
         return (time_us - self.origin_us) / 1e6
 
+    def is_suspect(self, each: Happening) -> bool:
+        """Says whether an event bears on the violation, by naming its link, switch or hosts."""
+        if each.switch is not None:
+            return self.suspects.is_at_a_switch(each.switch, each.text)
+        return self.suspects.first_mention(each.text) is not None
+
     def _happenings(self) -> list[Happening]:
         records = self.trace.records
         end = len(records)
@@ -112,17 +148,17 @@ class ToldRun:
                 last = happenings[-1] if happenings else None
                 if happening.kind == "state" and last and _is_line_of(last, happening):
                     # The line says more than the groups that its pattern took from it.
-                    happening.text, happening.whole = last.text, last.whole
                     happenings.pop()
+                    happening = replace(happening, text=last.text, whole=last.whole, code=last.code)
                 happenings.append(happening)
-        _mark_periodic_lines(happenings)
-        banners = self._banners()
-        for each in happenings:
-            each.is_periodic |= each.kind == "log" and each.text in banners
+        _mark_periodic_lines(happenings, self._banners())
         return happenings
 
     def _banners(self) -> set[str]:
-        """What a replica printed before it first listened. A restart prints it all again."""
+        """Gives the lines that a replica printed before it first took a connection.
+
+        It prints them again at every restart, so the page leaves them out.
+        """
         first_opened: dict[int, int] = {}
         for position, record in enumerate(self.trace.records[: self.start]):
             if isinstance(record, Connection):
@@ -137,6 +173,7 @@ class ToldRun:
         node, text = ~line.replica, self.wording.of_log_line(line.text)
         told = Happening(line.before, line.time_us, "log", node, node, "log", text, line.text)
         told.is_a_stores = text.startswith(self._stores)
+        told.code = "" if told.is_a_stores else self.sources.place_of(line.text)
         return told
 
     def _of_record(self, position: int) -> Happening | None:
@@ -155,9 +192,8 @@ class ToldRun:
                 groups = " ".join(f"{key}={value}" for key, value in record.groups)
                 name, is_periodic = self._types[position]
                 text = f"{record.name}: {groups}"
-                return Happening(
-                    *at, "state", ~replica, ~replica, name, text, is_periodic=is_periodic
-                )
+                node = ~replica
+                return Happening(*at, "state", node, node, name, text, is_periodic=is_periodic)
             case Message():
                 return self._of_message(position, record)
             case Outcome(message=sent) if sent >= self.start and self._was_held_up(sent):
@@ -194,23 +230,26 @@ class ToldRun:
             channel = (source, dest, happening.processes, name)
             before, self._last_said[channel] = self._last_said.get(channel), happening.text
             # A binary message differs from the last in its counters, and those cannot be told.
-            is_news = before not in (None, happening.text) and not happening.text.endswith(
-                " bytes)"
-            )
-            happening.is_changed = happening.is_periodic and is_news
+            is_news = before not in (None, happening.text)
+            is_binary = happening.text.endswith(" bytes)")
+            happening.is_changed = happening.is_periodic and is_news and not is_binary
             if self._is_among_stores(happening):
                 happening.is_periodic, happening.is_changed = True, False
         return happening
 
     def _is_among_stores(self, message: Happening) -> bool:
-        """A store's members never stop talking, and the controller hears what comes of it."""
+        """Says whether this is an undisturbed message between two members of a store, such as etcd.
+        They talk all the time, so the page treats that like heartbeats.
+        """
         sender, receiver = message.processes
         is_untouched = message.ending == "delivered" and message.input_number is None
         is_beside = bool(self._controller) and sender not in ("", self._controller)
         return is_untouched and is_beside and sender == receiver
 
     def text_at(self, position: int) -> str:
-        """Of any message, also one that is periodic or came before the start."""
+        """Describes the message at this position of the trace, even if it is a heartbeat or came
+        before `start`.
+        """
         record = self.trace.records[position]
         return self.wording.of_message(record) if isinstance(record, Message) else ""
 
@@ -222,7 +261,9 @@ class ToldRun:
         return "lost" if fate is Fate.LOST else "delivered"
 
     def _was_held_up(self, position: int) -> bool:
-        """A replay holds many a message for a moment. That counts if an input came meanwhile."""
+        """Says whether a held message was delayed enough to mention: for over 10 ms, or while an
+        input went in. A replay holds many messages for only a moment.
+        """
         records, until_us = self.trace.records, self._outcomes[position].time_us
         if until_us - records[position].time_us > _A_MOMENT_US:
             return True
@@ -238,7 +279,7 @@ def _is_line_of(line: Happening, change: Happening) -> bool:
     return (line.kind, line.source, line.position) == ("log", change.source, change.position)
 
 
-def _mark_periodic_lines(happenings: list[Happening]) -> None:
+def _mark_periodic_lines(happenings: list[Happening], banners: set[str]) -> None:
     unprovoked: Counter[tuple[Node, str]] = Counter()
     input_us = 0
     for each in happenings:
@@ -247,12 +288,8 @@ def _mark_periodic_lines(happenings: list[Happening]) -> None:
         elif each.kind == "log" and each.time_us - input_us > _REACTION_US:
             unprovoked[each.source, form_of(each.text)] += 1
     last_said: dict[tuple[Node, str], str] = {}
-    for each in happenings:
-        if (
-            each.kind == "log"
-            and unprovoked[key := (each.source, form_of(each.text))] >= _PERIODIC_LINES
-        ):
+    for each in (each for each in happenings if each.kind == "log"):
+        if unprovoked[key := (each.source, form_of(each.text))] >= _PERIODIC_LINES:
             # Only a repetition word for word is left out: the same form may name another link.
             each.is_periodic, last_said[key] = last_said.get(key) == each.text, each.text
-    for each in happenings:
-        each.is_periodic |= each.kind == "log" and not re.search(r"\w", each.text)
+        each.is_periodic |= each.text in banners or not re.search(r"\w", each.text)

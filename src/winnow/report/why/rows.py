@@ -1,8 +1,9 @@
-"""Folds a run's happenings into rows that can be read.
+"""Condenses the events of a run into the rows of a table that a person can read.
 
 Even a minimal trace has thousands of messages. Periodic ones are left out, copies of a message
-share a line, a wave of like messages is one row, and a long stretch of those is one row too. Every
-folded row holds what it hides. Whatever has a mark or a remark is never folded into a gap.
+share a line, a quick succession of like messages is one row, and a long stretch of those is one row
+too. The reader can open such a row to see what it hides. An event that is highlighted or has a
+remark is never hidden in such a stretch.
 """
 
 import re
@@ -33,6 +34,7 @@ _HEAD_ROWS, _TAIL_ROWS = 6, 2
 class Said(NamedTuple):
     who: str  # "switch 16 → replicas 0, 1, 2"
     text: str
+    code: str = ""  # of a log line: "path:number" of the statement that printed it, if known
 
 
 class Row(Struct, omit_defaults=True):
@@ -58,20 +60,19 @@ class Row(Struct, omit_defaults=True):
 
 
 class RowMaker:
-    def __init__(self, run: ToldRun, suspects: Suspects, steps: Mapping[int, int]) -> None:
-        """`steps` has the step of each input, by its number."""
+    def __init__(self, run: ToldRun) -> None:
         self._run = run
-        self._suspects = suspects
-        self._steps = steps
         self.row_at: dict[int, Row] = {}  # by the position of each record that has a remark
 
     def rows(
-        self,
-        happenings: Iterable[Happening],
-        marks: Mapping[int, Mark],
-        remarks: Mapping[int, str],
+        self, happenings: Iterable[Happening], marks: Mapping[int, Mark], remarks: Mapping[int, str]
     ) -> list[Row]:
-        """`marks` go by the `id` of a happening, and `remarks` by the position of a record."""
+        """Turns events into the rows of a table. Like messages that come in quick succession share
+        a row.
+
+        `marks` is keyed by the `id()` of an event, and `remarks` by the position of a record in the
+        trace.
+        """
         rows: list[Row] = []
         members: list[list[Happening]] = []
         waves: dict[object, int] = {}  # the index of each one's row
@@ -80,11 +81,8 @@ class RowMaker:
             if each.is_periodic and not (each.is_changed or remark):
                 continue
             row = self._row_for(each, marks.get(id(each), ""), remark)
-            key = _wave_of(
-                each,
-                row,
-                stands_alone=bool(row.remark) or (bool(row.mark) and self._suspects.includes(each)),
-            )
+            stands_alone = bool(row.remark or (row.mark and self._run.is_suspect(each)))
+            key = _wave_of(each, row, stands_alone)
             if each.kind in ("input", "settle") or (remark and key not in waves):
                 waves.clear()
             at = waves.get(key)
@@ -103,7 +101,7 @@ class RowMaker:
 
     def _row_for(self, each: Happening, mark: Mark, remark: str) -> Row:
         row = Row(each.kind, self._run.time_s(each.time_us), each.position, ending=each.ending)
-        step = self._steps.get(each.input_number, 0) if each.input_number is not None else 0
+        step = self._run.steps.get(each.input_number, 0) if each.input_number is not None else 0
         row.step = step if each.kind == "input" else 0
         row.mark, row.remark = mark, remark
         if step and each.kind != "input":
@@ -119,16 +117,17 @@ class RowMaker:
         for each in wave:
             text = each.text or self._run.text_at(each.position)
             copies.setdefault((text, each.processes), []).append(each)
-        lines = [Said(who_of(alike), text) for (text, _), alike in copies.items()]
+        lines = [Said(who_of(alike), text, alike[0].code) for (text, _), alike in copies.items()]
         shown = _SHOWN_LOG_LINES if row.kind in ("log", "state") else _SHOWN_LINES
         if len(lines) > shown and row.kind != "log":
             name = wave[0].type.removeprefix("peer ")
-            row.lines, folded = (
-                [Said(who_of(wave), f"{name} \N{MULTIPLICATION SIGN}{len(wave):,}")],
-                lines,
-            )
+            row.lines = [Said(who_of(wave), f"{name} \N{MULTIPLICATION SIGN}{len(wave):,}")]
+            folded = lines
         else:
-            row.lines = [Said(who, shortened(text, self._suspects)) for who, text in lines[:shown]]
+            suspects = self._run.suspects
+            row.lines = [
+                each._replace(text=shortened(each.text, suspects)) for each in lines[:shown]
+            ]
             folded = lines[shown:]
             # What was cut or hidden is there for whoever opens the row.
             for line, alike in zip(row.lines, copies.values(), strict=False):
@@ -139,7 +138,9 @@ class RowMaker:
 
 
 def shortened(text: str, suspects: Suspects) -> str:
-    """Its start, and the part that names what the violation is about if that comes later."""
+    """Cuts a long text down to its start, and the part that names the faulty link, switch or host
+    if that comes later.
+    """
     if len(text) > _SHOWN_CHARS:
         text = _LIST_OF_NUMBERS.sub("[…]", text)  # the words around it say more
     if len(text) <= _SHOWN_CHARS:
@@ -153,7 +154,10 @@ def shortened(text: str, suspects: Suspects) -> str:
 
 
 def _wave_of(each: Happening, row: Row, stands_alone: bool) -> object:
-    """Happenings with the same one may share a row."""
+    """Returns a key for an event.
+
+    Events with equal keys are alike, and may share a row of the table on a bug's page.
+    """
     if each.kind in ("input", "settle"):
         return id(each)
     # Lanes of replicas lie left of those of switches, so one arrow can carry a whole wave.
@@ -169,7 +173,11 @@ def _is_copy(each: Happening, last: Happening) -> bool:
 
 
 def _may_join(each: Happening, last: Happening, rows_since: int) -> bool:
-    """The switches' traffic comes in bulk, as does binary. Among the rest, order is the story."""
+    """Says whether an event may be shown in the same table row as an earlier event of its kind.
+
+    OpenFlow and binary messages may jump over other rows for that; others may not, since their
+    order matters to the reader.
+    """
     is_in_bulk = each.kind in ("openflow", "connection") or each.text.startswith("binary (")
     return each.time_us - last.time_us <= _WAVE_US and (is_in_bulk or not rows_since)
 
@@ -177,7 +185,7 @@ def _may_join(each: Happening, last: Happening, rows_since: int) -> bool:
 def who_of(happenings: Sequence[Happening]) -> str:
     first = happenings[0]
     sources = _names({each.source for each in happenings})
-    if first.kind in ("log", "state"):
+    if first.is_logged:
         return f"log of {sources}"
     dests = _names({each.dest for each in happenings})
     sender, receiver = first.processes
@@ -197,7 +205,9 @@ def _names(nodes: set[Node]) -> str:
 
 
 def with_gaps(rows: list[Row], most_rows: int) -> list[Row]:
-    """Folds ever more of them, until about `most_rows` are in sight."""
+    """Shortens a table of events to about `most_rows`, by hiding stretches of rows that are not
+    highlighted behind "N more events".
+    """
     # Log lines are the last of the plain rows to go, since they say more than any message.
     for head, keeps_logs in ((_HEAD_ROWS, True), (1, True), (2, False), (0, False)):
         shown = list(_with_gaps(rows, head, keeps_logs))
@@ -217,9 +227,8 @@ def with_gaps(rows: list[Row], most_rows: int) -> list[Row]:
 
 def _with_gaps(rows: list[Row], head: int, keeps_logs: bool) -> Iterator[Row]:
     tail = min(head, _TAIL_ROWS)
-    for may_fold, group in groupby(
-        rows, key=lambda row: row.is_plain and not (keeps_logs and row.kind == "log")
-    ):
+    kept = "log" if keeps_logs else None
+    for may_fold, group in groupby(rows, key=lambda row: row.is_plain and row.kind != kept):
         stretch = list(group)
         if may_fold and len(stretch) > head + tail + 1:
             end = len(stretch) - tail
@@ -234,7 +243,10 @@ def _gap(rows: list[Row]) -> Row:
 
 
 def trim_folds(rows: Sequence[Row], most_chars: int) -> None:
-    """Shortens all folds alike, until they hold about so many characters."""
+    """Keeps a page small, by cutting the details that its table rows show when they are opened.
+
+    All rows are cut evenly, until they hold about `most_chars` characters.
+    """
     every = [each for row in rows for each in (row, *row.inner)]
 
     def size_of(lines: list[Said]) -> int:

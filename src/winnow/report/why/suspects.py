@@ -1,8 +1,10 @@
-"""Which messages and log lines bear on a violation: those that name what its witness names."""
+"""Picks out the messages and log lines that bear on a violation, because they name its link, switch
+or hosts.
+"""
 
 import re
+from itertools import product
 
-from winnow.report.why.happenings import Happening
 from winnow.trace.events import Trace
 from winnow.trace.violation import Witness
 
@@ -18,43 +20,33 @@ class Suspects:
         self.is_about_roles = violation is not None and violation.invariant == "one-master"
         is_placed = violation is not None and violation.invariant != "crash"
         named = re.findall(r"(?<![:\d])\d{1,20}", witness.place) if is_placed else []
+        # The switches that the violation's place names, such as 7 and 9 in "link 7-9".
+        self.named: list[int] = [] if witness.kind == "custom" else [*map(int, named)]
         path = [hop.switch for hop in witness.path[-_MOST_HOPS:]]
         # Those whose tables or roles may be at fault, the likeliest last.
         self.switches: list[int] = path or [*map(int, named)]
         self._match = "".join(re.findall(r" match=\S+", witness.entry)[:1])
         self._groups = [f"group={each}" for each in re.findall(r"group:(\d+)", witness.entry)]
         hosts = {host.name: host for host in trace.header.topology.hosts}
-        self._addresses = [
-            address
-            for host in map(hosts.get, witness.hosts[1:2])
-            if host is not None
-            for address in (host.mac, host.ip)
-        ]
-        words = [*self._addresses, *witness.hosts[1:]]
+        addressee = hosts.get(witness.hosts[1]) if witness.hosts[1:] else None
+        addresses = [addressee.mac, addressee.ip] if addressee else []
+        words = [*addresses, *witness.hosts[1:]]
         if witness.place.startswith("link ") and len(named) == 2:
             words += ["-".join(named), "-".join(reversed(named))]
         elif is_placed and witness.place.startswith(("port ", "switch ")):
             words.append(witness.place.removeprefix("port "))
         if self.is_about_roles:  # as a message between replicas would name the switch
-            words += [
-                f"{key}{sign}{each}"
-                for key in ("dpid", "switch")
-                for sign in (":", ": ", "=")
-                for each in named
-            ]
+            words += map("".join, product(("dpid", "switch"), (":", ": ", "="), named))
         if witness.kind == "leak" and witness.path:  # which is let in as much as it is let out
             words += [*witness.hosts[:1], f"{witness.path[0].switch}:{witness.path[0].in_port}"]
         self._words = _any_of(words)
-        self._addressee = _any_of(self._addresses)
+        self._addressee = _any_of(addresses)
         self._sender = hosts.get(witness.hosts[0]) if witness.hosts else None
 
-    def includes(self, happening: Happening) -> bool:
-        if happening.kind in ("openflow", "connection"):
-            return self.is_at_a_switch(happening.switch, happening.text)
-        return self.first_mention(happening.text) is not None
-
     def is_at_a_switch(self, switch: int | None, text: str) -> bool:
-        """Whether an OpenFlow message bears on what a switch of the witness does with its frame."""
+        """Says whether an OpenFlow message affects what a switch on the broken path does with the
+        lost frame.
+        """
         if switch not in self.switches:
             return False
         if self.is_about_roles:

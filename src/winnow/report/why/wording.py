@@ -50,7 +50,10 @@ _SHOWN_BYTES = 40
 
 class Wording:
     def __init__(self, trace: Trace, between_replicas: Iterable[tuple[Message, bool]]) -> None:
-        """It learns from these messages, each of which comes with whether it is periodic."""
+        """Learns which values are ids or counters from the messages between replicas.
+
+        Each message comes with a flag that says whether it is a heartbeat.
+        """
         topology = trace.header.topology
         self._began_unix_s = trace.header.started_unix_s
         self._hosts = {each: host.name for host in topology.hosts for each in (host.mac, host.ip)}
@@ -81,7 +84,7 @@ class Wording:
         return self._with_names(_PORT.sub(with_neighbour, text))
 
     def of_log_line(self, line: str) -> str:
-        """Its place in the run says when it was written."""
+        """Gives a log line without its time of day and its ids. The page shows its time anyway."""
         text = _TIME_OF_DAY.sub("", line, count=1).strip()
         text = _VALUE.sub(lambda each: HIDDEN if self._is_id_or_clock(each[0]) else each[0], text)
         return self._with_names(text)
@@ -103,7 +106,10 @@ class Wording:
 
 
 def whole_text_of(message: Message) -> str:
-    """Of a message between processes. Of a binary one: the words in it, or else its first bytes."""
+    """Gives the text of a message between two processes.
+
+    Of a binary message it gives the readable words, or else the bytes in hex if there are few.
+    """
     data = message.data[: 2 * LONGEST_TEXT]
     if int.from_bytes(data[:4]) == len(message.data) - 4:
         data = data[4:]
@@ -122,7 +128,10 @@ def whole_text_of(message: Message) -> str:
 
 
 def _decoded(quoted: re.Match[str]) -> str:
-    """Gateways from JSON to gRPC send every key and value in base64."""
+    """Decodes a quoted base64 value if it holds plain text.
+
+    JSON gateways to gRPC, such as etcd's, send every key and value in that way.
+    """
     with suppress(ValueError):
         text = base64.b64decode(quoted[1], validate=True).decode("ascii")
         if text.isprintable():
@@ -131,7 +140,7 @@ def _decoded(quoted: re.Match[str]) -> str:
 
 
 def describe_input(step: Input) -> str:
-    """Without its timing."""
+    """Describes an input in words, and leaves out how long it waited and what for."""
     line = replace(step.line, wait_s=0.0, after=None, alias=None)
     text = describe_line(line)
     if line.replica is not None and line.replica == step.master:
@@ -141,12 +150,14 @@ def describe_input(step: Input) -> str:
 
 
 def form_of(text: str) -> str:
-    """What is left of a text without its values."""
+    """Replaces each number and id in a text by "#", so that texts which differ only in those are
+    equal.
+    """
     return _VALUE.sub("#", text).replace(HIDDEN, "#")
 
 
 def _plainly(text: str) -> str:
-    """JSON, with less punctuation."""
+    """Takes the quotes, commas and outer braces out of JSON, to make it easier to read."""
     if not text.endswith("}"):
         return text
     text = text.replace(', "', " ").replace(',"', " ").replace('"', "")
@@ -154,7 +165,10 @@ def _plainly(text: str) -> str:
 
 
 def _ticking_fields(messages: Iterable[tuple[Message, bool]]) -> set[tuple[str, int]]:
-    """The values, by form and place, that are mostly another than the last time on that channel."""
+    """Finds the fields that change in most repetitions of a message, such as sequence numbers.
+
+    Each is given as the message's text with its values masked, and the index of the value.
+    """
     latest: dict[object, list[str]] = {}
     repeats: Counter[str] = Counter()
     changes: Counter[tuple[str, int]] = Counter()

@@ -1,8 +1,9 @@
-"""Gives out a run's ports, and says who is behind each address.
+"""Chooses the TCP ports of a run, and gives them to the target's commands, as in {openflow_port}.
 
-Each port that a target names exists twice on each machine that has it: the *real* one that the
-process listens on, and the *front*, where Winnow answers for it. Callers are told the real one and
-are diverted (processes/diverting.py). Where the system forbids that, they are told the front.
+Each port that a target declares has two numbers on each machine. The process listens on the *real*
+port, and Winnow's proxy listens for it on the *front* port. Callers are told the real port, and
+their calls are diverted to the front one (see processes/diverting.py). On a system that does not
+allow that, callers are told the front port instead.
 """
 
 from collections.abc import Mapping
@@ -12,7 +13,7 @@ from winnow.testbed.channels.ports import LOOPBACK, Ports
 from winnow.testbed.processes import diverting
 from winnow.trace.targets.layout import Layout
 from winnow.trace.targets.placeholders import expand
-from winnow.trace.targets.processes import PEER_PORT
+from winnow.trace.targets.processes import PEER_PORT, ChannelSpec
 
 
 class ProcessId(NamedTuple):
@@ -25,18 +26,20 @@ class Endpoint(NamedTuple):
     channel: str
     real_port: int
     front_port: int
+    spec: ChannelSpec
 
 
 class Addresses:
     def __init__(self, layout: Layout, lists: Mapping[str, str], ports: Ports) -> None:
-        self._layout = layout
+        self.layout = layout
         self._lists = lists
         self._is_diverted = diverting.is_possible()
         self.openflow_ports = [ports.reserve() for _ in layout.groups]
         self._api_ports = [ports.reserve() for _ in layout.groups]
         self.endpoints = [
-            Endpoint(ProcessId(machine, owner.name), channel, ports.reserve(), ports.reserve())
-            for channel, owner in layout.owners.items()
+            Endpoint(ProcessId(machine, owner.name), name, ports.reserve(), ports.reserve(), spec)
+            for owner in layout.processes.values()
+            for name, spec in owner.ports.items()
             for machine in layout.machines_of(owner)
         ]
         self._sources = {
@@ -48,11 +51,11 @@ class Addresses:
 
     def placeholders(self, machine: int) -> dict[str, str]:
         values = self._own_placeholders(machine)
-        for channel in self._layout.channels:
+        for channel in self.layout.channels:
             ends = (each for each in self.endpoints if each.channel == channel)
             values[f"{channel}_addresses"] = ",".join(map(self._address_of, ends))
         values["peers"] = values[f"{PEER_PORT}_addresses"]
-        replicas = [number for number, group in enumerate(self._layout.groups) if not group]
+        replicas = [number for number, group in enumerate(self.layout.groups) if not group]
         for name, text in self._lists.items():
             values[name] = ",".join(expand(text, self._own_placeholders(n)) for n in replicas)
         return values
@@ -73,7 +76,11 @@ class Addresses:
         return f"{LOOPBACK}:{endpoint.real_port if self._is_diverted else endpoint.front_port}"
 
     def routes_for(self, caller: ProcessId) -> dict[str, str]:
-        """What its reaper needs in the environment. A call to itself goes over no network."""
+        """The environment variable that says which of this process's connections must be diverted
+        to Winnow's proxy. The wrapper that starts the process reads it.
+
+        A process's calls to its own ports are not diverted, since they would cross no network.
+        """
         others = [each for each in self.endpoints if each.owner != caller]
         if not (others and self._is_diverted):
             return {}

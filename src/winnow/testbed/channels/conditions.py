@@ -1,8 +1,8 @@
-"""The partitions and slow channels in force, and the messages that they keep on their way. No I/O.
+"""Keeps track of the partitions and slow channels in force, and of the messages that they delay.
 
-They are the network's doing and not the policy's. A message that they keep is shown to the policy,
-and recorded, only once it has got through. So a replay needs to know nothing of them: it puts the
-same input in, and the same messages come late.
+A delayed message is recorded, and shown to the code that enforces a scenario's order of events,
+only once it has got through. So a replay needs to know nothing about these delays: it applies the
+same input, and the same messages come late.
 
 A partition treats two kinds of stream differently:
 
@@ -23,7 +23,8 @@ from winnow.testbed.policy import Channel
 from winnow.trace.scenarios.kinds import KINDS, undo_of
 from winnow.trace.scenarios.lines import Line
 
-# TCP too gives up on a connection that stays stalled, though by the clock.
+# A stalled connection is reset once this much is waiting on it. Real TCP gives up too, after a
+# time.
 _MAX_STALLED_BYTES = 16 << 20
 
 
@@ -42,7 +43,8 @@ class _Backlog:
 
 class Conditions:
     def __init__(self) -> None:
-        # The lines that are in force, each under the recovery that would end just that one.
+        # The faults that are in force. The key of each is the recovery that would end only that
+        # one.
         self._cuts: dict[Line | None, Line] = {}
         self._delays: dict[Line | None, Line] = {}
         self._backlogs: dict[Channel, _Backlog] = {}
@@ -56,14 +58,18 @@ class Conditions:
         return bool(self._delays)
 
     def impose(self, failure: Line) -> bool:
-        """Takes a `partition` or a `channel-slow`. False if it changes nothing."""
+        """Puts a `partition` or a `channel-slow` in force. Returns False if it was in force
+        already.
+        """
         in_force = self._delays if failure.do == "channel-slow" else self._cuts
         key = undo_of(replace(failure, alias=None))
         before, in_force[key] = in_force.get(key), failure
         return before is None or before.delay_s != failure.delay_s
 
     def lift(self, recovery: Line) -> bool:
-        """Ends all that the line names: a plain `heal` ends every partition of its replica."""
+        """Ends every fault that a `heal` or `channel-restore` covers, and returns whether there was
+        one. A plain `heal` ends all the partitions of its replica.
+        """
         in_force = self._delays if recovery.do == "channel-restore" else self._cuts
         ended = [key for key, failure in in_force.items() if _ends(recovery, failure)]
         for key in ended:
@@ -80,7 +86,9 @@ class Conditions:
         return bool(self._cuts) and channel.reset is None and self.is_cut(channel)
 
     def is_cut_off(self, replica: int) -> bool:
-        """From all of its peers, or from a part of itself."""
+        """Whether a partition separates the replica from all its peers, or its processes from each
+        other.
+        """
         cuts = self._cuts.values()
         return any(line.replica == replica and line.peer in (None, replica) for line in cuts)
 
@@ -88,31 +96,42 @@ class Conditions:
         return any(replica in (line.replica, line.peer) for line in self._cuts.values())
 
     def most_connected(self, replicas: frozenset[int]) -> int:
-        """The size of the largest group of these in which no two are cut apart, either way."""
+        """The size of the largest group of these replicas in which no partition separates
+        any two.
+        """
         for line in self._cuts.values():
             if line.replica in replicas and line.peer in replicas:
                 ends = (line.replica, line.peer)
                 return max(self.most_connected(replicas - {end}) for end in ends)
         return len(replicas)
 
-    def detain(self, channel: Channel, message: InTransit) -> bool:
-        """True if the message has to wait, in which case `arrivals` gives it later."""
-        if channel not in self._backlogs:
-            if not (self.is_stalled(channel) or self._delay_s(channel)):
-                return False
-            self._backlogs[channel] = _Backlog()
-        backlog = self._backlogs[channel]
+    def delays(self, channel: Channel) -> bool:
+        """Whether a slow channel or a partition would delay a message that is sent on this channel
+        now.
+        """
+        return channel in self._backlogs or self.is_stalled(channel) or self._delay_s(channel) > 0
+
+    def detain(self, channel: Channel, message: InTransit) -> None:
+        """Keeps a message that a slow channel or a partition delays, until `arrivals` gives it
+        back.
+        """
+        backlog = self._backlogs.setdefault(channel, _Backlog())
         backlog.messages.append(message)
         backlog.size_bytes += len(message.data)
         if backlog.size_bytes > _MAX_STALLED_BYTES and channel.reset:
             channel.reset()
-        return True
 
     def is_in_transit(self, channel: Channel) -> bool:
-        return channel in self._backlogs
+        """Whether a partition or a slow channel is still delaying something on this channel.
+
+        While it is, the receiver must not be told that the sender has closed the connection.
+        """
+        return channel in self._backlogs or self.is_stalled(channel)
 
     def arrivals(self, now_s: float) -> Iterator[tuple[Channel, InTransit]]:
-        """What gets through now. The caller may send, and close channels, between two of them."""
+        """Yields the delayed messages that get through by now. The caller may send messages and
+        close channels between two of them.
+        """
         for channel, backlog in list(self._backlogs.items()):
             if self.is_stalled(channel):
                 continue
@@ -134,7 +153,7 @@ class Conditions:
 
 
 def affects(line: Line, channel: Channel) -> bool:
-    """Whether a fault on a replica's connections takes this one in, in this direction."""
+    """Whether a partition, reset or slowdown applies to this direction of this connection."""
     route = channel.route
     if (line.switch is None) == (route is None):
         return False
@@ -166,8 +185,7 @@ def _ends(recovery: Line, failure: Line) -> bool:
     if recovery.peer is not None and (recovery.way, recovery.process) == (None, None):
         names.append((recovery.peer, recovery.replica))
     others = (name for name in KINDS[recovery.do].optional if name != "peer")
-    return all(
-        getattr(recovery, name) in (None, getattr(failure, name)) for name in others
-    ) and any(
-        replica == failure.replica and peer in (None, failure.peer) for replica, peer in names
+    fits = all(getattr(recovery, name) in (None, getattr(failure, name)) for name in others)
+    return fits and any(
+        one == failure.replica and peer in (None, failure.peer) for one, peer in names
     )

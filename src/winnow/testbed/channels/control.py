@@ -1,55 +1,44 @@
 """The OpenFlow connections between the switches and one replica."""
 
 from collections import deque
+from dataclasses import dataclass
 from socket import socket
 
-from winnow.fabric.network import Network
 from winnow.fabric.openflow.wire import VERSION
 from winnow.testbed.channels.dialing import Dial
-from winnow.testbed.channels.poller import OpenWire, Poller
+from winnow.testbed.channels.poller import OpenWire
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.framing.splitters import split_openflow
 from winnow.testbed.policy import Channel
-from winnow.testbed.recording import Recording
-from winnow.testbed.settling.quiet import Quiet
 from winnow.trace.events import Connection
 
 _RETRY_S = 0.003
-_FLAPS, _FLAPS_WITHIN_S = 4, 1.0  # for each switch
+_FLAPS, _FLAPS_WITHIN_S = 4, 1.0  # so many hang-ups for each switch, within so long
 _REDIAL_S = 0.05
 
 
+@dataclass(eq=False)
 class ControlPort:
-    """Keeps every switch that should be connected to the replica connected."""
+    """Dials one replica for each switch that should be connected to it, and dials again whenever a
+    connection is lost.
+    """
 
-    def __init__(
-        self,
-        replica: int,
-        port: int,
-        poller: Poller,
-        exchange: Exchange,
-        network: Network,
-        recording: Recording,
-        quiet: Quiet,
-        open_wire: OpenWire,
-    ) -> None:
-        self.open_wire = open_wire
-        self.replica = replica
-        self.poller = poller
-        self.exchange = exchange
-        self.network = network
-        self.recording = recording
-        self._quiet = quiet
-        self._dial = Dial(port)
+    replica: int
+    listener: Dial
+    exchange: Exchange
+    open_wire: OpenWire
+
+    def __post_init__(self) -> None:
+        self.poller = self.exchange.poller
         self._dial_at_s = 0.0
         self._connections: dict[int, _Connection] = {}
         self._waiting: dict[int, None] = {}
         self._hung_up: deque[tuple[float, int]] = deque()
-        self._hang_ups_s: deque[float] = deque()  # the latest
+        self._hang_ups_s: deque[float] = deque()  # the times of the latest ones
         self._wanted: set[int] = set()
         self._has_answered = False
         self.last_opened_s = 0.0
-        self.has_spoken = False  # in OpenFlow 1.3, at any time in the run
+        self.has_spoken = False  # whether it has sent any OpenFlow 1.3 message in this run
 
     @property
     def has_any(self) -> bool:
@@ -57,13 +46,15 @@ class ControlPort:
 
     @property
     def is_flapping(self) -> bool:
-        """The switches connect, but are thrown off again and again."""
+        """Whether the replica accepts the switches' connections but keeps closing them again."""
         is_often = len(self._hang_ups_s) >= _FLAPS * len(self._wanted) > 0
         return is_often and self.poller.now_s - self._hang_ups_s[0] < _FLAPS_WITHIN_S
 
     @property
     def has_been_reached(self) -> bool:
-        """Whether the replica has listened since its last start, or no switch is calling."""
+        """Whether the replica has accepted a connection since it started, or no switch
+        wants one.
+        """
         return self._has_answered or not self._wanted
 
     def want(self, switch: int) -> None:
@@ -80,14 +71,14 @@ class ControlPort:
         for switch in list(self._wanted):
             self.cut(switch, reset=True)
             self.poller.keep_up()
-        self._dial.cancel()
+        self.listener.cancel()
         self._has_answered = False
 
     def is_connected(self, switch: int) -> bool:
         return switch in self._connections
 
     def hang_up(self, switch: int) -> None:
-        """The connection has been closed, or made useless. The switch will dial again."""
+        """Resets a switch's connection. The switch dials again a moment later."""
         self._close(switch, reset=True)
         self._hung_up.append((self.poller.now_s + _REDIAL_S, switch))
         self._hang_ups_s.append(self.poller.now_s)
@@ -95,13 +86,15 @@ class ControlPort:
             self._hang_ups_s.popleft()
 
     def dial(self, now_s: float) -> None:
-        """One refusal holds back the rest, so a replica that is not up yet costs little."""
+        """Connects the switches that are waiting. After one refusal the others are not tried for a
+        moment, so a replica that is not listening yet costs little.
+        """
         while self._hung_up and self._hung_up[0][0] <= now_s:
             _, switch = self._hung_up.popleft()
             if switch in self._wanted:
                 self.want(switch)
         while self._waiting and now_s >= self._dial_at_s:
-            connection = self._dial.attempt(now_s)
+            connection = self.listener.attempt(now_s)
             if connection is None:
                 self._dial_at_s = now_s + _RETRY_S
                 return
@@ -113,30 +106,33 @@ class ControlPort:
         self._has_answered = True
         self.last_opened_s = self.poller.now_s
         self._connections[switch] = _Connection(self, switch, connection)
-        position = self.recording.add(Connection(self.exchange.now_us, switch, self.replica, True))
-        self._quiet.worked()
-        self.network.connect(switch, self.replica)
+        position = self._record(switch, is_open=True)
+        self.exchange.network.connect(switch, self.replica)
         self.exchange.send_from_switches(position)
 
     def _close(self, switch: int, reset: bool) -> None:
-        connection = self._connections.pop(switch, None)
-        if connection is None:
-            return
-        connection.close(reset)
-        self.recording.add(Connection(self.exchange.now_us, switch, self.replica, False))
-        self._quiet.worked()
-        self.network.disconnect(switch, self.replica)
+        if connection := self._connections.pop(switch, None):
+            connection.close(reset)
+            self._record(switch, is_open=False)
+            self.exchange.network.disconnect(switch, self.replica)
+
+    def _record(self, switch: int, is_open: bool) -> int:
+        exchange = self.exchange
+        exchange.quiet.worked()
+        return exchange.recording.add(Connection(exchange.now_us, switch, self.replica, is_open))
 
 
 class _Connection:
+    """One switch's TCP connection to one replica."""
+
     def __init__(self, port: ControlPort, switch: int, connection: socket) -> None:
         self._port = port
         self._switch = switch
         self._unframed = b""
         self._wire = port.open_wire(connection, self._read, lambda: port.hang_up(switch))
         self._to_switch = Channel(~port.replica, switch, self._hand_to_switch)
-        self._to_controller = Channel(switch, ~port.replica, self._wire.write)
-        port.exchange.to_controller[switch, port.replica] = self._to_controller
+        to_controller = Channel(switch, ~port.replica, self._wire.write)
+        port.exchange.to_controller[switch, port.replica] = to_controller
 
     def _read(self, data: bytes) -> None:
         port = self._port
@@ -145,7 +141,7 @@ class _Connection:
             port.has_spoken |= message[0] == VERSION
             port.exchange.send(self._to_switch, message)
         if rest is None:
-            port.recording.warn(
+            port.exchange.recording.warn(
                 f"replica {port.replica} sent bytes that are no OpenFlow message (their length "
                 "field is under 8), so the switch closed the connection"
             )
@@ -155,13 +151,14 @@ class _Connection:
 
     def _hand_to_switch(self, message: bytes) -> None:
         port = self._port
-        port.network.receive(self._switch, port.replica, message, port.poller.now_s)
+        port.exchange.network.receive(self._switch, port.replica, message, port.poller.now_s)
 
     def close(self, reset: bool) -> None:
         exchange = self._port.exchange
-        del exchange.to_controller[self._switch, self._port.replica]
+        to_controller = exchange.to_controller.pop((self._switch, self._port.replica))
         exchange.close(self._to_switch)
-        exchange.close(self._to_controller)
+        exchange.close(to_controller)
         self._wire.close(reset=reset)
-        # They refer back to this, and a run makes no full collection that would free the cycle.
-        del self._wire, self._to_switch, self._to_controller
+        # These two refer back to this object, and only a full garbage collection would free such a
+        # cycle. A run makes none, because it would hold the controller's heartbeats up.
+        del self._wire, self._to_switch

@@ -1,16 +1,18 @@
-"""Connects to a replica's port without ever waiting."""
+"""Connects to a port of the controller's on loopback, without ever blocking."""
 
 import errno
 import socket
 
 from winnow.testbed.channels.ports import LOOPBACK
 
-# Past this, the kernel would sit out a second before it tried again.
+# A connection that takes longer is begun afresh, as the kernel would retry only after a second.
 _GIVE_UP_S = 0.02
 
 
 class Dial:
-    """On loopback a connection is made within the call, unless the listener's queue is full."""
+    """Makes connections to one port. On loopback a connection is complete as soon as `connect`
+    returns, unless the listener's queue is full.
+    """
 
     def __init__(self, port: int) -> None:
         self._address = (LOOPBACK, port)
@@ -18,7 +20,7 @@ class Dial:
         self._began_s = 0.0
 
     def attempt(self, now_s: float) -> socket.socket | None:
-        """The connection, or None if it is to be tried again later."""
+        """Returns a connected socket, or None if the caller should try again later."""
         if self._socket is None:
             self._socket = socket.socket(socket.AF_INET, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
             self._began_s = now_s

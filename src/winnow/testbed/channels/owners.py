@@ -1,13 +1,15 @@
 """Asks the kernel which process holds the other end of a loopback connection.
 
-This is for a caller that its reaper could not mark. It comes too late for one that has sent its
-message and closed the socket already, which is why it is not the first choice.
+Winnow's proxy usually knows which process is calling it by the connection's source address, since
+each process is given its own. This is the fallback for a connection that was given none. It fails
+if the caller has already sent its message and closed the socket, which is why it is not the first
+choice.
 """
 
 import os
 import socket
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterator
 from contextlib import suppress
 
 # See sock_diag(7).
@@ -18,7 +20,9 @@ _INODE_AT = _HEADER.size + 68
 
 
 def far_inode(connection: socket.socket) -> int:
-    """Of the socket at the other end. 0 if it is closed, or the kernel will not say."""
+    """The inode of the socket at the other end, or 0 if that is closed or the kernel will
+    not say.
+    """
     try:
         (far_host, far_port), (host, port) = connection.getpeername(), connection.getsockname()
         hosts = socket.inet_aton(far_host), socket.inet_aton(host)
@@ -34,12 +38,13 @@ def far_inode(connection: socket.socket) -> int:
     return int(struct.unpack_from("=I", answer, _INODE_AT)[0]) if is_found else 0
 
 
-def holds_socket(pids: Iterable[int], inode: int) -> bool:
-    link = f"socket:[{inode}]"
-    for pid in pids:
-        with suppress(OSError), os.scandir(f"/proc/{pid}/fd") as descriptors:
-            for descriptor in descriptors:
-                with suppress(OSError):
-                    if os.readlink(descriptor.path) == link:  # noqa: PTH115
-                        return True
-    return False
+def sockets_of(pid: int) -> Iterator[str]:
+    """Yields the inode number of each socket that a process has open.
+
+    The names of its other open files are yielded too, and do no harm to a caller that looks for an
+    inode.
+    """
+    with suppress(OSError), os.scandir(f"/proc/{pid}/fd") as descriptors:
+        for descriptor in descriptors:
+            with suppress(OSError):
+                yield os.readlink(descriptor).removeprefix("socket:[").rstrip("]")  # noqa: PTH115

@@ -1,8 +1,9 @@
-"""Non-blocking sockets under one epoll.
+"""Non-blocking sockets, all served by one epoll loop.
 
-One iteration may read, write or dial a thousand sockets, and each wakes a controller that may share
-Winnow's core. The replicas' heartbeats cannot wait for the end of that, so their wires are
-*urgent*: they are served in the middle of a long iteration too.
+One iteration of the loop may read, write or dial a thousand sockets, and each of those wakes a
+controller that may share Winnow's core. The heartbeats between replicas cannot wait for the end of
+all that. So their connections are marked *urgent*, and are served in the middle of an iteration
+too.
 """
 
 import select
@@ -22,10 +23,13 @@ _STALL_S = 0.25
 
 
 class Stalls(NamedTuple):
-    """Each is the sum of the spells that lasted a quarter of a second or more."""
+    """For how long Winnow's own event loop was held up in a run, as by a lack of CPU.
 
-    lagged_s: float = 0.0  # from one wait to the next
-    frozen_s: float = 0.0  # in which not even the urgent wires were served
+    Only spells of a quarter of a second or more count.
+    """
+
+    lagged_s: float = 0.0  # a single iteration of the loop took that long
+    frozen_s: float = 0.0  # not even the urgent connections were served for that long
 
     def since(self, earlier: "Stalls") -> "Stalls":
         return Stalls(self.lagged_s - earlier.lagged_s, self.frozen_s - earlier.frozen_s)
@@ -36,8 +40,8 @@ class Poller:
         self._epoll = select.epoll()
         self._handlers: dict[int, Callable[[], None]] = {}
         self._started_s = time.monotonic()
-        self.now_s = 0.0  # the controller's time since the run began, as of the latest tick
-        self.skipped_s = 0.0  # the part of it that took no real time
+        self.now_s = 0.0  # the controller's time since the run began, as of the latest `tick`
+        self.skipped_s = 0.0  # how much of that time was skipped, and took no real time
         self.unflushed: dict[Wire, None] = {}
         self.unacknowledged: set[Wire] = set()
         self.urgent: dict[Wire, None] = {}
@@ -50,7 +54,7 @@ class Poller:
 
     @property
     def real_s(self) -> float:
-        """Since the run began. Stalls are counted on this clock."""
+        """The real seconds since the run began, which leave out any skipped time."""
         return time.monotonic() - self._started_s
 
     def fileno(self) -> int:
@@ -68,7 +72,7 @@ class Poller:
             self._epoll.unregister(descriptor)
 
     def wait(self, timeout_s: float) -> list[tuple[int, int]]:
-        """What is ready, or becomes so in time."""
+        """Waits up to `timeout_s` for sockets to become ready, and returns those that are."""
         if timeout_s > 0 and self._epoll.fileno() < _SELECT_LIMIT:
             # epoll rounds its timeout up to a millisecond, and races can be narrower than that.
             is_ready, _, _ = select.select([self._epoll], [], [], timeout_s)
@@ -82,7 +86,11 @@ class Poller:
         return ready
 
     def keep_up(self) -> None:
-        """Call it between the pieces of a long job, where a message may safely come in."""
+        """Serves the connections between the controller's processes, so that their heartbeats are
+        not late, unless that was done within the last 30 ms.
+
+        Call it between the parts of a long job, at points where a message can safely be handled.
+        """
         if self.real_s < self._kept_up_at_s + _URGENT_EVERY_S:
             return
         self._note_keeping_up()
@@ -127,7 +135,10 @@ class Poller:
 
 
 class Wire:
-    """One TCP connection. What is written waits for the poller's next flush."""
+    """One non-blocking TCP connection.
+
+    What is written to it is buffered, and sent when the event loop next calls `flush`.
+    """
 
     def __init__(
         self,
@@ -135,7 +146,6 @@ class Wire:
         connection: socket.socket,
         on_data: Callable[[bytes], None],
         on_end: Callable[[], None],
-        *,
         is_urgent: bool = False,
     ) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -163,7 +173,8 @@ class Wire:
         except BlockingIOError:
             pass
         except OSError:
-            self._unsent.clear()  # the reader finds out, once it has read what did arrive
+            # `read` reports the broken connection, after the data that did arrive.
+            self._unsent.clear()
         self._poller.unacknowledged.discard(self)
         if len(self._unsent) > _MAX_UNSENT_BYTES:
             self._end()
@@ -209,7 +220,9 @@ class Wire:
             self._socket.shutdown(socket.SHUT_WR)
 
     def close(self, *, reset: bool = False) -> None:
-        """A reset leaves no TIME_WAIT behind, which could keep a replica from its port."""
+        """Closes the connection. A reset leaves no TIME_WAIT behind, which could keep a restarted
+        replica from binding its port.
+        """
         if not self.is_open:
             return
         self.is_open = False
@@ -223,5 +236,6 @@ class Wire:
         self._socket.close()
 
 
-# Makes a Wire, plain or with TLS, from a socket, what to do with its data, and what at its end.
+# Makes a Wire, plain or with TLS. It takes a socket, a function to call with the data that arrives,
+# and one to call when the connection ends.
 OpenWire = Callable[[socket.socket, Callable[[bytes], None], Callable[[], None]], Wire]

@@ -5,9 +5,10 @@ Each port is claimed by binding an abstract Unix socket named after it instead. 
 that claim when the run ends, however it ends.
 """
 
-import random
+import secrets
 import socket
 from collections.abc import Sequence
+from contextlib import ExitStack, suppress
 from functools import cache
 from pathlib import Path
 
@@ -15,13 +16,13 @@ from winnow.testbed.errors import StartError
 
 LOOPBACK = "127.0.0.1"
 
-_PORTS = range(20000, 65536)  # a farm on this machine listens below
+_PORTS = range(20000, 65536)  # a farm on this machine listens on lower ports
 _EPHEMERAL_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _TRIES = 2000
 
 
 def ephemeral_ports() -> range:
-    """Those that Linux gives to outgoing connections."""
+    """The range of ports that Linux gives to outgoing connections."""
     try:
         first, last = map(int, _EPHEMERAL_RANGE.read_text().split())
     except OSError:
@@ -31,32 +32,22 @@ def ephemeral_ports() -> range:
 
 @cache
 def _usable_ports() -> Sequence[int]:
-    """The switches' own connections take thousands of ephemeral ports, and would take ours."""
+    """The ports that a run may reserve. Ephemeral ones are left out, because the switches' outgoing
+    connections take thousands of them, and could take a port while its replica is down.
+    """
     ephemeral = ephemeral_ports()
     return [port for port in _PORTS if port not in ephemeral] or _PORTS
 
 
-class Ports:
-    def __init__(self) -> None:
-        self._claims: list[socket.socket] = []
-        self._random = random.Random()
+class Ports(ExitStack):
+    """The ports that one run has reserved. Closing it frees them."""
 
     def reserve(self) -> int:
         for _ in range(_TRIES):
-            port = self._random.choice(_usable_ports())
-            claim = socket.socket(socket.AF_UNIX)
-            try:
-                claim.bind(f"\0winnow-port-{port}")
-                with socket.socket() as probe:
-                    probe.bind(("", port))
-            except OSError:
-                claim.close()
-                continue
-            self._claims.append(claim)
-            return port
+            port = secrets.choice(_usable_ports())
+            with suppress(OSError), ExitStack() as claim, socket.socket() as probe:
+                claim.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0winnow-port-{port}")
+                probe.bind(("", port))
+                self.push(claim.pop_all())
+                return port
         raise StartError(f"no port is free from {_PORTS[0]} to {_PORTS[-1]}")
-
-    def close(self) -> None:
-        for claim in self._claims:
-            claim.close()
-        self._claims.clear()

@@ -1,54 +1,75 @@
-"""The proxy between the target's processes: it answers at each front port, and sees who calls.
+"""The proxy through which the target's processes talk to each other, so that Winnow can record and
+disturb their messages. It listens on behalf of each port that the target declares.
 
-While a process is down, the ports that lead to it refuse, as its own would. While it is starting,
-a caller waits, and is put through once the process listens.
+While a process is down, calls to it are refused, as its own port would refuse them. While it is
+starting, a caller waits, and is put through once the process listens.
 """
 
 import socket
-from collections.abc import Callable
+from dataclasses import dataclass
 from functools import cache, partial
 from itertools import count
 
 from winnow.testbed.channels.addresses import Addresses, Endpoint, ProcessId
 from winnow.testbed.channels.conditions import affects
-from winnow.testbed.channels.owners import far_inode, holds_socket
-from winnow.testbed.channels.poller import OpenWire, Poller, Wire
+from winnow.testbed.channels.owners import far_inode, sockets_of
+from winnow.testbed.channels.poller import OpenWire, Wire
 from winnow.testbed.channels.ports import LOOPBACK
 from winnow.testbed.channels.relay import Relay
 from winnow.testbed.exchange import Exchange
 from winnow.testbed.processes.machine import Machine
+from winnow.testbed.processes.member import Member
 from winnow.trace.scenarios.lines import Line
-from winnow.trace.targets.layout import Layout
-from winnow.trace.targets.processes import keys_of
+from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, keys_of
 
 _MAX_RELAYS = 2000
 
 
+def wire_opener(
+    exchange: Exchange,
+    spec: ChannelSpec | OpenFlowSpec,
+    member: Member,
+    is_server: bool,
+    where: str,
+) -> OpenWire:
+    """Returns the function that opens one end of a connection, with TLS if `spec` asks for that.
+
+    With TLS, Winnow presents the certificate of `member`, the process that it stands in for.
+    `where` names the connection in a warning.
+    """
+    # Only a connection between the target's processes carries heartbeats, and so is urgent.
+    poller, is_urgent = exchange.poller, isinstance(spec, ChannelSpec)
+    if (keys := keys_of(spec.tls)) is None:
+        return partial(Wire, poller, is_urgent=is_urgent)
+    from winnow.testbed.channels.tls import TlsWire, tls_context
+
+    def complain(reason: str) -> None:
+        exchange.recording.warn(f"TLS failed {where}: {reason}")
+
+    # The keys are not read before the first connection, since the controller may make them itself.
+    is_http2 = isinstance(spec, ChannelSpec) and spec.framing == "http2"
+    context = cache(partial(tls_context, keys, member.placeholders, is_server, is_http2))
+    return lambda *ends: TlsWire(context(), complain, poller, *ends, is_urgent)
+
+
+@dataclass(eq=False)
 class Proxy:
-    def __init__(
-        self,
-        layout: Layout,
-        addresses: Addresses,
-        machines: list[Machine],
-        poller: Poller,
-        exchange: Exchange,
-        warn: Callable[[str], None],
-    ) -> None:
-        self._layout = layout
-        self._addresses = addresses
-        self._machines = machines
-        self._poller = poller
-        self._exchange = exchange
-        self._warn = warn
+    addresses: Addresses
+    machines: list[Machine]
+    exchange: Exchange
+
+    def __post_init__(self) -> None:
+        self._poller, self._warn = self.exchange.poller, self.exchange.recording.warn
         self._listeners: dict[Endpoint, socket.socket] = {}
         self._relays: list[Relay] = []
-        self._latest: dict[tuple[ProcessId, Endpoint], Relay] = {}  # of each caller, open or not
+        # Each caller's latest connection to each port.
+        self._latest: dict[tuple[ProcessId, Endpoint], Relay] = {}
         self._numbers = count()
         # Reading a key takes a millisecond, which not every connection should pay.
         self._wire_opener = cache(self._make_wire_opener)
 
     def process_started(self, process: ProcessId) -> None:
-        for endpoint in self._addresses.endpoints:
+        for endpoint in self.addresses.endpoints:
             if endpoint.owner == process:
                 address = (LOOPBACK, endpoint.front_port)
                 listener = socket.create_server(address, backlog=_MAX_RELAYS)
@@ -64,17 +85,19 @@ class Proxy:
         for relay in self._relays:
             if process in relay.ends:
                 relay.close(resetting=[process])
-        self._wire_opener.cache_clear()  # it may come back with new keys
+        self._wire_opener.cache_clear()  # the process may have new TLS keys when it starts again
 
     def reset(self, line: Line) -> bool:
-        """Resets the connections that the line names. False if there were none."""
+        """Resets the connections that a `channel-reset` names. Returns False if there were none."""
         relays = [each for each in self._relays if each.is_open and affects(line, each.request)]
         for relay in relays:
             relay.reset()
         return bool(relays)
 
     def is_in_use(self, line: Line) -> bool:
-        """Whether any connection of this run has gone a way that the line cuts."""
+        """Whether this partition would cut any traffic that the controller really has: that is,
+        whether it applies to any connection that its processes have made so far in the run.
+        """
         ways = (way for relay in self._latest.values() for way in (relay.request, relay.reply))
         return any(affects(line, way) for way in ways)
 
@@ -95,30 +118,20 @@ class Proxy:
             connection.close()
             return
         connection.setblocking(False)
-        caller = self._addresses.callers.get(source) or self._look_up(connection, endpoint)
-        relay = Relay(
-            next(self._numbers),
-            caller,
-            endpoint,
-            self._layout.channels[endpoint.channel],
-            connection,
-            # To each end, Winnow stands in for the other.
-            (
-                self._wire_opener(endpoint.channel, endpoint.owner, True),
-                self._wire_opener(endpoint.channel, caller, False),
-            ),
-            self._exchange,
-            self._warn,
-        )
+        caller = self.addresses.callers.get(source) or self._look_up(connection, endpoint)
+        # To each end, Winnow stands in for the other.
+        as_callee = self._wire_opener(endpoint, endpoint.owner, True)
+        openers = (as_callee, self._wire_opener(endpoint, caller, False))
+        relay = Relay(next(self._numbers), caller, endpoint, connection, openers, self.exchange)
         self._relays.append(relay)
         self._latest[caller, endpoint] = relay
         relay.tend()
 
     def _look_up(self, connection: socket.socket, endpoint: Endpoint) -> ProcessId:
         inode = far_inode(connection)
-        for machine in self._machines if inode else ():
+        for machine in self.machines if inode else ():
             for member in machine.members.values():
-                if holds_socket(member.pids(), inode):
+                if any(str(inode) in sockets_of(pid) for pid in member.pids()):
                     return member.id
         self._warn(
             f'some callers of port "{endpoint.channel}" could not be told, so no partition applied '
@@ -126,18 +139,7 @@ class Proxy:
         )
         return ProcessId(endpoint.owner.machine, "")
 
-    def _make_wire_opener(self, channel: str, standing_for: ProcessId, is_server: bool) -> OpenWire:
-        spec = self._layout.channels[channel]
-        keys = keys_of(spec.tls)
-        if keys is None:
-            return partial(Wire, self._poller, is_urgent=True)
-        from winnow.testbed.channels.tls import TlsWire, tls_context
-
-        machine = self._machines[standing_for.machine]
-        values = machine.members.get(standing_for.name, machine.main).placeholders
-        context = tls_context(keys, values, is_server=is_server, is_http2=spec.framing == "http2")
-
-        def complain(reason: str) -> None:
-            self._warn(f'TLS failed on port "{channel}": {reason}')
-
-        return partial(TlsWire, self._poller, context=context, on_error=complain, is_urgent=True)
+    def _make_wire_opener(self, called: Endpoint, shown: ProcessId, is_server: bool) -> OpenWire:
+        machine, where = self.machines[shown.machine], f'on port "{called.channel}"'
+        member = machine.members.get(shown.name, machine.main)
+        return wire_opener(self.exchange, called.spec, member, is_server, where)

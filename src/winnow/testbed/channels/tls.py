@@ -1,18 +1,17 @@
-"""TLS on Winnow's side of a connection, so that it sees and records the messages in the clear.
+"""TLS on Winnow's side of a connection, so that it can read and record the messages.
 
-A switch is a TLS client. Between two of the target's processes Winnow is both: to the caller it
-shows the certificate of the one that was called, and the other way round. It verifies nobody, since
-it knows whom it has dialled; the target's own checks are as strict as ever.
+A switch is a TLS client. Between two of the target's processes Winnow is both client and server: it
+shows the caller the certificate of the process that was called, and the other way round. Winnow
+verifies no certificate, since it knows whom it has dialled. The target's own checks are unchanged.
 """
 
-import socket
 import ssl
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
+from typing import Any
 
-from winnow.testbed.channels.poller import OpenWire, Poller, Wire
+from winnow.testbed.channels.poller import Wire
 from winnow.testbed.channels.ports import LOOPBACK
 from winnow.testbed.errors import StartError
 from winnow.trace.targets.placeholders import expand
@@ -22,7 +21,9 @@ _READ_BYTES = 1 << 16
 
 
 def make_keys(folder: Path) -> dict[str, str]:
-    """The {tls_...} placeholders: a new authority, and one certificate of its for all ends."""
+    """Makes a new certificate authority, and one certificate from it for all to use. Returns the
+    paths of the files, which a target file refers to as {tls_ca}, {tls_cert} and {tls_key}.
+    """
     import trustme  # it takes 50 ms, which a target without TLS should not pay
 
     authority = trustme.CA()
@@ -38,9 +39,13 @@ def make_keys(folder: Path) -> dict[str, str]:
 
 
 def tls_context(
-    keys: TlsKeys, values: Mapping[str, str], *, is_server: bool, is_http2: bool = False
+    keys: TlsKeys, values: Mapping[str, str], is_server: bool, is_http2: bool
 ) -> ssl.SSLContext:
-    """`values` are the placeholders of the machine that Winnow stands in for."""
+    """Makes the TLS settings for Winnow's end of a connection that it intercepts.
+
+    Winnow poses as the real peer, so it loads that peer's certificate and key. Their paths may use
+    variables such as {here}, which are filled in from `values`.
+    """
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
@@ -61,21 +66,15 @@ def tls_context(
 
 
 class TlsWire(Wire):
-    """A Wire whose user reads and writes in the clear. It may write before the handshake."""
+    """A connection whose user reads and writes plain bytes, which travel over TLS. What is written
+    before the handshake has ended is sent after it.
+    """
 
     def __init__(
-        self,
-        poller: Poller,
-        connection: socket.socket,
-        on_data: Callable[[bytes], None],
-        on_end: Callable[[], None],
-        context: ssl.SSLContext,
-        on_error: Callable[[str], None],
-        *,
-        is_urgent: bool = False,
+        self, context: ssl.SSLContext, on_error: Callable[[str], None], *of_a_wire: Any
     ) -> None:
-        super().__init__(poller, connection, self._decrypt, on_end, is_urgent=is_urgent)
-        self._on_clear_data = on_data
+        super().__init__(*of_a_wire)
+        self._on_clear_data, self._on_data = self._on_data, self._decrypt
         self._on_error = on_error
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
@@ -94,14 +93,14 @@ class TlsWire(Wire):
 
     def end_writing(self) -> None:
         with suppress(ssl.SSLError):
-            self._tls.unwrap()  # says goodbye, and does not wait for the answer
+            self._tls.unwrap()  # sends close_notify, and does not wait for the answer
         self._encrypt()
         self.flush()
         super().end_writing()
 
     def _encrypt(self) -> None:
         if self._unencrypted and self._has_shaken_hands:
-            with suppress(ssl.SSLError):  # the reader finds out, as with any broken connection
+            with suppress(ssl.SSLError):  # `read` will report the broken connection
                 self._tls.write(self._unencrypted)
             self._unencrypted = b""
         if self._outgoing.pending:
@@ -127,16 +126,3 @@ class TlsWire(Wire):
             self._on_clear_data(clear)
         if has_ended and self.is_open:
             self._end()
-
-
-def switch_wires(
-    keys: TlsKeys, values: Mapping[str, str], poller: Poller, warn: Callable[[str], None]
-) -> OpenWire:
-    """For the switches' connections to the replica that has these placeholders."""
-    # Not before the first connection, since `prepare` or the controller may make the keys.
-    context = cache(lambda: tls_context(keys, values, is_server=False))
-
-    def complain(reason: str) -> None:
-        warn(f"TLS failed between a switch and replica {values['replica']}: {reason}")
-
-    return lambda end, on_data, on_end: TlsWire(poller, end, on_data, on_end, context(), complain)

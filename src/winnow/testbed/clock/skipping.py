@@ -3,8 +3,9 @@
     real seconds        0.3 at work    0.001 asleep    0.1 at work
     the controller's    0.3            30              0.1
 
-The controller's clock is the machine's plus a lead. Winnow does its waiting through `pass_time`,
-and only during that call can the lead grow. Every time in a trace is on the controller's clock.
+The controller's clock is ahead of the machine's by all the time that has been skipped. Winnow does
+its waiting through `pass_time`, and time is skipped only during that call. Every time in a trace is
+on the controller's clock.
 """
 
 import logging
@@ -12,7 +13,7 @@ import os
 import socket
 import struct
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -27,12 +28,17 @@ REAL_TIME_VARIABLE = "WINNOW_REAL_TIME"
 TIMEKEEPER = Path(__file__).with_name("timekeeper")
 
 # The layouts of `struct request` and `struct answer` in native/main.c.
-_REQUEST = struct.Struct("=qqqq")
+_REQUEST = struct.Struct("=iiiiqq")
+_ADOPT, _SET_SPEED, _WAIT_FOR_SLEEP, _SKIP, _WAIT_IN_REAL_TIME = range(5)
 _ANSWER = struct.Struct("=qq200s")
 
 
 class SkippingClock:
-    """Until `start` has succeeded, and again once there is an `obstacle`, time is real."""
+    """Starts the timekeeper, the C program that skips idle time, and passes requests to it.
+
+    If the timekeeper cannot start, or meets a program whose waits it cannot see, the run goes on in
+    real time, and `obstacle` says why.
+    """
 
     def __init__(self, poller: Poller) -> None:
         self._poller = poller
@@ -40,10 +46,21 @@ class SkippingClock:
         self._socket, self._far_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.obstacle = ""  # why time is not skipped, though it was asked for
         self.waited_s = 0.0  # by the timekeeper, for a core; known once it is closed
+        self._is_real_time = False
+        self._paces: dict[Hashable, int] = {None: 0}  # the timekeeper's number for each owner
+        self.speeds: dict[Hashable, float] = {}  # of the owners whose clocks are fast or slow
 
-    def start(self, winnows_ports: Iterable[int] = ()) -> None:
-        """A connection to one of the ports is seen by Winnow, and so does not lead outside."""
-        if os.environ.get(REAL_TIME_VARIABLE) == "1":
+    def start(
+        self, winnows_ports: Iterable[int] = (), real_time: bool = False, sets_speeds: bool = False
+    ) -> None:
+        """Starts the timekeeper, the program that skips the controller's idle time. It is not
+        started if it would neither skip time nor change any clock's speed.
+
+        It is told `winnows_ports`, so that it does not take a connection to one of them for one
+        that leads outside the run.
+        """
+        self._is_real_time = real_time or os.environ.get(REAL_TIME_VARIABLE) == "1"
+        if self._is_real_time and not sets_speeds:
             return
         epoll = self._poller.fileno()
         try:
@@ -60,13 +77,21 @@ class SkippingClock:
             self._give_up("Winnow's timekeeper was not built (it needs x86-64 and a C compiler)")
         except (OSError, ControllerError) as error:
             self._give_up(f"Winnow's timekeeper does not run on this machine ({error})")
-        if self.is_skipping:
+        if self.is_keeping_time:
             # If it dies, so do all replicas, and that must not be taken for a crash of theirs.
             self._poller.watch(self._socket.fileno(), self._complain)
 
     @property
-    def is_skipping(self) -> bool:
+    def is_keeping_time(self) -> bool:
+        """Whether the timekeeper program is running and can see whenever the controller sleeps.
+
+        If so, Winnow does its own waiting through `pass_time`.
+        """
         return self._timekeeper is not None and not self.obstacle
+
+    @property
+    def is_skipping(self) -> bool:
+        return self.is_keeping_time and not self._is_real_time
 
     @property
     def pids(self) -> list[int]:
@@ -74,26 +99,51 @@ class SkippingClock:
 
     @property
     def launcher(self) -> list[str]:
-        """Goes before a command, whose process must then be given to `adopt`.
+        """The words to put before a command so that it runs on the controller's clock, which skips
+        idle time.
 
-        Once time has been skipped, every later process needs the lead, even after an obstacle.
+        The new process must then be given to `adopt`. Once any time has been skipped, every later
+        process needs this, even if skipping has stopped, or its clock would be behind the others'.
         """
-        is_needed = self.is_skipping or self._poller.skipped_s
+        is_needed = self.is_keeping_time or self._poller.skipped_s
         return [str(TIMEKEEPER), "launch", str(self.pids[0])] if is_needed else []
 
-    def adopt(self, pid: int, its_input: socket.socket) -> None:
-        """The launcher says when it is ready, and waits to hear whether it is being traced."""
+    def adopt(self, pid: int, its_input: socket.socket, owner: Hashable = None) -> None:
+        """Has the timekeeper, the program that skips idle time, attach to a process that was
+        started with `launcher`.
+
+        The process writes a byte to its standard input when it is ready, and waits to hear whether
+        the timekeeper has attached. All processes of one `owner` share a monotonic clock.
+        """
         with suppress(OSError):  # it has died, which its owner will find out
             if its_input.recv(1):
-                its_input.send(bytes([self._ask(pid, 0, 0, False)]))
+                its_input.send(bytes([self._ask(_ADOPT, pid, self._pace_of(owner), 0, 0, 0)]))
+
+    def _pace_of(self, owner: Hashable) -> int:
+        return self._paces.setdefault(owner, len(self._paces))
+
+    def set_speeds(self, speeds: dict[Hashable, float]) -> None:
+        """Sets how many times as fast as normal each listed process's monotonic clock runs.
+
+        The keys are the owners that were given to `adopt`. All other clocks go back to normal
+        speed.
+        """
+        for owner in {*speeds, *self.speeds} if self.launcher else ():
+            if (speed := speeds.get(owner, 1)) != self.speeds.get(owner, 1):
+                self._ask(_SET_SPEED, 0, self._pace_of(owner), round(100 * speed), 0, 0)
+        self.speeds = speeds
 
     def pass_time(self, longest_s: float, longest_real_s: float, may_skip: bool) -> bool:
-        """Waits until the poller has something to read, or either limit is reached.
+        """Waits until Winnow has something to read, or `longest_s` has passed on the controller's
+        clock, or `longest_real_s` in real time.
 
-        Returns whether everything is asleep by then. Without `may_skip`, it returns once it is.
+        It returns whether every thread of the controller is asleep by then. Without `may_skip` it
+        skips no idle time, and returns as soon as they all are.
         """
+        kind = _WAIT_IN_REAL_TIME if self._is_real_time else _SKIP
         # Rounded up, or the end of a wait might never quite be reached.
-        return self._ask(0, int(longest_s * 1e9) + 1, int(longest_real_s * 1e9), may_skip)
+        limits_ns = int(longest_s * 1e9) + 1, int(longest_real_s * 1e9)
+        return self._ask(kind if may_skip else _WAIT_FOR_SLEEP, 0, 0, 0, *limits_ns)
 
     def _ask(self, *request: int) -> bool:
         with suppress(OSError):
@@ -118,7 +168,10 @@ class SkippingClock:
         _say_once(obstacle)
 
     def close(self) -> None:
-        """It kills whatever is still running."""
+        """Ends the timekeeper, the program that skips idle time.
+
+        The kernel then kills every process that it was still attached to.
+        """
         self._poller.forget(self._socket.fileno())
         self._socket.close()
         self._far_end.close()

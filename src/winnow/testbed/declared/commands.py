@@ -1,7 +1,8 @@
-"""Judges the invariants that are commands.
+"""Runs the commands with which a target checks its own invariants, and says who has a vote.
 
-They take time, and may disturb the controller. So they run only once a settle has found the network
-quiet and all else sound. One that fails is tried again for as long as `grace` lasts.
+Such a check takes time, and may disturb the controller. So it runs only after a group of inputs,
+once the network is quiet and every other invariant holds. One that fails is tried again for as long
+as `grace` lasts, which is the time that the controller gets to mend a violation.
 """
 
 import re
@@ -15,20 +16,44 @@ from winnow.trace.targets.declarations import ONCE, DeclaredInvariant
 from winnow.trace.violation import Violation, Witness
 
 _TRIES_PER_GRACE = 8
-_CANNOT_BE_RUN = (126, 127)  # as a shell has it
-# Another run may well meet the same fault with other numbers, and in another folder.
+_CANNOT_BE_RUN = (126, 127)  # the exit statuses with which a shell says so
+# Words with a digit are left out when two failures are compared, since the same fault may show
+# other ids, ports or folders in another run.
 _NUMBERED = re.compile(r"[\w./-]*\d[\w-]*")
+
+
+def ask_for_voters(testbed: Testbed) -> list[frozenset[int]]:
+    """Runs the target's `members` command, and returns the voting replicas of each cluster.
+
+    The command is not run while no fault is in force, since all replicas are then healthy and it
+    does not matter who votes. If it fails, the result is a cluster that can have no majority, so
+    that no invariant is judged.
+    """
+    command = testbed.target.check.members
+    if not command or testbed.is_whole():
+        return []
+    process = testbed.run_command(0, command)
+    if process.exit_status != 0:
+        testbed.recording.warn(f"`members` {process.ending}, so no majority was counted on")
+        return [frozenset()]
+    lines = (line.split() for line in process.tail)
+    return [frozenset(map(int, words)) for words in lines if "".join(words).isdecimal()]
 
 
 def check_commands(
     testbed: Testbed, elapsed_s: Callable[[], float], grace_s: float
 ) -> Violation | None:
-    """`elapsed_s` tells how much of the settle's `grace_s` has been used."""
+    """Checks each invariant that the target file gives as a command, and returns the first
+    violation, if there is one.
+
+    `grace_s` is the time that the controller gets to mend a violation, and `elapsed_s` tells how
+    much of it has been used so far.
+    """
     own_grace_s = testbed.target.check.grace_s
     for invariant in testbed.target.check.declared:
         if not invariant.command:
             continue
-        # Like any violation that shows late, it gets half of `grace` at least.
+        # However late in the settle it first fails, the controller gets half of `grace` to mend it.
         deadline_s = max(grace_s, elapsed_s() + own_grace_s / 2)
         while not testbed.crash and testbed.may_judge(invariant):
             began_s = elapsed_s()

@@ -1,4 +1,7 @@
-"""Runs the commands of a target's own inputs, and keeps what is expected in step with them."""
+"""Runs the commands of the inputs that a target declares, such as a change of policy.
+
+Such an input may change which hosts should reach each other, so the checker is told of that too.
+"""
 
 from collections.abc import Hashable
 
@@ -21,7 +24,10 @@ class DeclaredInputs:
         self._rules: dict[Hashable, tuple[ReachRule, ...]] = {}  # of inputs in force, oldest first
 
     def finish(self, line: Line) -> None:
-        """Takes every input, once it has been recorded."""
+        """Carries out an input if it is one that the target file defines, such as a change of
+        policy. It is called for every input, because wiping a replica's folder may undo such
+        changes.
+        """
         if line.name is not None:
             self._carry_out(line)
         elif line.do == "controller-wipe" and self._rules:
@@ -30,7 +36,11 @@ class DeclaredInputs:
             self._expect()
 
     def _carry_out(self, line: Line) -> None:
-        """The command always runs: only the controller knows whether there is anything to do."""
+        """Runs the input's command, and updates which hosts are expected to reach each other.
+
+        The command runs even if the input is already in force, since only the controller knows
+        whether there is anything left to do.
+        """
         testbed = self._testbed
         try:
             declared = declaration_of(line, testbed.target)
@@ -42,8 +52,7 @@ class DeclaredInputs:
             if process.exit_status != 0:
                 has_failed = True
                 testbed.failed_commands += 1
-                last_words = process.tail[-1] if process.tail else "no output"
-                testbed.recording.warn(f'{line.do} "{line.name}" {process.ending}: {last_words}')
+                testbed.recording.warn(f'{line.do} "{line.name}" {process.ending_and_last_line}')
         if rules := declared.rules_for(line):
             self._rules.pop(subject_of(line), None)
             if has_failed:  # perhaps half-way, or after the change was made

@@ -1,4 +1,5 @@
-"""Judges invariants over the values of `[[state]]` patterns.
+"""Checks the invariants that compare what the replicas have logged. A target file's `[[state]]`
+tables give the patterns that pick those values out of the logs.
 
 Say that the pattern is 'link (?P<link>\\S+) is (?P<condition>\\w+)', and the invariant has
 `per = ["link"]`. Then each replica has a latest value for each link:
@@ -41,7 +42,11 @@ class StateInvariant:
             values.pop(speaker, None)
 
     def check(self, counts: Callable[[int], bool]) -> Violation | None:
-        """`counts` says whether a machine is in a position to know."""
+        """The violation, if the replicas' latest values break the invariant.
+
+        Only the machines for which `counts` is true are compared, since one that is down or cut off
+        cannot be expected to know the present value.
+        """
         witness = next(self._witnesses(counts), None)
         return Violation(self.declared.name, (witness,)) if witness else None
 

@@ -1,1 +1,5 @@
-"""Where each message of a byte stream ends. Start at splitters.py. No I/O."""
+"""Cuts the TCP streams between a controller's processes into whole messages.
+
+Winnow needs whole messages to hold or drop one, and to recognize it in a replay. Start reading at
+splitters.py. Nothing here does any I/O.
+"""

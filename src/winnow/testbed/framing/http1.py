@@ -1,7 +1,8 @@
-"""Finds the messages in HTTP/1.1, with h11 as a bystander that only reads.
+"""Cuts an HTTP/1.1 connection into messages. The library h11 parses a copy of the bytes.
 
-A request or response of a known length is one message. One that streams, such as a watch, is a
-message for its head and one for each chunk, because each chunk is news of its own:
+A request or response of a known length is one message. One that streams, such as an etcd watch,
+makes one message of its headers and one of each chunk, because each chunk reports another change.
+Each message gets a label, shown here on the right:
 
     POST /v3/watch ... {"key": ...}     "POST /v3/watch"
     HTTP/1.1 200 OK ... chunked         "200 /v3/watch"
@@ -25,13 +26,20 @@ def http1_splitters() -> tuple[Splitter, Splitter]:
 
 
 class _MessageReader:
+    """Cuts one direction of an HTTP/1.1 connection into messages.
+
+    The two directions share the queue of `unanswered` requests, because a response can be parsed
+    and labelled only if its request is known.
+    """
+
     def __init__(self, unanswered: deque[h11.Request], is_reply: bool) -> None:
         self._unanswered = unanswered
         self._is_reply = is_reply
-        # One for each message, since h11 would not read a request until the last was answered.
+        # Each message gets a new parser. h11 reads no second request until the first is answered.
         self._parser: h11.Connection | None = None
-        self._fed_bytes = 0  # of what was left over
-        self._ends: deque[tuple[int, str]] = deque()  # of pieces, some perhaps yet to come
+        self._fed_bytes = 0  # how many of the leftover bytes the parser has already been given
+        # Where each message ends in the stream, and its label. Its last bytes may be yet to come.
+        self._ends: deque[tuple[int, str]] = deque()
         self._label = self._path = ""
         self._is_chunked = self._has_length = False
 
@@ -86,7 +94,7 @@ class _MessageReader:
             case h11.Data() if self._is_chunked and event.chunk_end:
                 self._ends.append((end + _CHUNK_END_BYTES, f"chunk {self._path}"))
             case h11.Data() if not (self._is_chunked or self._has_length):
-                self._ends.append((end, f"chunk {self._path}"))  # it ends with the connection
+                self._ends.append((end, f"chunk {self._path}"))  # this body lasts until the close
             case h11.EndOfMessage():
                 self._ends.append((end, f"end {self._path}" if self._is_chunked else self._label))
             case h11.PAUSED:

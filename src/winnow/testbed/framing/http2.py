@@ -1,7 +1,8 @@
 """Finds the frames in HTTP/2, which gRPC runs on, and says which call each belongs to.
 
-Headers are compressed against all that went before, so only a reader of the whole connection can
-know that stream 7 is a transaction. That goes into each frame's label:
+HTTP/2 compresses each header against all the earlier ones, so the bytes of a single frame do not
+show which gRPC method it belongs to. This module follows the whole connection, and puts the method
+into each frame's label:
 
     "HEADERS /etcdserverpb.KV/Txn", "DATA /etcdserverpb.KV/Txn", "WINDOW_UPDATE", "PING"
 """
@@ -18,16 +19,21 @@ _NAMES = (
     *("DATA", "HEADERS", "PRIORITY", "RST_STREAM", "SETTINGS", "PUSH_PROMISE", "PING", "GOAWAY"),
     *("WINDOW_UPDATE", "CONTINUATION"),
 )
-# The two ends enforce their own limits. A bystander only has to keep up with them.
+# Client and server enforce their own limits on headers. Ours must only be no lower than theirs.
 _MAX_HEADER_BYTES = 16 << 20
 
 
 def http2_splitters() -> tuple[Splitter, Splitter]:
-    paths: dict[int, str] = {}  # of the open streams
+    paths: dict[int, str] = {}  # the request path of each open stream, by its id
     return _FrameReader(paths, is_reply=False).split, _FrameReader(paths, is_reply=True).split
 
 
 class _FrameReader:
+    """Cuts one direction of an HTTP/2 connection into frames.
+
+    The two directions share `paths`, so that a reply is labelled with the path of its request.
+    """
+
     def __init__(self, paths: dict[int, str], is_reply: bool) -> None:
         self._paths = paths
         self._is_reply = is_reply

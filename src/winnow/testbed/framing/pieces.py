@@ -1,4 +1,6 @@
-"""What every framing has in common. splitters.py explains it."""
+"""The types shared by all the ways of cutting a TCP stream into messages: a message, the error for
+bytes that do not fit, and the signature of a function that cuts.
+"""
 
 import re
 from collections.abc import Callable
@@ -10,16 +12,23 @@ _ID = re.compile(r"(?<=/)(\d+|[0-9a-fA-F-]{12,}|[^/]*\d{4}[^/]*)(?=/|$)")
 
 
 class Piece(NamedTuple):
+    """One whole message, with its bytes exactly as they were on the wire."""
+
     data: bytes
-    label: str = ""  # see Message.label
+    label: str = ""  # what the message is, if its bytes do not show that: "POST /v3/watch"
 
 
 class FramingError(Exception):
-    """The stream is not in this framing."""
+    """The bytes on a connection are not in the message format (`framing`) that the target file
+    names for its port.
+    """
 
 
 def path_label(target: bytes) -> str:
-    """An HTTP path less its query and its ids, which would differ in the next run."""
+    """Returns the path of an HTTP request without its query, and with `*` in place of each id.
+
+    Ids differ from run to run, and a replay must recognize the same request again.
+    """
     return _ID.sub("*", target.partition(b"?")[0][:_MAX_PATH_BYTES].decode(errors="replace"))
 
 

@@ -1,7 +1,8 @@
 """Cuts byte streams into messages. No I/O.
 
-A *splitter* reads one direction of one connection. It is given what it left over last time with the
-new bytes behind it, and gives back the whole messages and what is left now:
+A *splitter* is a function that reads one direction of one TCP connection. It is called with the
+bytes that it could not use last time, followed by the new ones. It returns the whole messages among
+them, and the bytes that remain:
 
     split(b"put a\\nput")      ->  [Piece(b"put a\\n")], b"put"
     split(b"put" + b" b\\n")   ->  [Piece(b"put b\\n")], b""
@@ -26,7 +27,11 @@ _JSON = json.JSONDecoder(strict=False)
 
 
 def split_openflow(stream: bytes) -> tuple[list[bytes], bytes | None]:
-    """What is left is None after a length that no message can have: the stream is lost."""
+    """Returns the whole OpenFlow messages at the start of `stream`, and the bytes that remain.
+
+    In place of those bytes it returns None if a header gives an impossible length, since the start
+    of the next message can then never be found.
+    """
     messages: list[bytes] = []
     start, size = 0, len(stream)
     while size - start >= _OPENFLOW_HEADER_BYTES:
@@ -41,6 +46,7 @@ def split_openflow(stream: bytes) -> tuple[list[bytes], bytes | None]:
 
 
 def split_opaque(stream: bytes) -> Split:
+    """For a protocol that Winnow cannot read: whatever one read returned counts as one message."""
     return [Piece(stream)] if stream else [], b""
 
 
@@ -50,6 +56,7 @@ def _split_lines(stream: bytes) -> Split:
 
 
 def _split_by_length(spec: ChannelSpec, stream: bytes) -> Split:
+    """Cuts a stream in which each message has its length in a field, whose place `spec` gives."""
     head_bytes = spec.offset + spec.width
     uncounted = head_bytes if spec.uncounted is None else spec.uncounted
     pieces = []
@@ -67,7 +74,7 @@ def _split_by_length(spec: ChannelSpec, stream: bytes) -> Split:
 
 
 def _split_json(stream: bytes) -> Split:
-    """Objects or arrays back to back, as in JSON-RPC and OVSDB."""
+    """Cuts a stream of JSON objects or arrays that follow each other, as in JSON-RPC and OVSDB."""
     # One character for each byte, so that the parser's positions are positions in the stream.
     text = stream.decode("latin-1")
     pieces = []
@@ -90,7 +97,7 @@ def _skip_space(text: str, start: int) -> int:
 
 
 def _http1(_: ChannelSpec) -> tuple[Splitter, Splitter]:
-    # Imported here, since most runs have no use for the libraries, and every replay starts cold.
+    # Most targets need no HTTP library, and importing one would slow the start of every replay.
     from winnow.testbed.framing.http1 import http1_splitters
 
     return http1_splitters()
@@ -106,7 +113,8 @@ def _both_ways(split: Splitter) -> tuple[Splitter, Splitter]:
     return split, split
 
 
-# For a new connection: a splitter for what the caller sends, and one for the replies.
+# For each framing that a target file can name, a function that makes the two splitters of a new
+# connection: one for what the client sends, and one for what the server replies.
 FRAMINGS: dict[Framing, Callable[[ChannelSpec], tuple[Splitter, Splitter]]] = {
     "lines": lambda spec: _both_ways(_split_lines),
     "u32": lambda spec: _both_ways(partial(_split_by_length, spec)),  # "length" with its defaults

@@ -1,1 +1,4 @@
-"""The one interpreter of scenarios. Recording, fuzzing and replaying all go through it."""
+"""Runs scenarios: it decides when each input is applied, and when each message is delivered.
+
+Recording, fuzzing and replaying all use this same code.
+"""

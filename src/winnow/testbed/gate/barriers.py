@@ -1,6 +1,7 @@
-"""The orderings that keep a message back: until a line is in, or another message is. No I/O."""
+"""Enforces the rules of a scenario that hold a message back, either until an input has been applied
+or until another message has been delivered.
+"""
 
-from collections import defaultdict
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -14,7 +15,9 @@ _LONGEST_BUSY_S = 0.05
 
 
 class OrderingKey(NamedTuple):
-    """Where an ordering stands in the scenario."""
+    """Identifies one of a scenario's rules about the order of events, by the line of the scenario
+    on which it is written and its place on that line.
+    """
 
     line: int  # counted from 0, settles included
     place: int | Literal["wait", "after"]  # an index into the line's `order`, or one of its keys
@@ -22,6 +25,12 @@ class OrderingKey(NamedTuple):
 
 @dataclass(eq=False)
 class Barrier:
+    """A rule of the scenario while it is in force.
+
+    It holds back every message that matches `then`, until a message that matches `first` is
+    delivered or, with no `first`, until its input is applied.
+    """
+
     key: OrderingKey
     then: SelectorMatcher
     first: SelectorMatcher | None  # None if it waits for the line that carries it
@@ -35,21 +44,16 @@ class Barriers:
         self.queues = Queues(self._delivered)
         self._now = Moment()
         self._standing: list[Barrier] = []
-        self._by_then: dict[int, list[Barrier]] = defaultdict(list)
-        self._by_first: dict[int, list[Barrier]] = defaultdict(list)
         self.binding: set[OrderingKey] = set()
         self.lapsed: list[OrderingKey] = []
 
     @property
     def is_releasing(self) -> bool:
-        """Whether a message may go, and only waits for the controller to finish with the last."""
+        """Whether a held message is about to be delivered, as soon as the controller is idle."""
         return any(each.holding_since and each.met_at_s is not None for each in self._standing)
 
     def set_up(self, barrier: Barrier, in_flight: list[SentMessage]) -> None:
         self._standing.append(barrier)
-        self._by_then[barrier.then.group].append(barrier)
-        if barrier.first:
-            self._by_first[barrier.first.group].append(barrier)
         for message in in_flight:
             if self._stops(barrier, message):
                 self.queues.add_reason(message, barrier)
@@ -57,25 +61,32 @@ class Barriers:
     def stopping(self, message: SentMessage, group: int) -> list[Barrier]:
         if not self._standing:
             return []
-        near = self._by_then[group] + self._by_then[ANY_GROUP]
+        near = (each for each in self._standing if each.then.group in (group, ANY_GROUP))
         return [each for each in near if self._stops(each, message)]
 
     def _stops(self, barrier: Barrier, message: SentMessage) -> bool:
         if not barrier.then.names(message):
             return False
-        barrier.holding_since = barrier.holding_since or self._now
+        # If another ordering has held it already, that time counts too, or the limits would add up.
+        message.held_since = message.held_since or self._now
+        barrier.holding_since = barrier.holding_since or message.held_since
         self.binding.add(barrier.key)
         return True
 
     def _delivered(self, message: SentMessage) -> None:
-        if self._standing:
-            for barrier in self._by_first[message.group] + self._by_first[ANY_GROUP]:
-                if barrier.met_at_s is None and barrier.first and barrier.first.names(message):
-                    barrier.met_at_s = self._now.now_s
+        for barrier in self._standing:
+            if barrier.met_at_s is None and barrier.first and barrier.first.names(message):
+                barrier.met_at_s = self._now.now_s
 
-    def line_is_in(self, line: int) -> None:
+    def line_is_in(self, line: int, has_taken_effect: bool) -> None:
+        """Notes that a step of the scenario has been applied, so that the messages which were held
+        back for it may go.
+
+        An input that runs a command takes effect only at its end, so messages that are already held
+        stay held while it runs.
+        """
         met = [each for each in self._standing if each.first is None and each.key.line == line]
-        for barrier in met:
+        for barrier in met if has_taken_effect else ():
             barrier.met_at_s = self._now.now_s
         self._take_down([each for each in met if not each.holding_since])
 
@@ -94,7 +105,13 @@ class Barriers:
                 return
 
     def _may_come_down(self, barrier: Barrier) -> bool:
-        """Writing to two sockets in order does not make a replica read them in order."""
+        """Whether the messages that this barrier holds may go: the event that they waited for has
+        come, and the controller has had time to act on it.
+
+        A replica does not read two sockets in the order in which they were written. So a held
+        message is delivered only once the controller has gone idle after the one that had to come
+        first.
+        """
         if barrier.met_at_s is None:
             return False
         is_overdue = self._now.now_s - barrier.met_at_s >= _LONGEST_BUSY_S
@@ -105,8 +122,4 @@ class Barriers:
 
     def _take_down(self, barriers: list[Barrier]) -> None:
         self._standing = [each for each in self._standing if each not in barriers]
-        for barrier in barriers:
-            self._by_then[barrier.then.group].remove(barrier)
-            if barrier.first:
-                self._by_first[barrier.first.group].remove(barrier)
         self.queues.lift(barriers)

@@ -1,7 +1,9 @@
-"""Decides when each line goes in and when each message is delivered. No I/O.
+"""Decides when each input of a scenario is applied and when each message is delivered. No I/O.
 
-It has one rule: a line or a message goes once all that is ordered before it has happened, or has
-been given up. All else flows freely. Here a link fails while an update is under way:
+A scenario is a list of *lines*. Each is an input, or a *settle*, which waits for a quiet network. A
+line may carry *orderings*, which say that it or some message must wait for an event. The gate has
+one rule: a line or a message goes once all that it waits for has happened, or has been given up.
+All else flows freely. Here a link fails while an update is under way:
 
     {"do": "link-up", "a": 2, "b": 9}
     {"do": "link-down", "a": 2, "b": 9,
@@ -32,6 +34,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from winnow.testbed.gate.barriers import Barrier, Barriers, OrderingKey
+from winnow.testbed.gate.elections import Elections
 from winnow.testbed.gate.traps import Trap, Traps
 from winnow.testbed.gate.watching import (
     EventLog,
@@ -45,27 +48,30 @@ from winnow.testbed.policy import Channel, Moment
 from winnow.trace.events import Fate, StateChange
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import Line, Ordering, Selector
-from winnow.trace.scenarios.selecting import Renaming, renamed_selector
+from winnow.trace.scenarios.selecting import Renaming, renamed_ordering, renamed_selector
 
 # How long a line waits for a busy controller to read what it has been given.
 _TIME_TO_READ_S = 0.005
-_EARLY = "the line that is aimed at it is not ready"
 _FROZEN = "a line is about to go in"
 
 
 class _Start(NamedTuple):
-    """The moment at which a line went in, from which orderings count."""
+    """The moment at which a step of the scenario was applied.
+
+    A later step that waits for an event or for some time may count from here.
+    """
 
     time_s: float
     position: int  # of the first event after it
-    in_flight: list[
-        SentMessage
-    ]  # what orderings were holding; it happens later, as far as they care
+    # The messages that orderings were holding at that moment. They count as sent after the line.
+    in_flight: list[SentMessage]
 
 
 @dataclass(eq=False)
 class _Watch:
-    """A line waits for an event."""
+    """An event that the scenario's next step is waiting for, and how far the run's events have been
+    searched for it.
+    """
 
     key: OrderingKey
     matcher: SelectorMatcher
@@ -81,12 +87,18 @@ class _Watch:
 
 
 def _may_wait(line: Line) -> bool:
-    waits = (each.wait_s or (each.first and not each.then) for each in line.orderings)
+    waits = (not each.then for each in line.orderings)
     return bool(line.wait_s or line.after or any(waits))
 
 
 class Gate:
-    """Call `load`, and then for each line: `is_due` until it is, `put_in`, and `went`."""
+    """Makes one run keep to the order of events that its scenario asks for, by delaying inputs and
+    holding messages back.
+
+    The player calls `load` with the scenario's steps, up to the next wait for a quiet network. For
+    each step in turn it then calls `is_due` until that is true, `put_in` just before the step takes
+    effect, and `went` after.
+    """
 
     def __init__(self, number_of: Renaming, grace_s: float) -> None:
         self._number_of = number_of
@@ -98,6 +110,7 @@ class Gate:
         self._barriers = Barriers()
         self._queues = self._barriers.queues
         self.orders = self._queues.orders
+        self._elections = Elections(self.orders, grace_s)
 
         self._lines: dict[int, Line] = {}  # those that have yet to go in, by their index
         self._loaded = 0
@@ -108,13 +121,13 @@ class Gate:
         self._frozen: list[SentMessage] | None = None  # None unless a line is about to go in
         self.matched = 0  # events that a line waited for, and that came
 
-        # Of the line that is next.
+        # These fields describe the line that is to go in next.
         self.next_line = 0
         self._next_since_s = 0.0  # when the line before was done with
         self._after_position = 0  # where its `after` begins to look
-        self.after: Selector | None = None  # with the numbers that its names stood for
+        self.after: Selector | None = None  # its `after`, with each replica given by number
         self._trigger: LiveEvent | None = None
-        self._watches: list[_Watch] | None = None  # None until its time has come
+        self._watches: list[_Watch] | None = None  # None until the line's `wait` is over
         self._watching_since = self._now
         self._ready_since_s: float | None = None
         self.wake_at_s = float("inf")
@@ -122,9 +135,12 @@ class Gate:
     # What the testbed tells it.
 
     def sent(self, position: int, channel: Channel, data: bytes, label: str, now_s: float) -> Fate:
+        """Decides whether a message that has just been sent is delivered, held or lost."""
+        message = SentMessage(position, now_s, channel, data, label)
+        if self._elections.open:
+            self._elections.saw(message)
         if not self._loaded:
             return Fate.DELIVERED  # the controller is starting
-        message = SentMessage(position, now_s, channel, data, label)
         group = message.group
         self._log.add(message, group)
         self._next_position = position + 1
@@ -136,26 +152,16 @@ class Gate:
         reasons: list[Hashable] = [*self._barriers.stopping(message, group)]
         if trap:
             reasons.append(trap)
-        elif self._is_early(message):
-            reasons.append(_EARLY)
         elif self._frozen is not None and channel.source < 0:
             reasons.append(_FROZEN)
             self._frozen.append(message)
         return self._queues.admit(message, reasons)
 
-    def _is_early(self, message: SentMessage) -> bool:
-        """Whether it is the next line's trigger, and the line has more to wait for.
-
-        Delivering it would let the moment pass that the line is aimed at.
-        """
-        if not (self._watches and self.after and message.fits(self.after)):
-            return False
-        self._watches = [each for each in self._watches if not self._is_over(each)]
-        return bool(self._watches) and self._trigger is not None
-
     def state_changed(self, position: int, change: StateChange) -> None:
+        event = LoggedState(position, change.time_us / 1e6, change)
+        self._elections.saw(event)
         if self._loaded:
-            self._log.add(LoggedState(position, change.time_us / 1e6, change), LoggedState.group)
+            self._log.add(event, event.group)
             self._next_position = position + 1
 
     def closed(self, channel: Channel) -> None:
@@ -164,13 +170,29 @@ class Gate:
     def tick(self, moment: Moment) -> None:
         self._now = moment
         if self.next_line in self._starts:
-            self._thaw()  # the line takes its time, as a command does
+            self._thaw()  # the line is a command, which is still running
         self._barriers.tick(moment)
+        if self._elections.open or self.orders.timers:
+            self._elections.tick(moment)
 
     # What the player asks of it.
 
+    def start(self, first_line: Line) -> None:
+        """Puts in force any rule on the scenario's first line that says which replica's timer is to
+        fire first at start-up, and so who wins the first election. Call it before the controller
+        starts.
+        """
+        for place, ordering in enumerate(first_line.orderings):
+            if ordering.is_of_timers and ordering.since:
+                renamed = renamed_ordering(ordering, self._number_of)
+                self._elections.begin(OrderingKey(0, place), renamed, 0.0)
+
     def load(self, lines: Iterable[Line], now_s: float) -> None:
-        """Takes the lines of a burst, since an ordering may begin to hold before its own line."""
+        """Takes all the steps of the scenario up to the next wait for a quiet network.
+
+        A step may ask that messages be held back from an earlier step on, so the gate must know the
+        later steps in advance.
+        """
         if not self._loaded:
             self._starts[-1], self._next_since_s = _Start(now_s, 0, []), now_s
         for line in lines:
@@ -182,7 +204,11 @@ class Gate:
             self._loaded += 1
 
     def is_due(self, moment: Moment) -> bool:
-        """If not, ask again once something has happened, or at `wake_at_s`."""
+        """Whether the scenario's next step may be applied now, because it has nothing left to wait
+        for.
+
+        If it may not, ask again once any event has happened, or at the time `wake_at_s`.
+        """
         self._now, self.wake_at_s = moment, float("inf")
         line = self._lines[self.next_line]
         if self._watches is None and not (_may_wait(line) or self._barriers.is_releasing):
@@ -192,12 +218,15 @@ class Gate:
             if not self._is_ready(line):
                 return False
             if line.after and KINDS[line.do].cuts_off:
-                return True  # to let the replica finish first would be to miss the moment
+                return True  # a crash must hit the replica in the middle of its work
             self._ready_since_s, self._frozen = moment.now_s, []
         self.wake_at_s = self._ready_since_s + _TIME_TO_READ_S
         return (moment.is_still and not self.orders.outcomes) or moment.now_s >= self.wake_at_s
 
     def _thaw(self) -> None:
+        """Delivers the replicas' messages that were held back just before an input, so that the
+        moment which the input was aimed at would not pass.
+        """
         if self._frozen is not None:
             self._frozen = None
             self._queues.lift([_FROZEN])
@@ -209,15 +238,13 @@ class Gate:
             self._watches, self._watching_since = self._watches_of(line), self._now
         self._watches = [each for each in self._watches if not self._is_over(each)]
         self._binding.update(each.key for each in self._watches)
-        if not self._watches:
-            self._queues.lift([_EARLY])
         return not (self._watches or self._barriers.is_releasing)
 
     def _has_its_time_come(self, line: Line) -> bool:
         index = self.next_line
         due_s = {OrderingKey(index, "wait"): self._next_since_s + line.wait_s}
         for place, ordering in enumerate(line.orderings):
-            if ordering.wait_s:
+            if ordering.wait_s and not ordering.then:
                 began_s = self._starts[index - ordering.since].time_s
                 due_s[OrderingKey(index, place)] = began_s + ordering.wait_s
         latest = max(due_s, key=due_s.__getitem__)
@@ -268,19 +295,37 @@ class Gate:
 
     @property
     def was_triggered(self) -> bool:
-        """Whether the next line's `after` has come."""
+        """Whether the event has happened that the scenario's next step waits for with its `after`
+        key.
+        """
         return self._trigger is not None
 
-    def put_in(self, number: int | None, line: Line, *, is_armed: bool = True) -> None:
-        """Call it just before the line takes effect. Its replicas are numbers by now."""
+    def put_in(
+        self,
+        number: int | None,
+        line: Line,
+        is_armed: bool = True,
+        number_of: Renaming | None = None,
+    ) -> None:
+        """Notes that the scenario's next step takes effect now, and begins to hold back the
+        messages that the scenario wants held from this step on.
+
+        The step must name its replicas by number. If it also decides who wins an election,
+        `number_of` turns the names of those replicas into numbers, since they may go by their roles
+        in a database.
+        """
         index = self.next_line
         in_flight = self._queues.waiting_but_for(Trap)
         self._starts[index] = _Start(self._now.now_s, self._next_position, in_flight)
-        # What came in the same breath as a line's trigger may be the next line's.
+        # An event that came just behind this line's `after` may be the one that the next awaits.
         self._after_position = self._trigger.position + 1 if self._trigger else self._next_position
         for key, ordering in self._holds_from.pop(index, ()):
-            self._barriers.set_up(self._barrier(key, ordering), in_flight)
-        self._barriers.line_is_in(index)
+            if ordering.is_of_timers:
+                renamed = renamed_ordering(ordering, number_of or self._number_of)
+                self._elections.begin(key, renamed, self._now.now_s)
+            else:
+                self._barriers.set_up(self._barrier(key, ordering), in_flight)
+        self._barriers.line_is_in(index, has_taken_effect=not (line.name or line.command))
         selector = line.selector or Selector()
         if line.do in ("release", "settle"):
             self._queues.lift(self._traps.release(selector))
@@ -291,7 +336,11 @@ class Gate:
             self._log.forget_before(self._after_position)
 
     def _arm(self, trap: Trap) -> None:
-        """What is frozen counts as coming after the line."""
+        """Sets a `drop` or `hold` input up to catch the next message that matches its pattern.
+
+        The replicas' messages are held back for a moment just before an input. Those count as sent
+        after it, so one of them may be caught at once.
+        """
         self._traps.armed.append(trap)
         frozen = self._frozen or []
         for message in frozen:
@@ -312,7 +361,10 @@ class Gate:
         return Barrier(key, self._matcher(ordering.then), first, within_s)
 
     def went(self, now_s: float) -> None:
-        """The line has taken effect; a settle has ended."""
+        """Moves on to the scenario's next step, once an input has taken effect or a wait for a
+        quiet network has ended.
+        """
+        self._barriers.line_is_in(self.next_line, has_taken_effect=True)
         if self._lines.pop(self.next_line).do == "settle":
             self._traps.disarm()
             self._barriers.take_all_down()
@@ -320,24 +372,28 @@ class Gate:
         self._next_since_s = now_s
         self._watches = self.after = self._trigger = self._ready_since_s = None
 
-    # What came of the orderings.
+    # What became of the orderings, for the report of a replay.
 
     @property
     def binding(self) -> set[OrderingKey]:
-        """The keys of those that made something wait."""
-        return self._binding | self._barriers.binding
+        """Those of the scenario's rules about the order of events that had an effect on this run,
+        because they delayed an input, a message or a timer.
+        """
+        return self._binding | self._barriers.binding | self._elections.binding
 
     @property
     def lapsed(self) -> list[OrderingKey]:
-        """The keys of those that were given up."""
-        return self._lapsed + self._barriers.lapsed
+        """Those of the scenario's rules about the order of events that were given up, because the
+        event that they waited for did not come.
+        """
+        return self._lapsed + self._barriers.lapsed + self._elections.lapsed
 
     @property
     def catches(self) -> int:
-        """How many drops and holds have met a message."""
+        """How many of the scenario's `drop` and `hold` inputs have found a message to act on."""
         return self._traps.catches
 
     @property
     def empty_traps(self) -> list[int]:
-        """The numbers of the drops and holds that met no message."""
+        """The numbers of the `drop` and `hold` inputs that no message ever matched."""
         return self._traps.missed

@@ -1,4 +1,8 @@
-"""Which replica a scenario means by "master", "backup", "other", a role, or a name from `as`."""
+"""Finds the replica that a hand-written scenario means by a name such as "master" or "backup".
+
+A name may also be a role that the target file declares, such as the leader of the controller's
+database, or one that an earlier input gave to its replica with `as`.
+"""
 
 from collections.abc import Hashable
 
@@ -8,7 +12,7 @@ from winnow.testbed.gate.player import Cue
 from winnow.testbed.testbed import Testbed
 from winnow.trace.scenarios.kinds import RECOVERY_OF, subject_of
 from winnow.trace.scenarios.lines import Line, ReplicaName, role_names
-from winnow.trace.scenarios.selecting import renamed_line, replica_of
+from winnow.trace.scenarios.selecting import Renaming, renamed_line, replica_of
 
 _HOLDER, _OTHER = 0, 2  # among `role_names`
 
@@ -21,8 +25,15 @@ class ScenarioNames:
         self._last_master = 0
         self._peers: dict[Hashable, list[ReplicaName]] = {}  # of the faults in force on one pair
 
+    def naming_for(self, cue: Cue) -> Renaming:
+        return self.number_of
+
     def look_around(self, cue: Cue) -> None:
-        """Each name is looked up when it is used, so there is nothing to prepare."""
+        """Does nothing.
+
+        A replay uses this call to note which replica leads before an input waits, but in a
+        hand-written scenario a name such as "master" is looked up only when it is used.
+        """
 
     def take(self, cue: Cue) -> Line:
         line = renamed_line(cue.line, self.number_of)
@@ -32,7 +43,11 @@ class ScenarioNames:
         return line if line.peer is None else self._paired(line, line.peer, cue.line.peer)
 
     def _paired(self, line: Line, peer: ReplicaName, written: ReplicaName | None) -> Line:
-        """`as` cannot name a peer, and by the time of the `heal`, "backup" may mean another."""
+        """Makes a recovery such as `heal` name the same peer as the fault that it undoes.
+
+        `as` cannot give a name to a peer, and by the time of the recovery "backup" may mean another
+        replica.
+        """
         peers = self._peers.setdefault(subject_of(replace(line, peer=None)), [])
         if line.do in RECOVERY_OF:
             peers.append(peer)
@@ -56,14 +71,23 @@ class ScenarioNames:
         return max(others, key=lambda replica: (replica.is_running, replica.is_alive)).number
 
     def _role_of(self, name: ReplicaName | None) -> tuple[str | None, int] | None:
-        """The role that it goes by, and its place among that role's names."""
+        """Splits a name such as "master" or "backup of leader" into the role that it refers to, and
+        0 for the replica that holds the role or 1 or 2 for one that does not.
+
+        The role is None for the master of the switches. The whole result is None if the name refers
+        to no role.
+        """
         for role in (None, *self.testbed.target.roles):
             if name in (names := role_names(role)):
                 return role, names.index(name)
         return None
 
     def _master(self) -> int:
-        """While no switch has a master, a live replica stands in: the last master, if it can."""
+        """The replica that is master of the most switches.
+
+        During an election no switch has a master. The last master then stands in if it is alive,
+        and otherwise any live replica.
+        """
         master = self.testbed.network.leading_replica()
         if master is not None:
             self._last_master = master

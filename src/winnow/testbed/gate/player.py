@@ -1,4 +1,8 @@
-"""Plays a scenario on a run: puts each line in when the gate lets it go."""
+"""Plays a scenario against a running controller.
+
+It applies each input as soon as the gate, which enforces the scenario's order of events, says that
+the input is due.
+"""
 
 from collections.abc import Iterable, Iterator
 from typing import Protocol
@@ -9,11 +13,15 @@ from msgspec.structs import replace
 from winnow.testbed.gate.gate import Gate
 from winnow.testbed.run import Run
 from winnow.trace.scenarios.lines import Line, ReplicaName
+from winnow.trace.scenarios.selecting import Renaming
 from winnow.trace.words import describe_selector
 
 
 class Cue(Struct, frozen=True, omit_defaults=True):
-    """A line, with what a player must know besides."""
+    """One step of a scenario, ready to be played, with its input's number.
+
+    In a replay it also says which replicas were the leaders at that point of the recording.
+    """
 
     line: Line
     number: int | None = None  # of an input
@@ -24,17 +32,37 @@ class Cue(Struct, frozen=True, omit_defaults=True):
     leaders: dict[str, int] = {}  # who then held each of the target's own roles
     role: str | None = None  # the one that this input follows, in place of the master
 
+    @property
+    def leader(self) -> int | None:
+        """The replica that was the leader when this input was recorded.
+
+        That is the master of the switches, unless the input is tied to another role, such as the
+        leader of the controller's database.
+        """
+        return self.leaders.get(self.role) if self.role else self.master
+
 
 class Cast(Protocol):
-    """Says which live replica each name in the lines stands for."""
+    """Says which replica of the running controller each name or recorded number stands for."""
 
     def number_of(self, name: ReplicaName) -> int: ...
 
+    def naming_for(self, cue: Cue) -> Renaming:
+        """Returns a function that turns the replicas named in this step into the running replicas'
+        numbers. If the step is tied to a role such as a database's leader, it goes by who has that
+        role.
+        """
+
     def look_around(self, cue: Cue) -> None:
-        """The cue is next."""
+        """Notes which replica is the leader just now.
+
+        It is called for each step of the scenario, before that step begins to wait for its turn.
+        """
 
     def take(self, cue: Cue) -> Line:
-        """The cue goes in now, as this line, whose replicas are numbers."""
+        """Returns the step to apply now, with each of its replicas replaced by the number of the
+        running replica that it stands for.
+        """
 
 
 class Player:
@@ -46,7 +74,11 @@ class Player:
         self._burst_began_at = 0
 
     def play(self, cues: Iterable[Cue]) -> None:
-        """Takes each burst only when the one before is done, and stops at the first violation."""
+        """Plays a scenario's steps until they end or an invariant is violated.
+
+        It reads the next group of inputs only when the network has become quiet after the last, so
+        that the fuzzer can choose them from what it has seen.
+        """
         for burst in _bursts_of(cues):
             self._gate.load((cue.line for cue in burst), self._testbed.poller.tick())
             for cue in burst:
@@ -75,7 +107,7 @@ class Player:
         if line.after and line.within_s is None and not self._gate.was_triggered:
             awaited = describe_selector(line.after)
             self._testbed.recording.warn(f"a line waited in vain for {awaited}")
-        self._gate.put_in(cue.number, line, is_armed=cue.is_armed)
+        self._gate.put_in(cue.number, line, cue.is_armed, self._cast.naming_for(cue))
         if cue.number is None:
             self._settle(cue, line)
         else:
@@ -87,7 +119,10 @@ class Player:
         self._write_out()
 
     def _write_out(self) -> None:
-        """The burst that has just ended stays at hand, for the fuzzer to learn from."""
+        """Writes older records to the trace file, to free their memory.
+
+        The records of the latest group of inputs are kept, since the fuzzer learns from them.
+        """
         recording = self._testbed.recording
         recording.write_before(self._burst_began_at)
         self._burst_began_at = recording.next_position

@@ -1,4 +1,4 @@
-"""Keeps each channel in order while some of its messages wait. No I/O."""
+"""Holds messages back, without ever letting one overtake another on its channel. No I/O."""
 
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable
@@ -17,7 +17,12 @@ class _QueuedMessage:
 
 
 class Queues:
-    """A message waits until all its reasons are lifted, and those behind it wait too."""
+    """A queue of waiting messages for each channel.
+
+    A message may be held for several reasons, such as a `hold` input, or a rule that another event
+    must come first. It is delivered once all of those are lifted and no earlier message on its
+    channel is waiting.
+    """
 
     def __init__(self, on_delivery: Callable[[SentMessage], None]) -> None:
         self.orders = Orders()
@@ -27,7 +32,11 @@ class Queues:
         self._by_reason: dict[Hashable, list[_QueuedMessage]] = {}
 
     def admit(self, message: SentMessage, reasons: Iterable[Hashable]) -> Fate:
-        """`reasons` is empty, and so false, for nearly every message."""
+        """Takes a message that has just been sent, and returns whether it is delivered or held.
+
+        It is held if any `reasons` are given, or if an earlier message on its channel is still
+        waiting.
+        """
         if not reasons and message.channel not in self._queues:
             self._on_delivery(message)
             if not self.orders.outcomes:
@@ -42,17 +51,21 @@ class Queues:
         return Fate.HELD
 
     def add_reason(self, message: SentMessage, reason: Hashable) -> None:
-        """For a message that is still waiting."""
+        """Gives a message that is already waiting one more reason to wait."""
         waiting = self._by_position[message.position]
         waiting.reasons.add(reason)
         self._by_reason.setdefault(reason, []).append(waiting)
 
     def doom(self, message: SentMessage) -> None:
-        """For a message that is still waiting: it is lost when it reaches the front."""
+        """Marks a waiting message to be dropped when it reaches the front of its queue."""
         self._by_position[message.position].is_doomed = True
 
     def waiting_but_for(self, kind: type) -> list[SentMessage]:
-        """The waiting messages, oldest first, less those kept back by a reason of this class."""
+        """The messages that are being held back, oldest first.
+
+        One that is held for a reason of the class `kind` is left out, and so are all that are
+        queued behind it on its channel.
+        """
         messages = []
         for queue in self._queues.values():
             for waiting in queue:
@@ -62,7 +75,11 @@ class Queues:
         return sorted(messages, key=lambda each: each.position)
 
     def lift(self, reasons: Iterable[Hashable]) -> None:
-        """What waited for these reasons alone goes on, in the order in which it was sent."""
+        """Stops holding messages back for these reasons.
+
+        Those that then have nothing left to wait for are delivered, in the order in which they were
+        sent.
+        """
         freed: list[SentMessage] = []
         for reason in reasons:
             for waiting in self._by_reason.pop(reason, ()):

@@ -1,4 +1,7 @@
-"""A scenario's drops and holds. Each catches the next message that its selector names. No I/O."""
+"""A scenario's `drop` and `hold` inputs.
+
+Each waits for the next message that matches its pattern, and then loses or delays it. No I/O.
+"""
 
 from dataclasses import dataclass
 
@@ -35,7 +38,11 @@ class Traps:
             self._holding.append(trap)
 
     def release(self, selector: Selector) -> list[Trap]:
-        """Ends the holds that do not contradict it, and gives those that had caught something."""
+        """Carries out a `release`: ends each `hold` input whose message pattern does not contradict
+        this one.
+
+        It returns the holds that had caught a message, so that their messages can be delivered.
+        """
 
         def is_ended(trap: Trap) -> bool:
             return not (trap.is_drop or contradict(trap.selector, selector))

@@ -1,4 +1,6 @@
-"""Finds the event that a selector names among those of the run, and says when to give up."""
+"""Watches a run for an event that a scenario is waiting for, such as "a FLOW_MOD to switch 7", and
+says when to give up waiting.
+"""
 
 from collections import defaultdict
 from collections.abc import Hashable, Sequence
@@ -14,7 +16,8 @@ from winnow.trace.scenarios.selecting import names_peers, selects, selects_messa
 # costs nothing for the thousands that are of other types.
 ANY_GROUP, _PEER_GROUP, _STATE_GROUP = -1, -2, -3
 
-# A controller that is never idle stops the idle clock, so real time sets a bound too.
+# A controller that is never idle would be waited for without end. So an ordering is also given up
+# after this many times its limit, and a little more, however busy the controller is.
 _BUSY_FACTOR = 3
 _BUSY_EXTRA_S = 0.05
 
@@ -26,6 +29,7 @@ class SentMessage:
     channel: Channel
     data: bytes
     label: str
+    held_since: Moment | None = None  # when an ordering first held it back
 
     @property
     def group(self) -> int:
@@ -34,7 +38,11 @@ class SentMessage:
 
     @property
     def ends(self) -> Hashable:
-        """Its waves are counted between these. To a client, all servers of a port are one."""
+        """The key under which this message is counted, when a scenario waits for the nth message of
+        some kind. It is normally the sender and the receiver.
+
+        A client may move from one server to another, so all the servers that it calls count as one.
+        """
         channel, route = self.channel, self.channel.route
         if route and route.sender != route.receiver:
             return channel.dest if route.is_reply else channel.source, route.is_reply
@@ -74,7 +82,10 @@ def group_of(selector: Selector) -> int:
 
 
 class SelectorMatcher:
-    """Is shown events in their order, and says which the selector names, minding its `nth`."""
+    """Is shown the events of a run in their order, and says which of them match one pattern.
+
+    A pattern with `nth` matches only from the nth such event on, so this keeps count of them.
+    """
 
     def __init__(self, selector: Selector) -> None:
         self.selector = selector
@@ -93,7 +104,9 @@ class SelectorMatcher:
 
 
 class EventLog:
-    """The events since the last settle began."""
+    """The recent messages and state changes of a run, filed by their type so that they are quick to
+    search. Older ones are forgotten each time that a wait for a quiet network begins.
+    """
 
     def __init__(self) -> None:
         self._groups: dict[int, list[LiveEvent]] = defaultdict(list)
@@ -103,7 +116,7 @@ class EventLog:
         self._groups[ANY_GROUP].append(event)
 
     def of(self, group: int) -> Sequence[LiveEvent]:
-        """It grows as events come."""
+        """The events of one type. The list that is returned goes on growing as more events come."""
         return self._groups[group]
 
     def forget_before(self, position: int) -> None:
@@ -112,7 +125,11 @@ class EventLog:
 
 
 def has_lapsed(within_s: float, began: Moment, now: Moment) -> bool:
-    """Time counts while the controller is idle, so that a busy or starved one is waited for."""
+    """Whether a wait for an event, which started at `began`, has reached its limit of `within_s`.
+
+    Only the time in which the controller is idle counts, so that one which is busy or short of CPU
+    is given longer. If it is never idle, the wait ends after about three times the limit.
+    """
     if now.is_still and now.idle_s - began.idle_s >= within_s:
         return True
     return now.now_s - began.now_s >= _BUSY_FACTOR * within_s + _BUSY_EXTRA_S

@@ -1,1 +1,1 @@
-"""The target's programs: how they are started, watched, paused and killed."""
+"""Starts, watches, pauses and kills the processes of a target."""

@@ -1,4 +1,6 @@
-"""Describes a replica's unbidden exit, in a way that tells one crash from another."""
+"""Describes the unexpected exit of a controller's process, so that different crashes can be told
+apart and the same crash can be recognised in a replay.
+"""
 
 import re
 from collections.abc import Sequence
@@ -17,9 +19,13 @@ _MAX_PLACE_CHARS = 200
 def crash_violation(
     replica: int, exit_status: int, log_tail: Sequence[str], process: str = ""
 ) -> Violation:
-    """`process` is its name, in a target with several: their crashes are never one bug."""
+    """Makes the `crash` violation for a process that exited, from its exit status and the last
+    error in its log. If the controller has several processes, `process` names the one that exited,
+    so that crashes of different ones are never taken for the same bug.
+    """
     kind = f"signal {-exit_status}" if exit_status < 0 else f"status {exit_status}"
-    # A handler's "terminating with signal 11" adds nothing, and is not always out before the end.
+    # A signal handler's "terminating with signal 11" is ignored. It adds nothing, and the process
+    # sometimes dies before printing it, which would make one crash look like two.
     repeats_it = re.compile(rf"\bsignal {-exit_status}\b")
     error, function = _last_error([line for line in log_tail if not repeats_it.search(line)])
     place = _VALUE.sub("#", error)[:_MAX_PLACE_CHARS] + (f" in {function}" if function else "")
@@ -31,7 +37,9 @@ def crash_violation(
 
 
 def _last_error(lines: Sequence[str]) -> tuple[str, str]:
-    """The last line that speaks of an error, and the function that raised it if that is shown."""
+    """Finds the last line of a log that reports an error, and the function that raised it if the
+    log shows that.
+    """
     frames = [at for at, line in enumerate(lines) if _PYTHON_FRAME.match(line)]
     if frames and len(lines) - frames[-1] <= _LINES_SEARCHED:
         function = lines[frames[-1]].split()[-1]
@@ -39,8 +47,8 @@ def _last_error(lines: Sequence[str]) -> tuple[str, str]:
             if line and not line[0].isspace():
                 return line, function
     if panics := [line for line in lines if _GO_PANIC.match(line)]:
-        return panics[0].strip(), ""  # above a stack that may be long
-    # A controller lives through many an error, so one that it went on after says nothing.
+        return panics[0].strip(), ""  # Go prints it above a stack trace that may be long
+    # A controller survives many errors, so a mere error counts only if nothing was logged after it.
     said = [line for line in lines[-_LINES_SEARCHED:] if line.strip()]
     last_words = [line for line in said if not line[0].isspace()][-1:]
     errors = [line for line in said if _FATAL.search(line)]

@@ -1,8 +1,10 @@
-"""Leads a process's connections to its fellows through Winnow, and marks them as its own.
+"""Diverts a process's connections to the target's other processes through Winnow's proxy, and gives
+them a source address by which the proxy knows the caller.
 
 Every process is told the same addresses, and they are the ones that the others really listen on:
-etcd derives its cluster's id from the list, and OVSDB listens on the address that it advertises.
-So the way to Winnow has to be taken inside `connect`:
+etcd derives its cluster's id from the list, and OVSDB listens on the address that it advertises. So
+the connection has to be diverted inside `connect`. The *reaper* does that, which is the wrapper
+that starts each process:
 
     etcd 1 calls      connect(fd, 127.0.0.1:21000)          the raft port of etcd 0
     its reaper does   bind(fd, 127.1.1.1:0)                 "process 1 of machine 1"
@@ -14,7 +16,7 @@ The kernel stops each `connect` for the reaper (seccomp_unotify(2)), and lends i
 and static programs too. No other call is stopped. journal/sitting-between-processes.md has the
 alternatives.
 
-The reaper loads this file, so it uses the standard library only, and the quicker half of that.
+The reaper loads this file at every start, so it imports only standard modules that load quickly.
 """
 
 import ctypes
@@ -25,7 +27,7 @@ import sys
 
 # The reaper is told "SOURCE_ADDRESS PORT:WINNOWS_PORT ..." in this variable.
 ROUTES_VARIABLE = "WINNOW_ROUTES"
-# Set it to 0 to do without, as on a machine that does not allow it.
+# If this variable is 0, no connection is diverted, as on a machine that does not allow it.
 SWITCH_VARIABLE = "WINNOW_DIVERT"
 COMPLAINT = "winnow: a connection may have gone past Winnow"
 
@@ -49,14 +51,16 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def _syscall(*arguments: object) -> int:
-    """The result, or the error's number negated."""
+    """Makes a system call, and returns its result, or the error number negated."""
     words = [ctypes.c_long(each) if isinstance(each, int) else each for each in arguments]
     result: int = _libc.syscall(*words)
     return -ctypes.get_errno() if result < 0 else result
 
 
 def is_possible() -> bool:
-    """It takes Linux 5.6. A container's default profile may forbid `pidfd_getfd`."""
+    """Whether this system allows connections to be diverted. That takes Linux 5.6, and a
+    container's default profile may forbid `pidfd_getfd`.
+    """
     numbers = _NUMBERS.get(os.uname().machine)
     if numbers is None or os.environ.get(SWITCH_VARIABLE) == "0" or _is_ptrace_forbidden():
         return False
@@ -73,7 +77,7 @@ def is_possible() -> bool:
 def _is_ptrace_forbidden() -> bool:
     try:
         with open("/proc/sys/kernel/yama/ptrace_scope") as setting:  # noqa: PTH123
-            return int(setting.read()) > 1  # at 1, a parent still may
+            return int(setting.read()) > 1  # at 1, a parent may still trace its children
     except OSError:
         return False
 
@@ -88,7 +92,10 @@ def _borrow(pid: int, descriptor: int) -> int:
 
 
 class Diverter:
-    """From its making on, the `connect`s of this process's children wait for `serve`."""
+    """Intercepts the `connect` calls of this process's children, with a seccomp filter.
+
+    Once this object is made, each such call waits until `serve` has dealt with it.
+    """
 
     def __init__(self, routes: str) -> None:
         source, *pairs = routes.split()
@@ -121,7 +128,10 @@ class Diverter:
         )
 
     def serve(self) -> None:
-        """Answers one waiting call."""
+        """Deals with one intercepted `connect` call.
+
+        It is either diverted to Winnow's proxy, or let through unchanged.
+        """
         notice = bytearray(_NOTICE.size)
         try:
             fcntl.ioctl(self.descriptor, _RECEIVE, notice)
@@ -133,7 +143,9 @@ class Diverter:
             return  # the caller has died meanwhile
 
     def _connect_for(self, thread: int, descriptor: int, address_at: int) -> int | None:
-        """0, or an error's number negated. None if the call is no business of Winnow's."""
+        """Connects the caller's socket to Winnow's proxy, and returns 0 or an error number negated.
+        Returns None if the call is not to one of the target's ports, and should go ahead as it is.
+        """
         try:
             wanted = _address_in(thread, address_at)
             if wanted is None or wanted[1] not in self._ports:
@@ -148,7 +160,8 @@ class Diverter:
         try:
             if not _is_stream(copy):
                 return None
-            # This fails if the caller has bound it. Winnow then looks its owner up instead.
+            # This fails if the caller has already bound the socket. The proxy then asks the kernel
+            # which process the caller is (see channels/owners.py).
             source = _sockaddr(family, self._source, 0)
             _libc.bind(copy, source, len(source))
             front = _sockaddr(family, _LOOPBACK, self._ports[port])
@@ -158,7 +171,9 @@ class Diverter:
 
 
 def _address_in(thread: int, address_at: int) -> tuple[int, int] | None:
-    """The family and the port of a `struct sockaddr`, if it leads to this machine's loopback."""
+    """Reads a `struct sockaddr` from the caller's memory. Returns its family and port if it is an
+    address on this machine's loopback, and otherwise None.
+    """
     memory = os.open(f"/proc/{thread}/mem", os.O_RDONLY)
     try:
         address = os.pread(memory, 24, address_at)

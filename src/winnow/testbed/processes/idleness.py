@@ -1,12 +1,14 @@
-"""Tells from outside whether a black box has work to do.
+"""Finds out from outside whether a controller's processes have any work to do. It is used when the
+run is in real time; otherwise the clock that skips idle time knows.
 
-A process tree is idle if no thread of it is runnable, and its CPU clocks stood still while the
-threads were being looked at. Without the clocks, a thread that was looked at early could be woken
-by one that was looked at late. Timers cannot be seen this way; quiet.py allows for them.
+A process tree is idle if none of its threads is runnable, and its CPU clocks stood still while the
+threads were being examined. Without the clocks, a thread that was examined early could be woken by
+one that was examined late. Pending timers cannot be seen this way, and quiet.py allows for them.
 
-With a thread for each switch, looking at them all takes so long that some tick always moves the
-clocks meanwhile. Such a *crowd* is idle if it uses little CPU, and the threads that have lately
-been seen at work are asleep. All are looked at after it was sent something, and now and then.
+If a controller has a thread for each switch, examining them all takes so long that some timer
+always moves the clocks in the meantime. Such a *crowd* of threads counts as idle if it uses little
+CPU, and the threads that were lately seen at work are asleep. All of them are examined only after
+the controller has been sent something, and otherwise now and then.
 """
 
 import os
@@ -23,11 +25,12 @@ _THREAD_COUNT_FIELD = 17  # of /proc/PID/stat, counted from the state
 _CROWD_THREADS = 96
 _RESTLESS_THREADS = 16
 _BUSY_SHARE = 0.25
-_CENSUS_SHARE = 0.1  # of Winnow's time
+# The share of Winnow's time that may go into examining all of a crowd's threads.
+_CENSUS_SHARE = 0.1
 
 
 class _Thread:
-    """The files that describe one thread, kept open because opening costs more than reading."""
+    """The files in /proc that describe one thread. They stay open, since opening them is slow."""
 
     def __init__(self, folder: str) -> None:
         self._stat = os.open(f"{folder}/stat", os.O_RDONLY)
@@ -55,12 +58,12 @@ class _Thread:
 
 
 class IdleProbe:
-    """Watches a process and all its descendants."""
+    """Says whether a process and all its descendants are idle."""
 
     def __init__(self, root_pid: int) -> None:
         self._root_pid = root_pid
         self._threads: dict[int, _Thread] = {}
-        self._counts: dict[int, int] = {}  # of the threads in each process
+        self._counts: dict[int, int] = {}  # how many threads each process has
         self._cpu_when_whole_ns = -1
         self._restless: deque[int] = deque(maxlen=_RESTLESS_THREADS)
         self._last_look_ns = self._cpu_at_last_look_ns = 0
@@ -68,7 +71,9 @@ class IdleProbe:
         self._look_again()
 
     def is_idle(self, heard: int = 0) -> bool:
-        """`heard` is any number that changes whenever the tree is sent something."""
+        """Whether the processes have nothing to do. `heard` is any number that changes whenever
+        they are sent a message.
+        """
         try:
             is_a_crowd = len(self._threads) > _CROWD_THREADS
             return self._is_crowd_idle(heard) if is_a_crowd else self._is_idle()
@@ -158,8 +163,18 @@ def _threads_of(pid: int) -> list[int]:
         return []
 
 
+def are_stopped(pids: list[int]) -> bool:
+    """Whether every thread of these processes has been stopped by a signal, or has ended."""
+    for pid in pids:
+        with suppress(OSError):
+            stats = (each.read_bytes() for each in Path(f"/proc/{pid}/task").glob("*/stat"))
+            if any(stat.rpartition(b") ")[2][:1] not in b"tTZ" for stat in stats):
+                return False
+    return True
+
+
 def cpu_waits_s(pids: list[int]) -> dict[str, float]:
-    """For each thread of these processes, how long it has been runnable but without a core."""
+    """For each thread of these processes, the seconds that it has spent waiting for a free core."""
     waits = {}
     for pid in pids:
         with suppress(OSError, IndexError):

@@ -1,24 +1,26 @@
-"""Unpacks a target's bundle and runs its `install` command, once for each machine.
+"""Installs a controller, once on each machine: unpacks its large build, if it has one, and runs the
+`install` command of its target file.
 
-A trace carries the recipe and not the software, which may be far too large. The folder that a
-recipe fills is named by a hash of all that the recipe can read, so no target can spoil another's.
+A trace carries the command and not the software that it installs, which may be far too large. The
+folder that the command fills is named by a hash of the command and of the files that it reads, so
+one target cannot spoil what another has installed.
 """
 
 import fcntl
 import hashlib
 import os
-import socket
-import subprocess
 import sys
-import tempfile
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import closing
 from pathlib import Path
 
 import msgspec
 
+from winnow.testbed.channels.poller import Poller
+from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.errors import StartError
-from winnow.testbed.processes import reaper
-from winnow.trace.removal import remove_folder
+from winnow.testbed.processes.process import Process
+from winnow.trace.removal import locked, remove_folder
 from winnow.trace.targets import bundles
 from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.targets.placeholders import expand
@@ -26,9 +28,9 @@ from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import files_named_in, unpack_files
 
 _LONGEST_S = 1800
-_TAIL_LINES = 25
 
-# Given the folder to fill and a command, says how to run that, and in which environment.
+# Takes the folder to fill and the install command. Returns the command to run instead, such as one
+# that runs it in a sandbox, and the environment for that.
 Confinement = Callable[[Path, Sequence[str]], tuple[Sequence[str], Mapping[str, str]]]
 
 
@@ -53,7 +55,9 @@ def _unconfined(folder: Path, command: Sequence[str]) -> tuple[Sequence[str], Ma
 
 
 def install(target: Target, confine: Confinement = _unconfined) -> None:
-    """Does nothing if it has been done. Of several runs that start at once, one does the work."""
+    """Installs the target, unless that has been done. If several runs start at once, one of them
+    does it while the others wait.
+    """
     if is_installed(target):
         return
     folder = installed_folder(target)
@@ -63,11 +67,10 @@ def install(target: Target, confine: Confinement = _unconfined) -> None:
                 if not bundles.is_unpacked(bundle):
                     bundles.unpack_bundle(bundle, bundles.require_archive(bundle))
         folder.parent.mkdir(parents=True, exist_ok=True)
-        with folder.with_suffix(".lock").open("w") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)
+        with locked(folder.with_suffix(".lock"), fcntl.LOCK_EX):
             if not _has_run_recipe(target):
                 _fill(folder, _recipe(target), confine)
-                os.sync()  # or a power cut could leave the mark without the files
+                os.sync()  # or a power cut could leave the mark without the installed files
                 folder.with_suffix(".done").write_text(f"{target.name}\n")
     except OSError as error:
         raise StartError(
@@ -77,6 +80,10 @@ def install(target: Target, confine: Confinement = _unconfined) -> None:
 
 
 def _recipe(target: Target) -> Target:
+    """A copy of the target with only the files that its `install` command names.
+
+    The command sees no others, so a change to any other file does not cause a new install.
+    """
     named = {path for word in target.install for path in files_named_in(word)}
     files = tuple(file for file in target.files if file.path in named)
     return Target(target.name, target.command, install=target.install, files=files)
@@ -88,31 +95,24 @@ def _fill(folder: Path, recipe: Target, confine: Confinement) -> None:
     unpack_files(recipe, here)
     values = {"python": sys.executable, "here": here, "installed": folder}
     words = [expand(word, values) for word in recipe.install]
-    command, env = confine(folder, ["env", "--chdir", str(here), *words])
-    status, output = _run(command, env)
-    if status != "0":
+    process = _run(*confine(folder, ["env", "--chdir", str(here), *words]))
+    if process.exit_status != 0:
         remove_folder(folder)
-        ending = f"exited with status {status}" if status else f"took over {_LONGEST_S} s"
-        tail = "\n".join(output.splitlines()[-_TAIL_LINES:])
-        raise StartError(f"`install` {ending}. The end of its output:\n{tail}")
+        what = f"`install` {process.ending}. The end of its output:"
+        raise StartError("\n".join([what, *process.tail]))
 
 
-def _run(command: Sequence[str], env: Mapping[str, str]) -> tuple[str, str]:
-    """Under a reaper, since an install that outlived its lock would write beside the next one."""
-    lifeline, reapers_end = socket.socketpair()
-    with tempfile.TemporaryFile("w+", errors="replace") as output, lifeline:
-        with reapers_end:
-            process = subprocess.Popen(
-                [sys.executable, "-I", "-S", reaper.__file__, *command],
-                stdin=reapers_end.fileno(),
-                stdout=output,
-                stderr=output,
-                env=env,
-            )
+def _run(command: Sequence[str], env: Mapping[str, str]) -> Process:
+    """Runs an install command to its end, or until it has taken too long.
+
+    A wrapper process kills it if Winnow dies. Otherwise it could go on writing while the next run
+    installs.
+    """
+    with closing(Poller()) as poller, closing(SkippingClock(poller)) as unstarted_clock:
+        process = Process(command, env, Path("/"), poller, unstarted_clock)
         try:
-            process.wait(_LONGEST_S)
-        except subprocess.TimeoutExpired:
-            process.terminate()
-            process.wait()
-        output.seek(0)
-        return lifeline.recv(64).decode().strip(), output.read()
+            while process.exit_status is None and poller.real_s < _LONGEST_S:
+                poller.serve(poller.wait(1.0))
+        finally:
+            process.end()
+    return process

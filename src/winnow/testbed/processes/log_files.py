@@ -1,4 +1,4 @@
-"""Follows a log file that a controller writes, as `tail -F` would."""
+"""Reads a controller's output line by line, from a pipe or from a log file."""
 
 import os
 from collections.abc import Callable
@@ -10,14 +10,29 @@ _MAX_LINE_BYTES = 4096
 _READ_BYTES = 1 << 20
 
 
+class LineReader:
+    """Takes output in pieces of any size, and calls `on_line` with each complete line."""
+
+    def __init__(self, on_line: Callable[[str], None]) -> None:
+        self._on_line = on_line
+        self.unfinished = b""
+
+    def feed(self, data: bytes) -> None:
+        *lines, rest = (self.unfinished + data).split(b"\n")
+        self.unfinished = rest[:_MAX_LINE_BYTES]
+        for line in lines:
+            self._on_line(line[:_MAX_LINE_BYTES].decode(errors="replace").rstrip("\r"))
+
+
 class LogFile:
-    """The file need not exist yet, and may be emptied, replaced or rotated."""
+    """Follows a log file as `tail -F` does. It need not exist yet, and may be emptied or
+    rotated.
+    """
 
     def __init__(self, path: Path, on_line: Callable[[str], None]) -> None:
         self._path = path
-        self._on_line = on_line
+        self._lines = LineReader(on_line)
         self._stream: BinaryIO | None = None
-        self._unfinished_line = b""
 
     def read(self) -> None:
         # What was written just before a rotation is still in the old file.
@@ -35,12 +50,9 @@ class LogFile:
 
     def _drain(self) -> None:
         if self._stream and (data := self._stream.read(_READ_BYTES)):
-            *lines, rest = (self._unfinished_line + data).split(b"\n")
-            self._unfinished_line = rest[:_MAX_LINE_BYTES]
-            for line in lines:
-                self._on_line(line[:_MAX_LINE_BYTES].decode(errors="replace").rstrip("\r"))
+            self._lines.feed(data)
 
     def close(self) -> None:
         if self._stream:
             self._stream.close()
-        self._stream, self._unfinished_line = None, b""
+        self._stream, self._lines.unfinished = None, b""

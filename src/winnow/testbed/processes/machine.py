@@ -1,4 +1,6 @@
-"""The processes that share a state folder: those of one replica, or of a chassis, say."""
+"""A *machine* is a group of processes that share a state folder and can fail together. Each replica
+is one, and a target may have others, such as OVN's chassis.
+"""
 
 import sys
 
@@ -7,19 +9,13 @@ from msgspec.structs import replace
 from winnow.testbed.channels.addresses import Addresses, ProcessId
 from winnow.testbed.processes.member import Member, Surroundings
 from winnow.testbed.processes.workspace import Workspace
-from winnow.trace.targets.layout import Layout
 
 
 class Machine:
     def __init__(
-        self,
-        number: int,
-        layout: Layout,
-        workspace: Workspace,
-        addresses: Addresses,
-        around: Surroundings,
+        self, number: int, workspace: Workspace, addresses: Addresses, around: Surroundings
     ) -> None:
-        self.number = number
+        self.number, layout = number, addresses.layout
         shared = {"python": sys.executable} | workspace.placeholders(number)
         shared |= addresses.placeholders(number)
         self.members: dict[str, Member] = {}
@@ -27,25 +23,24 @@ class Machine:
             if spec.name == layout.controller:
                 spec = replace(spec, logs=spec.logs + around.target.logs)
             own = {"data_dir": str(workspace.data_dir(number, spec.name))}
-            routes = addresses.routes_for(ProcessId(number, spec.name))
-            self.members[spec.name] = Member(number, spec, shared | own, routes, around)
-        # It speaks OpenFlow, if this is a replica. Commands for the machine run as if they were it.
+            routes = addresses.routes_for(process := ProcessId(number, spec.name))
+            self.members[spec.name] = Member(process, spec, shared | own, routes, around)
+        # On a replica, this is the process that speaks OpenFlow. Commands get its placeholders.
         self.main = self.members.get(layout.controller) or next(iter(self.members.values()))
 
     def named(self, process: str | None) -> list[Member]:
-        """The members that an input's `process` means."""
+        """The process with this name, or all of the machine's processes if the name is None."""
         return [each for name, each in self.members.items() if process in (None, name)]
 
     @property
     def is_alive(self) -> bool:
-        """As a switch sees it."""
+        """Whether the process that the switches connect to is alive."""
         return self.main.is_alive
 
     @property
     def is_running(self) -> bool:
-        """No process of it is down or paused."""
-        members = self.members.values()
-        return all((each.is_alive or each.is_due) and not each.is_paused for each in members)
+        """Whether none of the machine's processes is down or paused."""
+        return all(each.is_wanted and not each.is_paused for each in self.members.values())
 
     @property
     def is_ready(self) -> bool:
@@ -55,7 +50,7 @@ class Machine:
     def log_tail(self) -> str:
         if len(self.members) == 1:
             return self.main.log_tail
-        # A reader looks at the end for what went wrong.
+        # The log of a process that failed goes last, since a reader looks there for the error.
         in_order = sorted(
             self.members.values(),
             key=lambda each: (bool(each.process and each.process.exit_status), each is self.main),

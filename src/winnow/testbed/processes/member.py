@@ -1,9 +1,12 @@
-"""One named process of one machine, through its starts, pauses and crashes."""
+"""One process of the target, such as the controller of replica 0, and how it is started and
+stopped.
+"""
 
 import os
 import re
 import signal
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,7 +23,7 @@ from winnow.trace.targets.target import Target
 
 
 class Surroundings(NamedTuple):
-    """What all the processes of a run have in common."""
+    """The settings, and the parts of the testbed, that all the processes of a run share."""
 
     target: Target
     options: Options
@@ -30,21 +33,28 @@ class Surroundings(NamedTuple):
     clock: SkippingClock
 
 
+@dataclass(eq=False)
 class Member:
-    def __init__(
-        self,
-        machine: int,
-        spec: ProcessSpec,
-        placeholders: Mapping[str, str],
-        reapers_env: Mapping[str, str],
-        around: Surroundings,
-    ) -> None:
-        target = around.target
-        self.id = ProcessId(machine, spec.name)
-        self.spec = spec
-        self.placeholders = placeholders
-        self._reapers_env = reapers_env
-        self._around = around
+    """One named process of one replica or other machine, such as replica 0's etcd.
+
+    The same object lasts through the process's crashes and restarts.
+    """
+
+    id: ProcessId
+    spec: ProcessSpec
+    placeholders: Mapping[str, str]
+    routes: Mapping[str, str]  # tells its reaper which connections to divert to Winnow
+    around: Surroundings
+    process: Process | None = None  # from the latest start, which may have ended
+    is_alive: bool = False
+    is_due: bool = False  # it is to start once the processes that it needs are ready
+    is_paused: bool = False
+    is_overdue: bool = False  # it has had all of `startup` to get ready, and gets no more
+    started_s: float = 0.0
+
+    def __post_init__(self) -> None:
+        around, spec, placeholders = self.around, self.spec, self.placeholders
+        target, machine = around.target, self.id.machine
         self._here = Path(placeholders["here"])
         seeds = {seed.name: seed.value_for(machine) for seed in around.options.seeds}
         self._env = seeds | target.env | spec.env | around.options.env
@@ -58,16 +68,17 @@ class Member:
             for path in spec.logs
         ]
         self.readiness = ReadinessProbe(spec.ready, placeholders, self.run)
-        self.process: Process | None = None  # the latest, which may have ended
-        self.is_alive = False
-        self.is_due = False  # it is to start once the processes that it needs are ready
-        self.is_paused = False
-        self.is_overdue = False  # it has had all of `startup` to get ready, and gets no more
-        self.started_s = 0.0
 
     def __str__(self) -> str:
         replica = f"replica {self.id.machine}"
-        return f"process {self.id.name} of {replica}" if self._around.target.processes else replica
+        return f"process {self.id.name} of {replica}" if self.around.target.processes else replica
+
+    @property
+    def is_wanted(self) -> bool:
+        """Whether the process is alive, or will be started once the processes that it needs are
+        ready.
+        """
+        return self.is_alive or self.is_due
 
     @property
     def is_running(self) -> bool:
@@ -79,7 +90,9 @@ class Member:
 
     @property
     def has_exited(self) -> bool:
-        """By itself, and that has not been dealt with yet."""
+        """Whether the process has exited by itself, and the supervisor has not dealt with
+        that yet.
+        """
         return self.is_alive and self.process is not None and self.process.exit_status is not None
 
     @property
@@ -95,32 +108,29 @@ class Member:
     def pids(self) -> list[int]:
         return self.process.pids() if self.process else []
 
-    def run(self, command: Sequence[str], pid: int | None = None) -> Process:
-        """Runs any command with this process's placeholders and environment."""
-        return self._spawn(command, pid, {}, lambda line: None)
+    def run(self, command: Sequence[str], pid: int | None = None, is_own: bool = False) -> Process:
+        """Starts a command with this process's environment, and its values for variables such as
+        {replica}.
 
-    def _spawn(
-        self,
-        command: Sequence[str],
-        pid: int | None,
-        reapers_env: Mapping[str, str],
-        on_line: Callable[[str], None],
-    ) -> Process:
+        `is_own` says that the command starts the process itself. Its connections are then diverted
+        through Winnow, and its output is searched for state changes.
+        """
         # A state change that sat in an output buffer would be seen late, or never.
-        env = {"PYTHONUNBUFFERED": "1", **os.environ, **reapers_env}
+        env = {"PYTHONUNBUFFERED": "1", **os.environ, **(self.routes if is_own else {})}
         env |= {name: expand(value, self.placeholders) for name, value in self._env.items()}
-        # A word and no number, so that a signal for a dead replica can reach nobody else.
+        # For a dead replica {pid} is a word, so that `kill {pid}` cannot hit some other process.
         values = {**self.placeholders, "pid": str(pid or "none")}
-        words = [expand(word, values) for word in (*self._around.options.wrapper, *command)]
-        return Process(words, env, self._here, self._around.poller, self._around.clock, on_line)
+        words = [expand(word, values) for word in (*self.around.options.wrapper, *command)]
+        on_line = self._read_line if is_own else lambda line: None
+        poller, clock = self.around.poller, self.around.clock
+        return Process(words, env, self._here, poller, clock, on_line, owner=self.id)
 
     def start(self) -> None:
         self.await_end()  # until then, the old process may hold the ports
-        now_s = self._around.poller.tick()
+        self.started_s = self.around.poller.tick()
         self.readiness.restart()
-        self.process = self._spawn(self.spec.command, None, self._reapers_env, self._read_line)
+        self.process = self.run(self.spec.command, is_own=True)
         self.is_alive, self.is_due, self.is_overdue = True, False, False
-        self.started_s = now_s
 
     def kill(self) -> None:
         if self.process:
@@ -134,8 +144,10 @@ class Member:
             self.process.wait()
 
     def set_paused(self, paused: bool) -> bool:
-        """One that is only due to start is paused by not being started."""
-        if not (self.is_alive or self.is_due) or paused == self.is_paused:
+        """Sends SIGSTOP or SIGCONT, and returns whether that changed anything. A process that is
+        still waiting to start is paused by not being started.
+        """
+        if not self.is_wanted or paused == self.is_paused:
             return False
         if self.process and self.is_alive:
             self.process.send_signal(signal.SIGSTOP if paused else signal.SIGCONT)
@@ -159,9 +171,9 @@ class Member:
         self._read_line(line)
 
     def _read_line(self, line: str) -> None:
-        self._around.on_output(self.id, line)
+        self.around.on_output(self.id, line)
         self.readiness.saw(line)
         for name, pattern in self._patterns:
             if found := pattern.search(line):
                 groups = tuple(found.groupdict("").items())
-                self._around.on_state(self.id.machine, name, groups, self.id.name)
+                self.around.on_state(self.id.machine, name, groups, self.id.name)

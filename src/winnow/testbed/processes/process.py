@@ -1,28 +1,35 @@
-"""A command of the target's, run under a reaper."""
+"""Runs one of the target's commands under a wrapper process, the *reaper*, which in the end kills
+everything that the command started.
+"""
 
 import os
 import signal
 import socket
 import subprocess
 import sys
+import time
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes import reaper
-from winnow.testbed.processes.idleness import IdleProbe
+from winnow.testbed.processes.idleness import IdleProbe, are_stopped
+from winnow.testbed.processes.log_files import LineReader
 
+_LONGEST_STOPPING_S = 0.1
 _TAIL_LINES = 40
-_MAX_LINE_BYTES = 4096
 _READ_BYTES = 1 << 16
-_KEEPER_PATIENCE_S = 30.0
+_REAPER_PATIENCE_S = 30.0
 
 
 class Process:
-    """A process tree. Its output and its end arrive through the poller."""
+    """A running command and all its descendants.
+
+    Its output and its exit status are read by Winnow's event loop, the poller.
+    """
 
     def __init__(
         self,
@@ -32,7 +39,13 @@ class Process:
         poller: Poller,
         clock: SkippingClock,
         on_line: Callable[[str], None] = lambda line: None,
+        owner: Hashable = None,
     ) -> None:
+        """Starts the command, and calls `on_line` with each line of its output.
+
+        All processes that are started with the same `owner` share a monotonic clock, whose speed
+        Winnow can change.
+        """
         self._poller = poller
         self._on_line = on_line
         self._lifeline, reapers_end = socket.socketpair()
@@ -50,12 +63,12 @@ class Process:
                 start_new_session=True,
             )
         os.set_blocking(self._output, False)
-        self._lifeline.settimeout(_KEEPER_PATIENCE_S)
+        self._lifeline.settimeout(_REAPER_PATIENCE_S)
         if launcher:
-            clock.adopt(self._reaper.pid, self._lifeline)
+            clock.adopt(self._reaper.pid, self._lifeline, owner)
         self._probe = IdleProbe(self._reaper.pid)
-        self._news = b""
-        self._unfinished_line = b""
+        self._report = b""
+        self._lines = LineReader(self._take_line)
         self._is_watched = True
         self.tail: deque[str] = deque(maxlen=_TAIL_LINES)
         self.exit_status: int | None = None  # negative for a signal
@@ -70,6 +83,10 @@ class Process:
             return f"was killed by signal {-self.exit_status}"
         return f"exited with status {self.exit_status}"
 
+    @property
+    def ending_and_last_line(self) -> str:
+        return f"{self.ending}: {self.tail[-1] if self.tail else 'no output'}"
+
     def pids(self) -> list[int]:
         return reaper.descendants(self._reaper.pid) if self._is_watched else []
 
@@ -77,29 +94,41 @@ class Process:
         return not self._is_watched or self._probe.is_idle(heard)
 
     def send_signal(self, number: signal.Signals) -> None:
-        if not self._news and self._is_watched:
+        if not self._report and self._is_watched:
             self._serve_lifeline()  # waits until the reaper has made the process
-        reaper.send_signal(self.pids(), number)
+        reaper.send_signal(pids := self.pids(), number)
+        # A traced process stops only once the timekeeper has passed the signal on. Until then its
+        # other threads run, and would read the very input that was to come after the pause.
+        deadline_s = time.monotonic() + _LONGEST_STOPPING_S
+        while number == signal.SIGSTOP and time.monotonic() < deadline_s and not are_stopped(pids):
+            time.sleep(_LONGEST_STOPPING_S / 1000)
 
     def kill(self) -> None:
-        """Returns at once. The reaper finishes the work, and `wait` waits for that."""
+        """Sends SIGKILL to the command and its descendants, and returns at once.
+
+        Use `wait` to wait until they have all ended.
+        """
         if self._is_watched:
             reaper.send_signal(self.pids(), signal.SIGKILL)
             self._let_go()
 
     def wait(self) -> None:
         with suppress(subprocess.TimeoutExpired):
-            self._reaper.wait(_KEEPER_PATIENCE_S)
+            self._reaper.wait(_REAPER_PATIENCE_S)
+
+    def end(self) -> None:
+        self.kill()
+        self.wait()
 
     def _serve_lifeline(self) -> None:
         try:
-            news = self._lifeline.recv(64)
+            said = self._lifeline.recv(64)
         except OSError:
-            news = b""
-        self._news += news
-        if not news:
+            said = b""
+        self._report += said
+        if not said:
             self._let_go()
-            self.exit_status = int(self._news.strip() or -signal.SIGKILL)
+            self.exit_status = int(self._report.strip() or -signal.SIGKILL)
 
     def _let_go(self) -> None:
         self._is_watched = False
@@ -107,8 +136,8 @@ class Process:
         self._lifeline.close()
         self._probe.close()
         self._serve_output()
-        if self._unfinished_line:
-            self._take_line(self._unfinished_line)
+        if self._lines.unfinished:
+            self._lines.feed(b"\n")
         self._poller.forget(self._output)
         os.close(self._output)
 
@@ -119,12 +148,8 @@ class Process:
             return
         if not data:
             self._poller.forget(self._output)
-        *lines, rest = (self._unfinished_line + data).split(b"\n")
-        self._unfinished_line = rest[:_MAX_LINE_BYTES]
-        for line in lines:
-            self._take_line(line)
+        self._lines.feed(data)
 
-    def _take_line(self, line: bytes) -> None:
-        text = line[:_MAX_LINE_BYTES].decode(errors="replace").rstrip("\r")
-        self.tail.append(text)
-        self._on_line(text)
+    def _take_line(self, line: str) -> None:
+        self.tail.append(line)
+        self._on_line(line)

@@ -1,10 +1,10 @@
-"""Runs one command, and sees to it that nothing the command started outlives it or Winnow.
+"""Runs one command, and makes sure that nothing which it started outlives it, or outlives Winnow.
 
-This file is run as a program, with the standard library only. Its standard input is a socket to
-Winnow. It writes one byte there once the command exists, and the command's exit status at the
-end. When the socket closes, because Winnow asked for that or was killed, it kills every
-descendant. It adopts orphans, so a process cannot get away by leaving its group or its parent.
-Meanwhile it leads the command's connections through Winnow; see diverting.py.
+This file is run as a program, and uses only the standard library. Its standard input is a socket to
+Winnow. It writes one byte there once the command has been started, and the command's exit status at
+the end. When the socket closes, because Winnow closed it or was killed, it kills every descendant.
+It adopts orphans, so a process cannot escape by leaving its group or its parent. While the command
+runs, it diverts the command's connections through Winnow; see diverting.py.
 """
 
 import ctypes
@@ -27,7 +27,7 @@ _CANNOT_RUN = 127
 
 
 def descendants(pid: int) -> list[int]:
-    """Every process below this one, parents first."""
+    """The ids of all the descendants of a process, with parents before their children."""
     found = _children(pid)
     for child in found:
         found.extend(_children(child))
@@ -61,7 +61,7 @@ def _become(command: list[str], libc: ctypes.CDLL) -> None:
     libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     os.setsid()
     os.dup2(os.open(os.devnull, os.O_RDONLY), _LIFELINE)
-    # Python ignores these two, and a program would inherit that.
+    # Python ignores these two signals, and the command must not inherit that.
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
     try:
@@ -74,14 +74,16 @@ def _become(command: list[str], libc: ctypes.CDLL) -> None:
 def _make_diverter() -> "Diverter | None":
     if not os.environ.get("WINNOW_ROUTES"):
         return None
-    # By its path, since this Python sees no installed package.
+    # The module is imported by its path, since a Python started with -S sees no installed package.
     sys.path.append(__file__.rpartition("/")[0])
     diverter: Diverter = __import__("diverting").Diverter(os.environ.pop("WINNOW_ROUTES"))
     return diverter
 
 
 def _wait_for(child: int, wakeups: int, diverter: "Diverter | None") -> int | None:
-    """The child's exit status, or None if Winnow let go first."""
+    """Waits for the command to end, and returns its exit status, or None if Winnow closed the
+    socket first.
+    """
     calls = [diverter.descriptor] if diverter else []
     while True:
         readable, _, _ = select.select([_LIFELINE, wakeups, *calls], [], [])
@@ -125,7 +127,7 @@ def main(command: list[str]) -> None:
     _tell(b" ")
     status = _wait_for(child, wakeups, diverter)
     if status is None:
-        # Where the kernel does not list children, this is all that reaches them.
+        # Kill the whole process group too, in case this kernel does not list children in /proc.
         send_signal([-child, child], signal.SIGKILL)
     _kill_everything()
     _tell(b"" if status is None else str(status).encode())
@@ -133,4 +135,4 @@ def main(command: list[str]) -> None:
 
 if __name__ == "__main__":
     main(sys.argv[1:])
-    os._exit(0)  # Winnow waits for this, and Python would first take itself apart
+    os._exit(0)  # skips Python's slow clean-up, since Winnow is waiting for this exit

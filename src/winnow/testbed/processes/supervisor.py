@@ -1,29 +1,34 @@
 """Starts, pauses and kills the target's processes, and notices when one exits by itself."""
 
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member
 
 
+@dataclass(eq=False)
 class Supervisor:
-    """In each call, a `process` of None means all the processes of that machine."""
+    """Starts, pauses and kills the controller's processes.
 
-    def __init__(
-        self,
-        machines: list[Machine],
-        on_started: Callable[[Member], None],
-        on_killed: Callable[[list[Member]], None],
-        on_exit: Callable[[Member], None],
-    ) -> None:
-        self.machines = machines
-        self.members = [member for machine in machines for member in machine.members.values()]
-        self._on_started = on_started
-        self._on_killed = on_killed
-        self._on_exit = on_exit
+    Its methods take the number of a machine, such as a replica, and the name of one process on it,
+    or None for all of them.
+    """
+
+    machines: list[Machine]
+    on_started: Callable[[Member], None]
+    on_killed: Callable[[list[Member]], None]
+    on_exit: Callable[[Member], None]  # is called for a process that has exited by itself
+
+    def __post_init__(self) -> None:
+        self.members = [each for machine in self.machines for each in machine.members.values()]
 
     def start(self, machine: int, process: str | None = None) -> bool:
-        """A process that is named starts at once, whatever it needs: that is worth testing too."""
+        """Starts the named process, or all of a machine's, if down. Returns whether any was down.
+
+        When a whole machine starts, each process waits until those in its `needs` are ready. A
+        single named process does not wait, since starting without them is worth testing.
+        """
         down = [each for each in self.machines[machine].named(process) if not each.is_alive]
         if process is None:
             down = [each for each in down if not each.is_due]
@@ -35,16 +40,16 @@ class Supervisor:
 
     def _start(self, member: Member) -> None:
         member.start()
-        self._on_started(member)
+        self.on_started(member)
 
     def crash(self, machine: int, process: str | None = None) -> list[Member]:
-        """Those that it killed, or kept from starting."""
-        up = [
-            each for each in self.machines[machine].named(process) if each.is_alive or each.is_due
-        ]
+        """Kills processes, or keeps them from starting if they were about to. Returns those
+        processes.
+        """
+        up = [each for each in self.machines[machine].named(process) if each.is_wanted]
         for member in up:
             member.kill()
-        self._on_killed(up)
+        self.on_killed(up)
         return up
 
     def set_paused(self, machine: int, process: str | None, paused: bool) -> bool:
@@ -56,14 +61,14 @@ class Supervisor:
             member.read_logs()
             if member.has_exited:
                 member.kill()
-                self._on_exit(member)
+                self.on_exit(member)
             elif member.readiness.missing and member.is_running:
                 member.readiness.look(now_s)
             elif member.is_due and self.machines[member.id.machine].may_start(member):
                 self._start(member)
 
     def unready(self) -> Iterator[Member]:
-        """Those that are on their way up."""
+        """Yields the processes that are starting, or waiting to start, and are not ready yet."""
         for member in self.members:
-            if (member.is_alive or member.is_due) and not (member.is_paused or member.is_ready):
+            if member.is_wanted and not (member.is_paused or member.is_ready):
                 yield member

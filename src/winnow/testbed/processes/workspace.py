@@ -1,4 +1,6 @@
-"""A run's temporary folder: the target's files, the topology, and each replica's state."""
+"""The temporary folder of one run. It holds a copy of the target's files, the topology file, and
+the state folder of each replica.
+"""
 
 import fcntl
 import importlib.util
@@ -6,13 +8,13 @@ import os
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
 from winnow.testbed.processes.installs import installed_folder
 from winnow.trace.errors import BadInputError
-from winnow.trace.removal import remove_folder
+from winnow.trace.removal import locked, remove_folder
 from winnow.trace.targets import bundles
 from winnow.trace.targets.target import INVARIANTS, RECORDED_FILES, Target
 from winnow.trace.targets.target_file import unpack_files, uses_own_keys
@@ -24,19 +26,20 @@ _SURELY_LOCKED_AFTER_S = 60
 
 
 class Workspace:
-    def __init__(self, target: Target, topology: Topology) -> None:
+    def __init__(self, target: Target, topology: Topology, resources: ExitStack) -> None:
+        """Makes the run's temporary folder and fills it. Closing `resources` removes it again."""
         _remove_abandoned()
         self._target = target
         # An error may quote this path. Words with a digit are masked when errors are compared, so
         # the process id keeps the random name from making one fault look like many.
         self.folder = Path(tempfile.mkdtemp(prefix=f"{_PREFIX}{os.getpid()}_"))
-        self._lock = os.open(self.folder, os.O_RDONLY)
-        fcntl.flock(self._lock, fcntl.LOCK_EX)
+        resources.enter_context(locked(self.folder, fcntl.LOCK_EX))
+        resources.callback(remove_folder, self.folder)
         self.here = self.folder / "target"
-        self.here.mkdir()
         self.installed = installed_folder(target)
         self.bundle = bundles.unpacked_folder(target.bundle) if target.bundle else None
-        self._bundle_hold = bundles.hold(target.bundle) if target.bundle else None
+        if target.bundle:
+            resources.enter_context(bundles.hold(target.bundle))
         unpack_files(target, self.here)
         self.topology = self.folder / "topology.json"
         self.topology.write_text(format_topology(topology))
@@ -78,12 +81,6 @@ class Workspace:
             raise BadInputError(f"invariant {name} cannot be loaded: {error!r}") from error
         return function
 
-    def close(self) -> None:
-        remove_folder(self.folder)
-        os.close(self._lock)
-        if self._bundle_hold is not None:
-            os.close(self._bundle_hold)
-
 
 def empty_folder(folder: Path) -> None:
     remove_folder(folder)
@@ -96,14 +93,9 @@ def _made(folder: Path) -> Path:
 
 
 def _remove_abandoned() -> None:
-    """Clears up after runs that were killed: theirs are the folders that nobody has locked."""
+    """Removes the folders of runs that were killed. A live run keeps its own folder locked."""
     for folder in Path(tempfile.gettempdir()).glob(f"{_PREFIX}*"):
         with suppress(OSError):
-            if time.time() - folder.stat().st_mtime < _SURELY_LOCKED_AFTER_S:
-                continue
-            lock = os.open(folder, os.O_RDONLY)
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                remove_folder(folder)
-            finally:
-                os.close(lock)
+            if time.time() - folder.stat().st_mtime > _SURELY_LOCKED_AFTER_S:
+                with locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
+                    remove_folder(folder)

@@ -1,1 +1,3 @@
-"""When the controller has finished, and whether a verdict can be trusted. Start at settle.py."""
+"""Decides when the controller has finished reacting to its inputs, and whether the verdict on the
+invariants can be trusted. Start at settle.py.
+"""

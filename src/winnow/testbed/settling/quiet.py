@@ -1,13 +1,14 @@
-"""Decides when the controller has really finished. No I/O.
+"""Decides when the controller has really finished its work.
 
-Idleness cannot see timers: a controller that batches its work sleeps, and then carries on. So the
-network is quiet once the controller has been idle, since its last piece of work, for longer than
-it has been seen to pause in the middle of work. Time is counted on an idle clock, which stands
-still while the controller is busy or waits for a core, so a loaded machine cannot end a settle.
+Idle threads are not enough, because a controller that batches its work sleeps on a timer and then
+carries on. So the network counts as quiet once the controller has been idle, since its last piece
+of work, for longer than it has been seen to pause in the middle of work. That time is its *batching
+delay*. It is measured on a clock that stands still while the controller is busy or waits for a
+core, so a loaded machine cannot make the wait for a quiet network end early.
 
-Work is an input, a change to a switch, a connection, or a message between replicas or a state
-change that is not chatter. Chatter is whatever keeps coming at a steady beat while nothing else
-happens.
+Work is an input, a change to a switch, a new connection, or a message between replicas or a state
+change. Messages and state changes that keep coming at a steady beat while nothing else happens,
+such as heartbeats, are *chatter*, and are not work.
 """
 
 from collections import deque
@@ -16,16 +17,17 @@ from dataclasses import dataclass
 
 from winnow.trace.scenarios.shapes import shape_of
 
-# The first settle waits this long. The next ones trust more and more in what they have seen.
+# The first settle waits for a pause of this length. Later ones rely more and more on measured
+# pauses.
 PATIENT_S = 0.12
 _SETTLES_TO_LEARN = 12
-_UNTELLING = 0.2  # of a settle
+_UNTELLING = 0.2  # the weight of a settle in which the controller had nothing to do
 _SETTLES_REMEMBERED = 200
 _NO_PAUSE_S = 0.002
 _QUANTILE = 0.95
 _OUTLIER_RATIO = 4
 _MARGIN = 1.3
-_RULE_MARGIN = 2  # over the median, for a delay that is drawn at random
+_RULE_MARGIN = 2  # times the median pause, since a controller may choose its delay at random
 _SHORTEST_S = 0.004
 _BEATS = 3
 _SHORTEST_BEAT_S = 0.002
@@ -55,18 +57,23 @@ class Quiet:
         self._worked_at_s = 0.0
         self._stirred_at_s = 0.0
         self.idle_clock_s = 0.0
-        self.patient_s = PATIENT_S  # for a settle after which no other comes to see what it missed
+        self.patient_s = PATIENT_S  # the longer delay for a run's first and last settle
         self.is_restless = False  # it has been found to write to the switches all the time
         self.delay_s = min(PATIENT_S, longest_s) if known_s is None else known_s
 
     @property
     def pause_s(self) -> float:
-        """How long the controller has been idle since its last piece of work."""
+        """How long the controller has been idle since its last piece of work.
+
+        Heartbeats and other periodic messages do not count as work.
+        """
         return self.idle_clock_s - self._worked_at_s
 
     @property
     def rest_s(self) -> float:
-        """The same, if what the replicas say to each other and to their logs is no work."""
+        """How long the controller has been idle since the last input, connection or change to a
+        switch. Unlike `pause_s`, it ignores messages between replicas and state changes.
+        """
         return self.idle_clock_s - self._stirred_at_s
 
     def worked(self) -> None:
@@ -75,12 +82,14 @@ class Quiet:
         self._end_pause(None)
 
     def wrote(self) -> None:
-        """The controller has changed a switch."""
+        """Notes that the controller has changed a switch's tables or roles."""
         self._pause_before_write_s = max(self._pause_before_write_s or 0.0, self.pause_s)
         self.worked()
 
     def released(self) -> None:
-        """A message that was held has been delivered. Its wait was no pause of the controller's."""
+        """Notes that a held message was delivered. The time for which it was held does not count as
+        a pause of the controller's.
+        """
         self._worked_at_s = self.idle_clock_s
 
     def heard_peer(self, source: int, dest: int, data: bytes, now_s: float) -> None:
@@ -114,12 +123,18 @@ class Quiet:
         self._worked_at_s = self.idle_clock_s
 
     def restart(self) -> None:
-        """An input has gone in. The pause before it was not the controller's choice."""
+        """Notes that an input has gone in. The idle time before it does not count as a pause in the
+        controller's work.
+        """
         self.worked()
         self._longest_pause, self._pause_before_write_s = (0.0, None), None
 
     def learn(self) -> None:
-        """A settle has ended whose pauses were batching, and no timeout or election."""
+        """Updates the estimate of how long the controller may pause in the middle of its work, from
+        the pauses that it made after the latest inputs.
+
+        Call it only if no timeout or election can have caused those pauses.
+        """
         if self._known_s is not None:
             return
         self._pauses.append(self._longest_pause)
@@ -135,8 +150,9 @@ class Quiet:
             _usual_s(self._pauses_before_writes_s),
         )
         self.patient_s = max(usual_s * _MARGIN, PATIENT_S)
-        # A write that a timer brings during a wait looks like the end of a pause, and a longer wait
-        # sees more of those, so the delay would feed on itself. Only a rule may lift it that far.
+        # A periodic write that comes during a settle looks like the end of a pause, and a longer
+        # settle sees more of them, so the delay could grow without end. It may therefore pass
+        # PATIENT_S only if the median pause is that long too.
         pauses_s = [pause_s for pause_s, _ in self._pauses]
         as_a_rule_s = _quantile(sorted(self._pauses_before_writes_s or pauses_s), 0.5)
         usual_s = min(usual_s, max(PATIENT_S, _RULE_MARGIN * as_a_rule_s))
@@ -146,7 +162,7 @@ class Quiet:
 
 def _usual_s(pauses_s: Iterable[float]) -> float:
     ordered = sorted(pause_s for pause_s in pauses_s if pause_s > _NO_PAUSE_S)
-    # A repair by a slow poll, or a stray election, is no habit.
+    # Rare long pauses, as before a slow poll or a stray election, are left out as outliers.
     limit_s = _OUTLIER_RATIO * _quantile(ordered, 0.7)
     return _quantile([pause_s for pause_s in ordered if pause_s <= limit_s], _QUANTILE)
 

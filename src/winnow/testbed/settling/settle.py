@@ -1,21 +1,23 @@
-"""Waits for the network to settle, and judges the invariants. There are three ways to end.
+"""Waits for the network to become quiet after some inputs, and checks the invariants. We call this
+a *settle*. It ends in one of three ways:
 
 - *Sound*, as soon as the invariants hold and the controller has finished its work.
 - *Violated*, if a violation is still there after `grace`. Time in which the machine gave the
   controller no core does not count, and a late violation gets half of `grace` to be mended.
-- *Unjudged*, if the invariants hold only for now, or were never looked at, when patience runs out.
+- *Unjudged*, if the controller is still at work, or not connected, when Winnow gives up waiting.
 
 Say that a controller needs 5 s of CPU for a link failure, `grace` is 2 s, and its last flow-mod
-makes a loop. The invariants hold at 2 s, but that says nothing, so the settle goes on and finds the
-loop. If the controller needed a minute, the settle would end unjudged after 8 s.
+makes a loop. The invariants hold at 2 s, but that proves nothing, so the settle goes on and finds
+the loop. If the controller needed a minute, the settle would end unjudged after 8 s.
 """
 
 import os
 from dataclasses import dataclass
 from math import inf
+from typing import NoReturn
 
 from winnow.fabric.wiring import Place
-from winnow.testbed.declared.commands import check_commands
+from winnow.testbed.declared.commands import ask_for_voters, check_commands
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.idleness import cpu_waits_s
 from winnow.testbed.testbed import Testbed
@@ -31,14 +33,14 @@ _STARVED = "the controller was starved of CPU"
 @dataclass(frozen=True)
 class Settled:
     violation: Violation | None
-    was_starved: bool = False  # so badly that even the lengthened grace was not a fair one
+    was_starved: bool = False  # the controller got so little CPU that its `grace` was not fair
     seen_s: float | None = None  # when a violation that outlasted `grace` was first seen as it is
     unjudged: str = ""  # why the lack of a violation proves nothing, if it does not
     is_late: bool = False  # the violation came after all had seemed sound, within `least_s`
 
 
 def start_up(testbed: Testbed, quiet_s: float) -> Settled:
-    """Starts the replicas, and waits for the switches to connect and the network to settle."""
+    """Starts the replicas, and waits until the switches have connected and the network is quiet."""
     for machine in testbed.machines:
         testbed.prepare(machine)
     limit_s = testbed.target.check.startup_s
@@ -49,14 +51,21 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
     def is_decided() -> bool:
         has_died = not all(machine.is_running for machine in testbed.machines)
         is_ready = all(machine.is_ready for machine in testbed.machines)
-        return has_died or (
-            is_ready and all(port.has_been_reached for port in testbed.control_ports)
-        )
+        is_listening = all(port.has_been_reached for port in testbed.control_ports)
+        return has_died or (is_ready and is_listening)
 
     testbed.run_until(is_decided, limit_s)
     _require_alive(testbed)
-    _require_ready(testbed)
-    _require_listening(testbed)
+    if_slow = "if it is only slow, raise `startup` under [check]"
+    # A process that has not been started is only waiting for another, so that other one is shown.
+    for member in sorted(testbed.supervisor.unready(), key=lambda each: each.is_due):
+        what = f"{member} was not ready within {limit_s:g} s: {member.why_unready}"
+        _fail(f"{what}. Mend its `ready`; {if_slow}", member.log_tail)
+    for replica, port in zip(testbed.replicas, testbed.control_ports, strict=True):
+        if not port.has_been_reached:
+            what = f"replica {replica.number} accepted no OpenFlow connection within {limit_s:g} s"
+            remedy = f"It must listen at 127.0.0.1 on {{openflow_port}}; {if_slow}"
+            _fail(f"{what}. {remedy}", replica.log_tail)
     testbed.run_until(lambda: False, testbed.target.check.warmup_s)
     left_s = max(deadline_s - testbed.now_s, testbed.target.check.grace_s)
     settled = settle(testbed, quiet_s, grace_s=left_s, patience_s=left_s, awaits_warmup=True)
@@ -68,31 +77,11 @@ def start_up(testbed: Testbed, quiet_s: float) -> Settled:
 def _require_alive(testbed: Testbed) -> None:
     for member in testbed.supervisor.members:
         if member.process and not member.is_alive:
-            raise StartError(
-                f"{member} {member.process.ending} while it was starting. "
-                f"The end of its log:\n{member.log_tail or '(empty)'}"
-            )
+            _fail(f"{member} {member.process.ending} while it was starting", member.log_tail)
 
 
-def _require_ready(testbed: Testbed) -> None:
-    # One that has not been started is only waiting for another, which is the one to show.
-    for member in sorted(testbed.supervisor.unready(), key=lambda each: each.is_due):
-        raise StartError(
-            f"{member} was not ready within {testbed.target.check.startup_s:g} s: "
-            f"{member.why_unready}. Mend its `ready`; if it is only slow, raise `startup` under "
-            f"[check]. The end of its log:\n{member.log_tail or '(empty)'}"
-        )
-
-
-def _require_listening(testbed: Testbed) -> None:
-    for replica, port in zip(testbed.replicas, testbed.control_ports, strict=True):
-        if not port.has_been_reached:
-            raise StartError(
-                f"replica {replica.number} accepted no OpenFlow connection within "
-                f"{testbed.target.check.startup_s:g} s. It must listen at 127.0.0.1 on "
-                "{openflow_port}; if it is only slow, raise `startup` under [check]. "
-                f"The end of its log:\n{replica.log_tail or '(empty)'}"
-            )
+def _fail(what: str, log_tail: str) -> NoReturn:
+    raise StartError(f"{what}. The end of its log:\n{log_tail or '(empty)'}")
 
 
 def settle(
@@ -105,12 +94,16 @@ def settle(
     awaits_warmup: bool = False,
     least_s: float = 0.0,
 ) -> Settled:
-    """`patience_s` is how long to wait for a controller that is still at work.
+    """Keeps messages moving until the controller has finished its work, and returns whether the
+    invariants then hold.
 
-    With `awaits_takeover`, the master has just been cut off, and an election is to come. With
-    `awaits_warmup`, a switch that has connected again gets the target's `warmup` again. However
-    quiet the network is, it is not called sound before `least_s`.
+    The controller has finished once it has been idle for `quiet_s`. It gets `grace_s` to mend a
+    violation, and `patience_s` if it is still at work. `awaits_takeover` says that the master has
+    just been cut off, so an election is to come. With `awaits_warmup`, the controller gets the
+    target's `warmup` time again to set up a switch that has reconnected. The network is not called
+    sound before `least_s`, however quiet it is.
     """
+    testbed.voters = ask_for_voters(testbed)
     has_waited_in_vain = not testbed.await_ready()
     clock = _GraceClock(testbed, max(LONGEST_IN_GRACES * grace_s, 2 * patience_s))
     work = _WorkWatch(testbed, quiet_s)
@@ -171,24 +164,31 @@ def _judge_by_commands(testbed: Testbed, clock: "_GraceClock", grace_s: float) -
 
 
 def is_violated(testbed: Testbed) -> bool:
-    """Just now, which may be only for a moment."""
+    """Whether an invariant is violated at this moment, though the controller may be about to mend
+    it.
+    """
     return is_judged(testbed) and testbed.find_violation() is not None
 
 
 def is_judged(testbed: Testbed) -> bool:
+    """Whether it is fair to check the invariants now: a majority of the replicas is healthy, and no
+    control channel is down or slow.
+    """
     is_hindered = testbed.cut_channels or testbed.exchange.conditions.is_slow
     return not is_hindered and testbed.has_majority()
 
 
 def _lacks_master(testbed: Testbed) -> bool:
     if testbed.target.openflow.own_switches:
-        return False  # their roles cannot be seen
+        return False  # Winnow cannot see who is master of the target's own switches
     master = testbed.network.leading_replica()
     return testbed.has_majority() and (master is None or not testbed.is_healthy(master))
 
 
 def _why_unconnected(testbed: Testbed) -> str:
-    """An input may rightly leave nothing to judge. A controller that shuns its switches may not."""
+    """Says why the switches are not connected to the controller although no fault stands in the
+    way, or returns "". The invariants then cannot be checked, and the run must not be called clean.
+    """
     if testbed.is_majority(testbed.is_reachable) and not testbed.has_majority():
         for member in testbed.supervisor.unready():
             return f"{member} was not ready: {member.why_unready}"
@@ -214,10 +214,11 @@ def _why_cold(testbed: Testbed) -> str:
 
 
 class _Newcomers:
-    """Has the hosts on new ports repeat their ARP, at a time when the controller can hear it.
+    """Makes the hosts on newly added ports repeat their ARP, at a time when the controller can hear
+    it.
 
-    That is when it has first gone quiet. In case it waits on a timer before it opens a port, they
-    go on repeating it for as long as an invariant is violated.
+    They first do so when the controller has gone quiet. A controller may wait for a timer before it
+    opens a port, so they go on repeating it for as long as an invariant is violated.
     """
 
     def __init__(self, testbed: Testbed) -> None:
@@ -226,7 +227,10 @@ class _Newcomers:
         self._due_s = 0.0
 
     def announce(self, elapsed_s: float, is_violated: bool) -> bool:
-        """Returns whether anyone did."""
+        """Has the hosts on newly added ports send their ARP again, if that is due.
+
+        Returns whether any did.
+        """
         testbed, network = self._testbed, self._testbed.network
         is_again = bool(self._ports) and is_violated and elapsed_s >= self._due_s
         if not (is_again or network.new_ports) or not is_judged(testbed):
@@ -244,10 +248,11 @@ class _Newcomers:
 
 
 class _WorkWatch:
-    """Tells a controller that is in the middle of its work from one that is merely never quiet.
+    """Tells a controller that is in the middle of its work from one that is merely never silent.
 
-    Traffic between replicas may never stop, and be too irregular to be known for heartbeats. So
-    this looks only at what can still change a verdict: writes to the switches, and a lack of rest.
+    Traffic between replicas may never stop, and be too irregular to be recognised as heartbeats. So
+    this watches only what can still change the verdict: writes to the switches, and how busy the
+    CPU is.
     """
 
     def __init__(self, testbed: Testbed, quiet_s: float) -> None:
@@ -255,7 +260,7 @@ class _WorkWatch:
         self._quiet_s = quiet_s
         self._window_s = testbed.target.check.grace_s / 2
         self._mark = (testbed.now_s, testbed.quiet.idle_clock_s)
-        self._idle_share = 1.0  # in the latest whole window
+        self._idle_share = 1.0  # how much of the latest window the controller was idle
 
     def look(self) -> None:
         now_s, idle_s = self._testbed.now_s, self._testbed.quiet.idle_clock_s
@@ -270,7 +275,8 @@ class _WorkWatch:
             return ""
         target = testbed.target
         if self._idle_share > _KEEPS_UP_IDLE_SHARE:
-            # It writes on a timer. If that goes on and on and breaks nothing, it is a habit.
+            # It writes on a timer. If that goes on for long and breaks nothing, we stop waiting for
+            # it.
             if elapsed_s >= (LONGEST_IN_GRACES - 1) * target.check.grace_s:
                 testbed.quiet.is_restless = True
                 testbed.recording.warn("the controller never stops changing the switches' tables")
@@ -281,7 +287,12 @@ class _WorkWatch:
 
 
 class _GraceClock:
-    """Time since the settle began, less the time in which the run was kept from running."""
+    """Measures how much the controller has used of its `grace`, the time that it gets to mend a
+    broken invariant.
+
+    It leaves out the time in which Winnow was stalled, a thread waited for a core, or a replica's
+    clock was slowed to decide an election.
+    """
 
     def __init__(self, testbed: Testbed, longest_s: float) -> None:
         self._testbed = testbed
@@ -292,6 +303,7 @@ class _GraceClock:
         self._look_every_s = testbed.target.check.grace_s / 8
         self._next_look_s = self._began_s + self._look_every_s
         self._starved_s = 0.0
+        self._slowed_before_s = testbed.slowed_s
 
     def elapsed_s(self) -> float:
         testbed = self._testbed
@@ -305,14 +317,13 @@ class _GraceClock:
 
     def _unfrozen_s(self) -> float:
         stalled_s = self._testbed.poller.stalls.since(self._stalls_before).lagged_s
-        return self._testbed.now_s - self._began_s - stalled_s
+        slowed_s = self._testbed.slowed_s - self._slowed_before_s
+        return self._testbed.now_s - self._began_s - stalled_s - slowed_s
 
     def _add_starvation(self) -> None:
         pids = [os.getpid(), *self._testbed.clock.pids]
         for machine in self._testbed.machines:
             pids += machine.pids()
         before, self._waits = self._waits, cpu_waits_s(pids)
-        waits_s = [
-            wait - before[thread] for thread, wait in self._waits.items() if thread in before
-        ]
+        waits_s = [self._waits[thread] - before[thread] for thread in self._waits.keys() & before]
         self._starved_s += min(max(waits_s, default=0.0), self._look_every_s)

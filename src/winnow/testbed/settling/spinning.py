@@ -1,16 +1,16 @@
-"""Tells a replica that spins from one that has much to do. No I/O.
+"""Tells a replica that spins in a loop from one that has much work to do.
 
-Both use all the CPU that they can get. But one that polls in a tight loop tells nothing by being
-busy, and a settle that waited for it would never end. So a replica that has been busy for a long
-time *in which nothing changed* counts as idle, until it is next seen to rest.
+Both use all the CPU that they can get. But a replica that polls in a tight loop is never idle, so a
+wait for it to finish its work would never end. So a replica that has been busy for a long time in
+which nothing changed counts as idle, until it is next seen asleep.
 
-That is safe for one that has done so from its start. One that takes it up after an input may just
-as well be deep in a computation, so the run goes on, but can no longer be called clean.
+That is safe if it has spun ever since it started. If it begins after an input, it may just as well
+be deep in a computation. The run then goes on, but can no longer be reported as free of violations.
 """
 
 from collections.abc import Callable, Hashable, Iterable
 
-# Longer than any work that the controller is allowed, and shorter than a settle's patience.
+# This is longer than the controller may take for any work, and shorter than a settle will wait.
 _SPINS_AFTER_GRACES = 2
 
 
@@ -33,10 +33,13 @@ class SpinWatch:
     def are_idle(
         self, replicas: Iterable[int], is_idle: Callable[[int], bool], news: Hashable, now_s: float
     ) -> bool:
-        """`news` differs after every input, and every change to a switch."""
+        """Whether every replica is either idle, or spinning in a loop that does no work.
+
+        `news` is any value that changes with every input and every change to a switch.
+        """
         if self._spinning:
             self._spinning = {replica for replica in self._spinning if not is_idle(replica)}
-        # Lazily, since looking costs, and nearly always the first that is busy settles it.
+        # This is a generator because examining a replica is slow, and the first busy one is enough.
         busy = (each for each in replicas if each not in self._spinning and not is_idle(each))
         first = next(busy, None)
         if first is None:
@@ -49,7 +52,5 @@ class SpinWatch:
                 self._spinning.add(replica)
                 self._warn(f"replica {replica} seems to spin, so settles do not wait for it")
             if self._has_started and not self._is_habit:
-                self.doubt = (
-                    f"replica {first} was busy for {self._limit_s:g} s, with no end in sight"
-                )
+                self.doubt = f"replica {first} was busy for {self._limit_s:g} s without a pause"
         return False

@@ -1,27 +1,29 @@
-"""How short of CPU a run was, and whether that may have changed what the controller did.
+"""Measures how short of CPU a run was, and says whether that may have changed its outcome.
 
-Winnow carries the replicas' heartbeats, so to *freeze* it is to partition them. It *lags* when one
-iteration of its loop takes long, while the heartbeats still pass. On a single core that happens
-whenever hundreds of switches are busy at once, and is no fault, as long as the core went to the
-controller.
+Winnow carries the heartbeats between replicas. If it is *frozen*, so that not even those pass, the
+replicas are in effect partitioned. It *lags* if one iteration of its loop takes long while the
+heartbeats still pass. On a single core that happens whenever hundreds of switches are busy at once,
+and it does no harm as long as the core went to the controller.
 """
 
+import operator
 import resource
 import time
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.processes.idleness import own_cpu_wait_s
 
-# A run in which Winnow waited for a core this much longer than it used one proves no miss.
+# If Winnow waited for a core so many times longer than it used one, the lack of a violation in that
+# run proves nothing.
 _OVERLOADED_RATIO = 4.0
 
 
-@dataclass(frozen=True)
-class Usage:
+class Usage(NamedTuple):
     own_cpu_s: float
     controller_cpu_s: float  # of the processes that have ended
-    waited_s: float  # by Winnow, for a core
+    waited_s: float  # for how long Winnow waited for a free core
 
     @classmethod
     def so_far(cls) -> "Usage":
@@ -29,15 +31,14 @@ class Usage:
         return cls(time.process_time(), children.ru_utime + children.ru_stime, own_cpu_wait_s())
 
     def since(self, earlier: "Usage") -> "Usage":
-        return Usage(
-            self.own_cpu_s - earlier.own_cpu_s,
-            self.controller_cpu_s - earlier.controller_cpu_s,
-            self.waited_s - earlier.waited_s,
-        )
+        return Usage(*map(operator.sub, self, earlier))
 
     def with_timekeeper(self, waited_s: float) -> "Usage":
-        """Winnow waits through it, so a shortage shows in both. The mean is about what Winnow
-        alone would have waited in real time."""
+        """Corrects the time that Winnow waited for a free core, for a run that skipped idle time.
+
+        Winnow then waits through a second process, the timekeeper, so a shortage of CPU shows in
+        both. The mean of their waits is about what Winnow alone would have waited in real time.
+        """
         return Usage(self.own_cpu_s, self.controller_cpu_s, (self.waited_s + waited_s) / 2)
 
     @property
@@ -46,7 +47,11 @@ class Usage:
 
     @property
     def is_crowded(self) -> bool:
-        """Winnow waited longer than the whole run ran, so not just for its own controller."""
+        """Whether other programs competed for the cores.
+
+        That is assumed if Winnow waited for a free core for longer than the CPU time that it and
+        the controller used together.
+        """
         return self.waited_s > self.cpu_s
 
 
@@ -54,27 +59,31 @@ class Usage:
 class Strain:
     usage: Usage
     stalls: Stalls
-    is_controller_starved: bool  # so badly that a settle could not give it a fair `grace`
+    is_controller_starved: bool  # it got so little CPU that a settle's `grace` was not fair
     unjudged: str = ""  # why some settle ended with no verdict, if one did
 
     @property
     def shortage(self) -> str:
-        """Why the lack of a violation proves nothing, if it does not."""
+        """Says why this run cannot be trusted if it found no violation: it was short of CPU, or the
+        invariants could not be checked. It is "" if the run can be trusted.
+        """
         return self._lack_of_cpu or self.unjudged
 
     @property
     def _lack_of_cpu(self) -> str:
-        # Waiting for the run's own controller is how a run on one core goes. If that spoiled its
-        # misses, its hits would have to go too, or any lead would pass its batch.
+        # On a single core Winnow always waits for the run's own controller, so that does not count.
+        # If it did, only replays without a violation would be discarded, which inflates the rate.
         waited_s = self.usage.waited_s
         if waited_s > _OVERLOADED_RATIO * self.usage.own_cpu_s and self.usage.is_crowded:
             return f"the machine is overloaded: Winnow waited {waited_s:.1f} s for a core"
         return self._upset
 
     def doubt(self, *, was_odd: bool) -> str:
-        """Why a violation may be the machine's doing and not the inputs', if it may.
+        """Says why a violation may be due to a shortage of CPU and not to the inputs, or returns
+        "".
 
-        Where the controller did something odd, which no input explains, any sign is enough.
+        `was_odd` says that the controller did something which no input explains. Any sign of a
+        shortage of CPU is then enough for doubt.
         """
         if self._upset or not was_odd:
             return self._upset
@@ -83,7 +92,9 @@ class Strain:
 
     @property
     def is_by_others(self) -> bool:
-        """Whether it lacked CPU, and not just because its own controller used it all."""
+        """Whether the run was short of CPU because of other programs, and not its own
+        controller.
+        """
         return bool(self._lack_of_cpu) and self.usage.is_crowded
 
     @property

@@ -1,1 +1,1 @@
-"""The scenario file: the kinds of input, and selectors. Start at kinds.py."""
+"""The scenario file, which lists inputs such as link failures. Start at kinds.py."""

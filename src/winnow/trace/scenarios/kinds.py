@@ -1,5 +1,6 @@
-"""Every kind of input, described once. The scenario file, the fuzzer, replay, the search and the
-stories all read this table, so a new kind needs a row here and an effect in the testbed.
+"""The table of all kinds of input, such as a link failure or a partition. The scenario parser, the
+fuzzer, replay, the search and the reports all read it, so a new kind needs only a row here and an
+effect in the testbed.
 
 An example. The row for "partition" says that it needs a `replica`, may be narrowed by `peer`,
 `way`, `process` and `channel`, and is undone by "heal". From that alone:
@@ -13,6 +14,7 @@ docs/changing.md says how to add a kind.
 """
 
 from collections.abc import Hashable
+from functools import partial
 from typing import Any, Literal
 
 from msgspec import Struct
@@ -20,253 +22,186 @@ from msgspec.structs import replace
 
 from winnow.trace.scenarios.lines import Action, Line
 
-# The replicas count as one thing, since they take over from each other.
+# In `touched_by`, all replicas count as one thing, since they take over from each other.
 REPLICAS = "replicas"
 
 
-class InputKind(Struct, frozen=True, kw_only=True):
-    # A sentence for a story, and a few words for a title. See words.py for what the braces hold.
-    words: str
-    brief: str = ""
-    # Fields of Line. An optional one narrows the input: to one process, one peer, one way.
+class InputKind(Struct, frozen=True):
+    """What the rest of Winnow needs to know about one kind of input."""
+
+    words: str  # a sentence that describes such an input. words.py fills the braces in
+    brief: str = ""  # the same in a few words, for the title of a bug
+    # The fields of Line that it takes. An optional one narrows the input, as to one process.
     required: tuple[str, ...] = ()
     optional: tuple[str, ...] = ()
     has_selector: bool = False
     undone_by: Action | None = None
     # Other kinds that the search may try in its place, if they can take its fields.
     simpler: tuple[Action, ...] = ()
-    # How often the fuzzer chooses it, unless the target says otherwise. 0 is "only if asked for",
-    # and None is "never": a recovery comes with its failure.
+    # How often the fuzzer chooses it, unless the target says otherwise. 0 means only if the user
+    # asks for it. A recovery has None, because it is never chosen without its failure.
     weight: float | None = None
-    # Nothing is judged while a fault that lasts a "burst" is in force, so the fuzzer ends it before
-    # the next settle. A "long" one may stay for many.
+    # No invariant is checked while a fault that lasts a "burst" is in force, so the fuzzer ends it
+    # before the next settle. A "long" fault may stay in force through many settles.
     lasts: Literal["burst", "long"] = "long"
-    # It takes its replica out of the majority. If that was the master, a takeover is to come.
+    # It takes its replica out of the majority. If that was the master, another must take over.
     cuts_off: bool = False
-    # A timeout or an election may follow it.
+    # It may set off a timeout or an election in the controller.
     upsets: bool = False
-    # Messages wait or are lost while it is in force.
+    # Messages are delayed or lost while it is in force.
     delays: bool = False
 
 
-_LONGEST_KIND = 300  # a job's record holds a dozen
-_PROCESS = ("process",)
+_LONGEST_KIND = 300  # characters. A farm's record of a job holds a dozen such names
 _BETWEEN_REPLICAS = ("process", "peer", "way", "channel")
-# Which of these a line has is for the target's declaration to say.
+
+_of_a_replica = partial(InputKind, required=("replica",), upsets=True)
+_of_a_process = partial(_of_a_replica, optional=("process",), cuts_off=True)
+_of_a_message = partial(InputKind, has_selector=True, delays=True)
+# The target's own [[input]] table says which of the optional fields such a line must have.
 _DECLARED = ("replica", "switch", "host", "to", "arguments")
+_declared = partial(InputKind, brief="{name}", required=("name",), optional=_DECLARED, upsets=True)
 
 KINDS: dict[Action, InputKind] = {
     "link-down": InputKind(
-        words="link {a}-{b} goes down",
-        brief="{link} down",
-        required=("a", "b"),
-        undone_by="link-up",
-        weight=10,
+        "link {a}-{b} goes down", "{link} down", ("a", "b"), undone_by="link-up", weight=10
     ),
-    "link-up": InputKind(words="link {a}-{b} comes up", brief="{link} up", required=("a", "b")),
     "switch-down": InputKind(
-        words="switch {switch} goes down",
-        brief="{switch} down",
-        required=("switch",),
-        undone_by="switch-up",
-        weight=4,
-    ),
-    "switch-up": InputKind(
-        words="switch {switch} comes up", brief="{switch} up", required=("switch",)
+        "switch {switch} goes down", "{switch} down", ("switch",), undone_by="switch-up", weight=4
     ),
     "port-down": InputKind(
-        words="edge port {switch}:{port} goes down",
-        brief="an edge port of {switch} down",
+        "edge port {switch}:{port} goes down",
+        "an edge port of {switch} down",
         required=("switch", "port"),
         undone_by="port-up",
         weight=1,
     ),
-    "port-up": InputKind(
-        words="edge port {switch}:{port} comes up",
-        brief="an edge port of {switch} up",
-        required=("switch", "port"),
+    "controller-crash": _of_a_process(
+        "{replica} is killed", "{replica} killed", undone_by="controller-start", weight=2
     ),
-    "controller-crash": InputKind(
-        words="{replica} is killed",
-        brief="{replica} killed",
-        required=("replica",),
-        optional=_PROCESS,
-        undone_by="controller-start",
-        weight=2,
-        cuts_off=True,
-        upsets=True,
-    ),
-    "controller-start": InputKind(
-        words="{replica} starts",
-        brief="{replica} started",
-        required=("replica",),
-        optional=_PROCESS,
-        upsets=True,
-    ),
-    "controller-pause": InputKind(
-        words="{replica} is paused",
-        brief="{replica} paused",
-        required=("replica",),
-        optional=_PROCESS,
+    "controller-pause": _of_a_process(
+        "{replica} is paused",
+        "{replica} paused",
         undone_by="controller-resume",
         weight=1,
-        cuts_off=True,
-        upsets=True,
         delays=True,
     ),
-    "controller-resume": InputKind(
-        words="{replica} resumes",
-        brief="{replica} resumed",
-        required=("replica",),
-        optional=_PROCESS,
-        upsets=True,
-    ),
-    # Raft and Paxos promise nothing to a member that forgets its votes, so a target must ask.
-    "controller-wipe": InputKind(
-        words="{replica} restarts with an empty state folder",
-        brief="{replica} wiped",
-        required=("replica",),
-        optional=_PROCESS,
+    # Raft and Paxos may fail if a member forgets its votes, so the fuzzer wipes only if asked to.
+    "controller-wipe": _of_a_process(
+        "{replica} restarts with an empty state folder",
+        "{replica} wiped",
         simpler=("controller-crash",),
         weight=0,
-        cuts_off=True,
-        upsets=True,
     ),
-    "partition": InputKind(
-        words="{replica} is cut off from {peers}",
-        brief="{replica} cut off",
-        required=("replica",),
+    "partition": _of_a_replica(
+        "{replica} is cut off from {peers}",
+        "{replica} cut off",
         optional=_BETWEEN_REPLICAS,
         undone_by="heal",
         weight=2,
         cuts_off=True,
-        upsets=True,
         delays=True,
     ),
-    "heal": InputKind(
-        words="{replica} rejoins {peers}",
-        brief="{replica} rejoins",
-        required=("replica",),
-        optional=_BETWEEN_REPLICAS,
-        upsets=True,
-    ),
     "channel-down": InputKind(
-        words="the channel between switch {switch} and {replica} goes down",
-        brief="channel of {switch} to {replica} down",
+        "the channel between switch {switch} and {replica} goes down",
+        "channel of {switch} to {replica} down",
         required=("switch", "replica"),
         undone_by="channel-up",
         weight=3,
         lasts="burst",
         delays=True,
     ),
-    "channel-up": InputKind(
-        words="the channel between switch {switch} and {replica} comes up",
-        brief="channel of {switch} to {replica} up",
-        required=("switch", "replica"),
-    ),
-    "channel-reset": InputKind(
-        words="{replica} loses its connections to {peers}",
-        brief="connections of {replica} reset",
-        required=("replica",),
+    "channel-reset": _of_a_replica(
+        "{replica} loses its connections to {peers}",
+        "connections of {replica} reset",
         optional=("process", "peer", "channel", "switch"),
         weight=0.5,
-        upsets=True,
     ),
-    "channel-slow": InputKind(
-        words="messages take {delay} between {replica} and {peers}",
-        brief="channels of {replica} slow",
+    "channel-slow": _of_a_replica(
+        "messages take {delay} between {replica} and {peers}",
+        "channels of {replica} slow",
         required=("replica", "delay_s"),
         optional=(*_BETWEEN_REPLICAS, "switch"),
         undone_by="channel-restore",
         simpler=("partition", "channel-down"),
         weight=0.5,
         lasts="burst",
-        upsets=True,
         delays=True,
     ),
-    "channel-restore": InputKind(
-        words="messages are fast again between {replica} and {peers}",
-        brief="channels of {replica} fast again",
-        required=("replica",),
-        optional=(*_BETWEEN_REPLICAS, "switch"),
-        upsets=True,
+    "drop": _of_a_message(
+        "the next {selector} is dropped", "{message} dropped", weight=6, upsets=True
     ),
-    "drop": InputKind(
-        words="the next {selector} is dropped",
-        brief="{message} dropped",
-        has_selector=True,
-        weight=6,
-        upsets=True,
-        delays=True,
-    ),
-    "hold": InputKind(
-        words="the next {selector} is held",
-        brief="{message} held",
-        has_selector=True,
+    "hold": _of_a_message(
+        "the next {selector} is held",
+        "{message} held",
         undone_by="release",
         weight=12,
         lasts="burst",
-        delays=True,
     ),
-    "release": InputKind(words="any held {selector} is released", has_selector=True),
     "host-move": InputKind(
-        words="host {host} moves to port {switch}:{port}",
-        brief="{host} moves",
+        "host {host} moves to port {switch}:{port}",
+        "{host} moves",
         required=("host", "switch", "port"),
         weight=6,
     ),
     "host-send": InputKind(
-        words="host {host} sends a frame to {to}",
-        brief="{host} sends",
-        required=("host", "to"),
-        weight=2,
+        "host {host} sends a frame to {to}", "{host} sends", required=("host", "to"), weight=2
     ),
-    "run": InputKind(
-        words="{replica} runs {command}",
-        brief="{replica} runs {command}",
+    "run": _of_a_replica(
+        "{replica} runs {command}",
+        "{replica} runs {command}",
         required=("replica", "command"),
         weight=2,
-        upsets=True,
     ),
-    "apply": InputKind(
-        words="{declared} is applied",
-        brief="{name}",
-        required=("name",),
-        optional=_DECLARED,
-        undone_by="undo",
-        weight=12,
-        upsets=True,
-    ),
-    "undo": InputKind(
-        words="{declared} is undone",
-        brief="{name} undone",
-        required=("name",),
-        optional=_DECLARED,
-        upsets=True,
-    ),
-    "invoke": InputKind(
-        words="{declared} is run",
-        brief="{name}",
-        required=("name",),
-        optional=_DECLARED,
-        weight=8,
-        upsets=True,
-    ),
-    "settle": InputKind(words="the network settles"),
+    "apply": _declared("{declared} is applied", undone_by="undo", weight=12),
+    "invoke": _declared("{declared} is run", weight=8),
+    "settle": InputKind("the network settles"),
 }
+
+# The `words` and the `brief` of each recovery. The rest of its row follows from its failure's.
+_RECOVERIES: dict[Action, tuple[str, str]] = {
+    "link-up": ("link {a}-{b} comes up", "{link} up"),
+    "switch-up": ("switch {switch} comes up", "{switch} up"),
+    "port-up": ("edge port {switch}:{port} comes up", "an edge port of {switch} up"),
+    "controller-start": ("{replica} starts", "{replica} started"),
+    "controller-resume": ("{replica} resumes", "{replica} resumed"),
+    "heal": ("{replica} rejoins {peers}", "{replica} rejoins"),
+    "channel-up": (
+        "the channel between switch {switch} and {replica} comes up",
+        "channel of {switch} to {replica} up",
+    ),
+    "channel-restore": (
+        "messages are fast again between {replica} and {peers}",
+        "channels of {replica} fast again",
+    ),
+    "release": ("any held {selector} is released", ""),
+    "undo": ("{declared} is undone", "{name} undone"),
+}
+
+
+def _recovery_from(failure: InputKind, words: str, brief: str) -> InputKind:
+    """Makes the description of a recovery, such as "link-up", from that of the failure which it
+    ends. It takes the same fields, such as the link or the replica, except for a delay.
+    """
+    required = tuple(name for name in failure.required if name != "delay_s")
+    fields = (required, failure.optional, failure.has_selector)
+    return InputKind(words, brief, *fields, upsets=failure.upsets)
+
 
 RECOVERY_OF: dict[Action, Action] = {
     name: kind.undone_by for name, kind in KINDS.items() if kind.undone_by
 }
 FAILURE_OF: dict[Action, Action] = {recovery: failure for failure, recovery in RECOVERY_OF.items()}
-# What the fuzzer can be given a weight for.
-FAULT_KINDS: tuple[Action, ...] = tuple(
-    name for name, kind in KINDS.items() if kind.weight is not None
-)
+for _recovery, _failure in FAILURE_OF.items():
+    KINDS[_recovery] = _recovery_from(KINDS[_failure], *_RECOVERIES[_recovery])
+# The kinds that the fuzzer chooses from, and that a user can give a weight.
+FAULT_KINDS = tuple(name for name, kind in KINDS.items() if kind.weight is not None)
 
 
 def undo_of(failure: Line) -> Line | None:
-    """The recovery that ends this failure. It follows the failure's `as`, if that has one."""
+    """The input that ends this failure, such as the "link-up" for a "link-down", or None if there
+    is none. If the failure gave its replica a name with "as", the recovery uses that name.
+    """
     recovery = KINDS[failure.do].undone_by
     if recovery is None:
         return None
@@ -277,7 +212,10 @@ def undo_of(failure: Line) -> Line | None:
 
 
 def subject_of(line: Line) -> Hashable:
-    """What a failure puts out of order. Its recovery has the same subject."""
+    """A key for the thing that a failure breaks, such as one link.
+
+    The recovery of that thing has the same key, so the two can be paired in a trace.
+    """
     failure = FAILURE_OF.get(line.do, line.do)
     fields = _fields_for(RECOVERY_OF.get(failure, failure), line)
     if "a" in fields:  # a link has no direction
@@ -286,7 +224,9 @@ def subject_of(line: Line) -> Hashable:
 
 
 def kind_of(line: Line, is_at_master: bool) -> str:
-    """What an input did, whichever thing it did it to: "link-down", "partition master"."""
+    """Names what an input did, without saying to which link or switch. Examples are "link-down" and
+    "partition master".
+    """
     if line.selector is not None:
         return f"{line.do} {line.selector.type or 'message'}"
     if line.name is not None:
@@ -297,15 +237,22 @@ def kind_of(line: Line, is_at_master: bool) -> str:
 
 
 def exact_kind_of(line: Line, is_at_master: bool) -> str:
-    """With its process or command: a killed database is another cause than a killed agent."""
+    """Names what an input did, as in "controller-crash master etcd".
+
+    Unlike `kind_of`, it includes the process or the command, since killing a database is a
+    different cause from killing an agent.
+    """
     words = kind_of(line, is_at_master), line.process, *line.command
     return " ".join(filter(None, words))[:_LONGEST_KIND]
 
 
 def touched_by(line: Line) -> tuple[str, ...]:
-    """What an input acts on, named as a witness names its place: "link 7-9", "port 7:3"."""
+    """Names the things that an input acts on, such as "link 7-9" or "port 7:3".
+
+    A violation names the place where it happened in the same way, so the two can be compared.
+    """
     if line.name is not None:
-        return (REPLICAS,)  # who knows what its command does
+        return (REPLICAS,)  # its command could change anything in the controller
     if line.a is not None and line.b is not None:
         return (f"link {min(line.a, line.b)}-{max(line.a, line.b)}",)
     if line.port is not None:
@@ -318,9 +265,11 @@ def touched_by(line: Line) -> tuple[str, ...]:
 
 
 def simpler_forms(line: Line) -> list[Line]:
-    """Lines to try in this one's place, the simplest first. Its recovery becomes their `undo_of`.
+    """The simpler inputs that minimizing may try in place of this one, with the simplest first.
 
-    Fewer fields are simpler, so a field that is left in a result is one that the bug needs.
+    An input with fewer fields is simpler, so a field that is left in a minimized trace is one that
+    the bug needs. The caller must also replace the recovery that ends the input, by using
+    `undo_of`.
     """
     kind = KINDS[line.do]
     if line.do in FAILURE_OF or line.name is not None:

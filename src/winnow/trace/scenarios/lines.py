@@ -1,5 +1,8 @@
-"""The lines of a scenario: inputs, and the settles between them. kinds.py describes each kind."""
+"""The records for the lines of a scenario. A line is an input, such as a link failure, or a
+*settle*, which waits until the network is quiet. kinds.py describes each kind of input.
+"""
 
+from collections.abc import Iterable
 from typing import Literal, get_args
 
 from msgspec import Struct
@@ -40,7 +43,7 @@ Action = Literal[
 ACTIONS: tuple[Action, ...] = get_args(Action)
 
 Direction = Literal["to-switch", "to-controller"]
-# Of a one-way fault, as seen from its replica: what it sends, or what it is sent.
+# The direction of a one-way fault: "out" is what its replica sends, and "in" what it receives.
 Way = Literal["out", "in"]
 
 # A number, "master", "backup", or a name that an earlier line gave with "as".
@@ -50,15 +53,25 @@ ReplicaName = int | str
 WAVE_S = 0.0015
 
 
+# As the `timers` of a selector: those of every process of the target.
+ALL_PROCESSES = "*"
+
+
 def role_names(role: str | None) -> tuple[str, str, str]:
-    """What the holder of a role and two others are called. None is the master of the switches."""
+    """The three names by which a scenario can call replicas: one for the replica that holds a role,
+    such as a store's leader, and two for replicas that do not.
+
+    The role None is that of the switches' master. Its names are "master", "backup" and "other".
+    """
     if role is None:
         return "master", "backup", "other"
     return role, f"backup of {role}", f"other of {role}"
 
 
 class Selector(Struct, frozen=True, omit_defaults=True):
-    """Names messages, or a state change. A field that is None matches anything."""
+    """A pattern that matches some messages, or a state change. A field that is None matches
+    anything.
+    """
 
     switch: int | None = None
     direction: Direction | None = None
@@ -71,21 +84,27 @@ class Selector(Struct, frozen=True, omit_defaults=True):
     channel: str | None = None  # the name of one of the target's ports
     subtype: str | None = None  # "down" for a PORT_STATUS, "delete" for a FLOW_MOD
     hex: str | None = None  # bytes that the message contains
-    offset: int | None = None  # where, if not anywhere
-    # Leaves out the earlier ones on each channel. A wave counts once. Not for a drop or a hold.
+    offset: int | None = None  # the position at which the message must contain them
+    # Matches only from the nth such message on each channel, counting a wave once. A drop or a hold
+    # cannot have it.
     nth: int | None = None
-    # These tell a call from its answer within one replica. "from_process" and "to_process".
+    # The processes that send and receive the message, which are "from_process" and "to_process" in
+    # a file. They tell a request from its reply when both stay within one replica.
     sender_process: str | None = None
     receiver_process: str | None = None
+    timers: str | None = None  # names no event, but the timers of this process. Only for `then`
 
 
 class Ordering(Struct, frozen=True, omit_defaults=True):
-    """One thing goes before another. A line carries it, and stands for the side that is None.
+    """A rule that one event must happen before another. It belongs to a line of a scenario, and
+    if `first` or `then` is None, that line's own input takes its place.
 
     Ordering(first=UPDATE)              the line waits until an update has been sent
     Ordering(then=ACK)                  every ack waits until the line is in
     Ordering(first=VOTE, then=ACK)      every ack waits until a vote has been delivered
     Ordering(wait_s=2, since=3)         the line goes in 2 s after the third line before it
+    Ordering(first=WON, then=TIMERS)    the timer of WON's replica fires before those of the others
+    Ordering(then=TIMERS, wait_s=2)     for 2 s, those timers are delayed
     """
 
     first: Selector | None = None
@@ -94,6 +113,17 @@ class Ordering(Struct, frozen=True, omit_defaults=True):
     since: int = 1  # events and time are counted from so many lines before this one
     # How long the controller may sit idle before the ordering is given up. None is `grace`.
     within_s: float | None = None
+
+    @property
+    def is_of_timers(self) -> bool:
+        return bool(self.then and self.then.timers)
+
+    @property
+    def is_a_race(self) -> bool:
+        """Whether this rule makes one message wait for another event, and so decides a race between
+        them.
+        """
+        return bool(self.first and self.then) and not self.is_of_timers
 
 
 class Line(Struct, frozen=True, omit_defaults=True):
@@ -112,7 +142,8 @@ class Line(Struct, frozen=True, omit_defaults=True):
     wait_s: float = 0.0
     after: Selector | None = None
     within_s: float | None = None  # how long to wait for `after`, if not the whole grace
-    # These narrow a fault of a replica. Left out, each means "all".
+    # These limit a fault to one process, peer, direction or port of its replica. None means all of
+    # them.
     process: str | None = None
     peer: ReplicaName | None = None
     way: Way | None = None
@@ -125,8 +156,9 @@ class Line(Struct, frozen=True, omit_defaults=True):
     # Of a scenario's opening settle: the switches that it runs on, and hosts that start elsewhere.
     only: tuple[int, ...] = ()
     starts: tuple[HostStart, ...] = ()
-    seeds: tuple[Seed, ...] = ()  # of the opening settle too: those that are not drawn afresh
-    # Of a settle: the controller's batching delay, if it is not to be learned. "quiet" in a file.
+    seeds: tuple[Seed, ...] = ()  # of the opening settle: the seeds that are not drawn at random
+    # Of a settle: how long the controller must be idle before it ends. If None, Winnow waits for as
+    # long as it has seen the controller pause in the middle of its work. "quiet" in a file.
     quiet_s: float | None = None
 
     @property
@@ -134,9 +166,16 @@ class Line(Struct, frozen=True, omit_defaults=True):
         return bool(self.only or self.starts or self.seeds)
 
     def network_of(self, topology: Topology) -> Topology:
-        """That a scenario runs on, if it opens with this line."""
+        """The part of the topology that a scenario runs on, if this is the first line of its file.
+
+        That line may leave switches out, and plug hosts in elsewhere.
+        """
         topology = topology.with_hosts_at(self.starts)
         return topology.restricted_to(frozenset(self.only)) if self.only else topology
 
 
 SETTLE = Line("settle")
+
+
+def orders_timers(lines: Iterable[Line]) -> bool:
+    return any(each.is_of_timers for line in lines for each in line.orderings)

@@ -1,24 +1,29 @@
-"""The names of OpenFlow 1.3 message types, as selectors spell them: without OFPT_."""
+"""The names of the OpenFlow 1.3 message types, without the prefix OFPT_, and of their subtypes."""
 
-TYPE_NAMES = (
+from typing import Literal, get_args
+
+# In the order of their numbers.
+TypeName = Literal[
     "HELLO", "ERROR", "ECHO_REQUEST", "ECHO_REPLY", "EXPERIMENTER",
     "FEATURES_REQUEST", "FEATURES_REPLY", "GET_CONFIG_REQUEST", "GET_CONFIG_REPLY", "SET_CONFIG",
     "PACKET_IN", "FLOW_REMOVED", "PORT_STATUS", "PACKET_OUT", "FLOW_MOD",
     "GROUP_MOD", "PORT_MOD", "TABLE_MOD", "MULTIPART_REQUEST", "MULTIPART_REPLY",
     "BARRIER_REQUEST", "BARRIER_REPLY", "QUEUE_GET_CONFIG_REQUEST", "QUEUE_GET_CONFIG_REPLY",
     "ROLE_REQUEST", "ROLE_REPLY", "GET_ASYNC_REQUEST", "GET_ASYNC_REPLY", "SET_ASYNC", "METER_MOD",
-)  # fmt: skip
+]  # fmt: skip
 
+TYPE_NAMES: tuple[str, ...] = get_args(TypeName)
+_NAMES_BY_NUMBER = dict(enumerate(TYPE_NAMES))
 TYPE_NUMBERS = {name: number for number, name in enumerate(TYPE_NAMES)}
 
 
 def type_name(number: int) -> str:
-    """The name of a message type. A controller may send any number, so this never fails."""
-    return TYPE_NAMES[number] if 0 <= number < len(TYPE_NAMES) else f"TYPE_{number}"
+    """The name for a message type's number. An unknown number gets a name like TYPE_99."""
+    return _NAMES_BY_NUMBER.get(number) or f"TYPE_{number}"
 
 
 def type_of(message: bytes) -> str:
-    """The type's name for a message as it was on the wire."""
+    """The name of the type of a whole OpenFlow message."""
     return type_name(message[1]) if len(message) > 1 else "GARBAGE"
 
 
@@ -29,7 +34,8 @@ _MULTIPARTS |= {12: "table-features", 13: "port-desc"}
 _ETHERTYPES = {0x0800: "ipv4", 0x0806: "arp", 0x86DD: "ipv6", 0x88CC: "lldp"}
 _VLAN_TAG = 0x8100
 
-# For the types that are really several, the byte that tells which, and the words for its values.
+# For each type that has subtypes: the offset of the byte that says which, and the name of each
+# value.
 _TELLING_BYTES: dict[int, tuple[int, dict[int, str]]] = {
     TYPE_NUMBERS["FLOW_MOD"]: (25, dict(enumerate(_FLOW_COMMANDS))),
     TYPE_NUMBERS["GROUP_MOD"]: (9, dict(enumerate(("add", "modify", "delete")))),
@@ -48,7 +54,9 @@ SUBTYPES: dict[str, tuple[str, ...]] = {
 
 
 def subtype_of(message: bytes) -> str | None:
-    """What kind of its type a message is: a FLOW_MOD may "delete", a PACKET_IN carry "lldp"."""
+    """Says what kind of message of its type this is, or None. For example, a FLOW_MOD may be a
+    "delete", and a PACKET_IN may carry "lldp".
+    """
     number = message[1] if len(message) > 1 else None
     if number in _TELLING_BYTES:
         offset, words = _TELLING_BYTES[number]
@@ -69,6 +77,6 @@ def _protocol_of(message: bytes, frame_at: int) -> str | None:
 
 
 def full_type_of(message: bytes) -> str:
-    """As in "FLOW_MOD delete" or "BARRIER_REPLY"."""
+    """Names a message's type and any subtype, as in "FLOW_MOD delete" or "BARRIER_REPLY"."""
     subtype = subtype_of(message)
     return f"{type_of(message)} {subtype}" if subtype else type_of(message)

@@ -1,4 +1,8 @@
-"""What a selector names. Its replicas must be numbers, except where they are being renamed."""
+"""Tests whether a selector, a pattern such as "a FLOW_MOD to switch 7", matches a message or a
+state change. It also replaces the names of replicas in a scenario, such as "master" by a number.
+
+To be tested, a selector must give its replicas by number, and not by a name such as "master".
+"""
 
 from collections.abc import Callable
 
@@ -20,7 +24,7 @@ def selects_message(
     route: MessageRoute | None = None,
     label: str = "",
 ) -> bool:
-    if selector.state is not None:
+    if selector.state is not None or selector.timers:
         return False
     if source < 0 and dest < 0:
         is_named = (
@@ -89,7 +93,10 @@ def contradict(one: Selector, other: Selector) -> bool:
 
 
 def replica_of(line: Line) -> ReplicaName | None:
-    """The replica that a line is about, and that its `as` names."""
+    """The replica that an input of a scenario acts on, or None.
+
+    If the input has an "as", this is the replica that gets that name.
+    """
     selector = line.selector or Selector()
     names = (line.replica, selector.replica, selector.sender, selector.receiver)
     return next((name for name in names if name is not None), None)

@@ -1,4 +1,6 @@
-"""The shape of a message between replicas: what is left when its values are taken away."""
+"""Reduces a message between replicas to its *shape*: the words that are left when numbers and other
+values are taken out. Two heartbeats with different terms have the same shape.
+"""
 
 import re
 
@@ -13,19 +15,23 @@ _BINARY_WORD = re.compile(rb"[a-z_]{4,}|[A-Z_]{4,}")
 
 
 def chunk_head_bytes(data: bytes) -> int:
-    """A chunk of HTTP has its length in front as text, which is longer for a longer chunk."""
+    """If the data is one chunk of a chunked HTTP body, returns the size of the line at its start
+    that gives its length. Otherwise it returns 0.
+    """
     written = _WRITTEN_LENGTH.match(data)
     return written.end() if written and int(written[1], 16) < len(data) else 0
 
 
 def body_at(data: bytes) -> int:
-    """Where a message begins behind its length, if it seems to have one in front."""
+    """The offset at which a message's contents begin, after any length field that it seems
+    to have.
+    """
     has_length = int.from_bytes(data[:_LENGTH_BYTES]) == len(data) - _LENGTH_BYTES
     return _LENGTH_BYTES if has_length else chunk_head_bytes(data)
 
 
 def body_of(data: bytes) -> bytes:
-    """The start of a message, less its length."""
+    """The first few hundred bytes of a message, without its length field."""
     return data[body_at(data) : SAMPLE_BYTES]
 
 
@@ -34,7 +40,9 @@ def is_text(body: bytes) -> bool:
 
 
 def words_of(body: bytes) -> tuple[list[bytes], int]:
-    """The words in their order, and how many values there are besides (or bytes, if binary)."""
+    """Returns the words of a message between replicas, in order, and how many other tokens it has,
+    such as numbers. For a binary message, the second result is its size in bytes instead.
+    """
     if not is_text(body):
         return _BINARY_WORD.findall(body), len(body)
     tokens = _TOKEN.findall(body)

@@ -1,1 +1,1 @@
-"""The target file: how to run a controller, and which build it is. Start at target.py."""
+"""Reads and checks target files, which say how to run a controller. Start at target.py."""

@@ -16,15 +16,17 @@ import zstandard
 
 from winnow.trace.errors import BadInputError
 
-# What each member is taken to need on a disk besides its bytes, so that their number is bounded.
+# Each file or folder is charged this much disk space besides its contents. That puts a limit on how
+# many of them an archive can hold.
 MEMBER_BYTES = 4096
 
 _COPY_BYTES = 2**20
 _TOP = PurePosixPath()
+_DAMAGE = (tarfile.TarError, zstandard.ZstdError, ValueError, OverflowError, FileExistsError)
 
 
 def members_of(folder: Path) -> Iterator[os.DirEntry[str]]:
-    """Files, links and folders, in a fixed order. Each folder comes before what is in it."""
+    """Yields all files, links and folders below a folder in a fixed order, parents first."""
     for entry in sorted(os.scandir(folder), key=lambda each: each.name):
         if entry.is_dir(follow_symlinks=False):
             yield entry
@@ -34,9 +36,10 @@ def members_of(folder: Path) -> Iterator[os.DirEntry[str]]:
 
 
 def pack(folder: Path, archive: Path) -> int:
-    """Gives the room that it needs unpacked. The same folder gives the same bytes.
+    """Packs a folder into an archive, and returns how many bytes it will need when unpacked.
 
-    The files' times are kept, since Python and the JVM distrust their caches without them.
+    The same folder always gives the same archive. The files' times are kept, because Python and the
+    JVM distrust their caches without them.
     """
     unpacked_bytes = 0
     compressor = zstandard.ZstdCompressor(level=3, threads=max(len(os.sched_getaffinity(0)), 1))
@@ -59,7 +62,7 @@ def pack(folder: Path, archive: Path) -> int:
 
 
 def unpack(archive: Path, folder: Path, most_bytes: int) -> None:
-    """Into a folder that does not exist yet."""
+    """Unpacks an archive into a new folder. It is refused if it would take over `most_bytes`."""
     folder.mkdir()
     folder.chmod(0o755)
     folders, files = {_TOP}, set[PurePosixPath]()
@@ -88,13 +91,7 @@ def unpack(archive: Path, folder: Path, most_bytes: int) -> None:
                     files.add(name)
                 else:
                     raise ValueError(f"{member.name!r} is no file, folder or link within it")
-    except (
-        tarfile.TarError,
-        zstandard.ZstdError,
-        ValueError,
-        OverflowError,
-        FileExistsError,
-    ) as error:
+    except _DAMAGE as error:
         raise BadInputError(f"the build's bundle cannot be unpacked: {error}") from error
 
 
@@ -108,12 +105,16 @@ def _write(tar: tarfile.TarFile, member: tarfile.TarInfo, path: Path) -> None:
 
 
 def _plain_mode(member: tarfile.TarInfo) -> int:
-    """Readable by all, since a sandbox may run as another user, and never set-uid."""
+    """The permissions for an unpacked file. All may read it, since a sandbox may run as another
+    user, and it is never set-uid.
+    """
     return 0o755 if member.isdir() or member.mode & stat.S_IXUSR else 0o644
 
 
 class _Bounded:
-    """A header can claim any length, and `tarfile` reads it whole before we see the member."""
+    """Limits how much can be read from a stream. A tar header can claim any length, and `tarfile`
+    would read all of it into memory before we could check it.
+    """
 
     def __init__(self, stream: zstandard.ZstdDecompressionReader, most_bytes: int) -> None:
         self._stream = stream

@@ -1,4 +1,4 @@
-"""Which build of a controller a target is: the hash of its content, and a label for people."""
+"""Identifies the build of a controller that a target holds, by a hash and a label for people."""
 
 import hashlib
 import subprocess
@@ -21,7 +21,9 @@ Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{0,64}\Z")]
 
 
 class Build(Struct, frozen=True):
-    """Two with one digest are the same program. With two labels, it was made at two times."""
+    """One version of a controller. Two builds with the same digest are the same program, even if
+    their labels differ because it was built twice.
+    """
 
     digest: Digest
     label: Label = ""
@@ -32,10 +34,10 @@ class Build(Struct, frozen=True):
 
 
 def build_of(target: Target) -> Build:
-    """The digest covers the whole target, but for its label and the way in which it is fuzzed.
+    """Identifies a target's build, by a hash of all of it except its label and its [fuzz] table.
 
-    A field that has its default is left out, so that a new setting in a later version of Winnow
-    does not make every build another.
+    A field that has its default value is left out of the hash. Otherwise a new setting in a later
+    version of Winnow would change the identity of every build.
     """
     blank = Target(name="", command=())
     content = {
@@ -48,7 +50,9 @@ def build_of(target: Target) -> Build:
 
 
 def decode_build(data: bytes) -> Target:
-    """A target as a farm stores it. The bytes may come from anyone."""
+    """Decodes a target, which says how to run one build of a controller, from the bytes in which a
+    farm stores it. The result is checked, since those bytes may come from anyone.
+    """
     try:
         target = msgspec.msgpack.decode(data, type=Target)
         check_target(target)
@@ -58,7 +62,10 @@ def decode_build(data: bytes) -> Target:
 
 
 def labelled(target: Target, path: Path, label: str | None) -> Target:
-    """With no label given, it gets the git commit of the folder that it was read from."""
+    """Returns the target with a label, by which people can tell its build from others.
+
+    If `label` is None, the git commit of the target's folder is used.
+    """
     label = _git_commit_of(path) if label is None else label
     if len(label) > MAX_LABEL_LENGTH or not label.isprintable():
         raise BadInputError(f"a build's label is one line of at most {MAX_LABEL_LENGTH} characters")
@@ -66,7 +73,9 @@ def labelled(target: Target, path: Path, label: str | None) -> Target:
 
 
 def _git_commit_of(path: Path) -> str:
-    """As in "4f2a91c07b" or "4f2a91c07b-dirty". Empty outside a repository, or with no git."""
+    """The commit that is checked out, as in "4f2a91c07b" or "4f2a91c07b-dirty". It is empty if the
+    path is in no git repository, or git is not installed.
+    """
     folder = path if path.is_dir() else path.parent
     command = ["git", "-C", str(folder), "--no-optional-locks", "describe", "--always"]
     command += ["--dirty", "--abbrev=10", "--exclude=*"]

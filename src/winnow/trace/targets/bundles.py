@@ -1,4 +1,5 @@
-"""Large builds. A trace names one by its hash, and each machine keeps one copy of it.
+"""Stores *bundles*: builds of a controller that are too large to be carried in every trace.
+A trace names a bundle by its hash, and each machine keeps one copy of it.
 
 A target's `bundle = "venv"` is packed once, when the target is read, and every run gets it unpacked
 as `{bundle}`. In the folder of installs:
@@ -17,23 +18,23 @@ import secrets
 import shutil
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id, is_blob_id
+from winnow.trace.removal import locked
 from winnow.trace.targets import archive
 from winnow.trace.targets.target import Bundle
 
 INSTALLS_VARIABLE = "WINNOW_INSTALLS"
-MAX_BUNDLE_BYTES = 32 * 2**30
 
-# Every run marks its bundle as used when it starts. One that has been idle for the first of these
-# times goes when another arrives. If room is short, the second is enough, unless a run holds it.
+# Before a bundle is unpacked, those that no run has used for the first of these times are deleted.
+# If the disk is short of room, the second time applies. A bundle that a run holds is never deleted.
 IDLE_S = (3 * 86400.0, 600.0)
-# What must stay free beside a new bundle, for the runs themselves.
+# So much of the disk must stay free after a bundle is unpacked, for the runs themselves.
 SPARE_BYTES = 2**30
 
 
@@ -47,7 +48,7 @@ def unpacked_folder(bundle: Bundle) -> Path:
 
 
 def archive_of(bundle: Bundle) -> Path:
-    """Where it is, if this machine has it."""
+    """The path at which this machine keeps the archive of a large build. The file may not exist."""
     return unpacked_folder(bundle).with_suffix(".tar.zst")
 
 
@@ -62,7 +63,9 @@ def require_archive(bundle: Bundle) -> Path:
 
 
 def pack_bundle(folder: Path) -> Bundle:
-    """Quick if the folder has not changed since it was last packed."""
+    """Packs a folder with a large build of a controller into an archive, and returns its hash and
+    sizes. If the folder is unchanged since it was last packed, the old archive is reused.
+    """
     memo = installs_folder() / "bundles" / "packed" / _state_of(folder)
     with suppress(OSError, msgspec.DecodeError):
         bundle = msgspec.json.decode(memo.read_bytes(), type=Bundle)
@@ -79,7 +82,7 @@ def pack_bundle(folder: Path) -> Bundle:
 
 @contextmanager
 def draft_file() -> Iterator[Path]:
-    """A place to write an archive that is on its way in."""
+    """Gives a temporary path for an archive that is being written, and removes it afterwards."""
     drafts = installs_folder() / "bundles" / "drafts"
     drafts.mkdir(parents=True, exist_ok=True)
     for abandoned in drafts.iterdir():
@@ -94,31 +97,32 @@ def draft_file() -> Iterator[Path]:
 
 
 def keep_archive(draft: Path, bundle: Bundle) -> None:
-    """For an archive that came from elsewhere."""
+    """Stores the archive of a large build that came from a farm or from a file, after checking it
+    against its hash.
+    """
     if blob_id(draft) != bundle.blob_id:
         raise BadInputError(f"the bundle {bundle.blob_id[:12]} is damaged (copy or fetch it again)")
     _keep(draft, bundle)
 
 
-@contextmanager
-def unpacking_lock(bundle: Bundle) -> Iterator[None]:
-    """Of several runs or workers on one machine, one does the work."""
-    folder = unpacked_folder(bundle)
-    folder.parent.mkdir(parents=True, exist_ok=True)
-    with folder.with_suffix(".lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        yield
+def unpacking_lock(bundle: Bundle) -> AbstractContextManager[None]:
+    """A lock that lets only one run or worker on this machine unpack this build at a time."""
+    unpacked_folder(bundle).parent.mkdir(parents=True, exist_ok=True)
+    return locked(unpacked_folder(bundle).with_suffix(".lock"), fcntl.LOCK_EX)
 
 
 def is_unpacked(bundle: Bundle) -> bool:
-    """Also marks it as used, where that may be done."""
+    """Whether this machine has this large build unpacked.
+
+    If so, the folder is also marked as recently used, which keeps it from being cleared away.
+    """
     with suppress(OSError):
         os.utime(unpacked_folder(bundle))
     return unpacked_folder(bundle).is_dir()
 
 
 def unpack_bundle(bundle: Bundle, source: Path) -> None:
-    """The caller holds `unpacking_lock`."""
+    """Unpacks a large build from the archive at `source`. The caller must hold `unpacking_lock`."""
     folder = unpacked_folder(bundle)
     partial = folder.with_suffix(".partial")
     shutil.rmtree(partial, ignore_errors=True)
@@ -131,11 +135,9 @@ def unpack_bundle(bundle: Bundle, source: Path) -> None:
         shutil.rmtree(partial, ignore_errors=True)
 
 
-def hold(bundle: Bundle) -> int:
-    """A descriptor that keeps the unpacked folder from being deleted while it is open."""
-    descriptor = os.open(unpacked_folder(bundle), os.O_RDONLY)
-    fcntl.flock(descriptor, fcntl.LOCK_SH)
-    return descriptor
+def hold(bundle: Bundle) -> AbstractContextManager[None]:
+    """A lock that keeps an unpacked build from being deleted while a run is using it."""
+    return locked(unpacked_folder(bundle), fcntl.LOCK_SH)
 
 
 def _keep(draft: Path, bundle: Bundle) -> None:
@@ -145,7 +147,7 @@ def _keep(draft: Path, bundle: Bundle) -> None:
 
 
 def _state_of(folder: Path) -> str:
-    # No program can set a file's ctime back, so no change can hide from this.
+    # This hash changes with any edit, because no program can set a file's ctime back.
     state = hashlib.sha256()
     for entry in archive.members_of(folder):
         found = entry.stat(follow_symlinks=False)
@@ -161,16 +163,8 @@ def _make_room(bundles: Path, needed_bytes: int) -> None:
         is_short = shutil.disk_usage(bundles).free < needed_bytes
         with suppress(OSError):
             if time.time() - folder.stat().st_mtime > IDLE_S[is_short]:
-                _delete_unless_held(folder)
+                with locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
+                    # It is renamed first, so that no run can take a half-deleted bundle for whole.
+                    shutil.rmtree(folder.rename(folder.with_suffix(".gone")))
     if (free_bytes := shutil.disk_usage(bundles).free) < needed_bytes:
         raise OSError(0, f"it needs {needed_bytes >> 20} MiB, and {free_bytes >> 20} are free")
-
-
-def _delete_unless_held(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        # In one step, so that nobody takes what is left of it for the whole.
-        shutil.rmtree(folder.rename(folder.with_suffix(".gone")))
-    finally:
-        os.close(descriptor)

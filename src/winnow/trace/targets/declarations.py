@@ -7,21 +7,24 @@
     undo = ["acl", "remove", "{host}", "{to}", "{service}"]
     reach = [{ from = "{host}", to = "{to}", traffic = "tcp:{service}", expect = "block" }]
 
-The fuzzer draws `service` from its list, and `host` and `to` from the topology, and makes the line
+The fuzzer draws `service` from its list, and `host` and `to` from the topology, and makes this line
+of a scenario:
 
     {"do": "apply", "name": "deny", "host": "h1", "to": "h3", "with": {"service": "23"}}
 
-Hosts, switches and replicas go into the line's usual fields, so replay and the search treat them
-as they do those of any other input. The rule is part of the input, so a search that leaves the
-change of configuration out leaves out the change in what is expected too.
+Hosts, switches and replicas go into the line's usual fields, so replaying and minimizing treat them
+as they do those of any other input. The `reach` rule is part of the input. So if minimizing leaves
+the change of configuration out, the hosts are no longer expected to be blocked either.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
 from msgspec import Struct
 
+from winnow.trace.flaws import FINITE, limited
 from winnow.trace.scenarios.lines import Action, Line
 from winnow.trace.targets.placeholders import fill_in, placeholders_in
+from winnow.trace.targets.processes import Command
 from winnow.trace.targets.reach import ReachRule
 
 # Where a command runs. It may also be a name under [machines].
@@ -32,12 +35,13 @@ FROM_TOPOLOGY = ("host", "to", "switch")
 
 class DeclaredInput(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     name: str
-    command: tuple[str, ...]
+    command: Command
     undo: tuple[str, ...] = ()
     arguments: dict[str, tuple[str | int, ...]] = {}
     on: str = ONCE
     reach: tuple[ReachRule, ...] = ()  # in force from the command until its undo
-    weight: float = 1.0  # against the target's other inputs
+    # How often the fuzzer chooses this input, compared with the other inputs of the target.
+    weight: Annotated[float, limited("is no weight (use 0 or more)", ge=0, le=FINITE)] = 1.0
 
     @property
     def action(self) -> Action:
@@ -45,7 +49,10 @@ class DeclaredInput(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
 
     @property
     def fields(self) -> tuple[str, ...]:
-        """Those of Line that it needs, beside `name` and `arguments`."""
+        """Which of `host`, `to`, `switch` and `replica` a scenario must give when it uses this
+        input. The first three are needed if its commands or rules mention them, and `replica` if it
+        runs on one chosen machine.
+        """
         rules = (text for rule in self.reach for text in (rule.sender, rule.to))
         used = {
             name for text in (*self.command, *self.undo, *rules) for name in placeholders_in(text)
@@ -59,35 +66,36 @@ class DeclaredInput(Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
 
     def rules_for(self, line: Line) -> tuple[ReachRule, ...]:
         values = _values(line)
-        return tuple(
-            ReachRule(
-                sender=fill_in(rule.sender, values),
-                to=fill_in(rule.to, values),
-                traffic=rule.traffic and fill_in(rule.traffic, values),
-                expect=rule.expect,
-            )
-            for rule in self.reach
-        )
+        rules = []
+        for rule in self.reach:
+            sender, to = fill_in(rule.sender, values), fill_in(rule.to, values)
+            traffic = rule.traffic and fill_in(rule.traffic, values)
+            rules.append(ReachRule(sender=sender, to=to, traffic=traffic, expect=rule.expect))
+        return tuple(rules)
 
 
 class DeclaredInvariant(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """Has either a `command` or a `state`."""
+    """An invariant that the target file defines for itself.
+
+    It has either a `command` that must succeed, or a `state`: a pattern of log lines, whose values
+    are compared between replicas.
+    """
 
     name: str
-    # What must be healthy for it to be judged.
+    # Which replicas must be healthy for the invariant to be checked at all.
     needs: Literal["majority", "uncut-majority", "all"] = "majority"
     command: tuple[str, ...] = ()  # must exit with 0
     on: str = ONCE
     # The latest values of this state must be the same at all replicas, or differ between any two.
     state: str = ""
     must: Literal["agree", "differ"] = "agree"
-    per: tuple[str, ...] = ()  # the pattern's groups that say what a value is about
-    where: dict[str, str] = {}  # only values with these groups count
+    per: tuple[str, ...] = ()  # values are compared only if these groups of the pattern are equal
+    # A value counts only if these groups of the pattern have these texts.
+    where: dict[str, str] = {}
     retry: bool = True  # False for a command that mends what it finds, and would pass next time
 
 
 def _values(line: Line) -> dict[str, str]:
-    drawn = {
-        name: str(value) for name in FROM_TOPOLOGY if (value := getattr(line, name)) is not None
-    }
-    return drawn | dict(line.arguments or ())
+    drawn = [(name, getattr(line, name)) for name in FROM_TOPOLOGY]
+    given = (*drawn, *(line.arguments or ()))
+    return {name: str(value) for name, value in given if value is not None}

@@ -1,4 +1,6 @@
-"""What runs where: a target's processes and ports, with what its file leaves unsaid filled in."""
+"""Works out which of a target's processes run on which machine, and which process owns each
+port.
+"""
 
 from msgspec.structs import replace
 
@@ -7,14 +9,16 @@ from winnow.trace.targets.target import Target
 
 
 class Layout:
-    """The same for a target with one `command` as for one with a `[[process]]` for each part."""
+    """A target's processes, ports and machines. A target with a single `command` is given one
+    process, called "controller", so that the testbed can treat all targets alike.
+    """
 
     def __init__(self, target: Target) -> None:
         processes = list(target.processes)
         if target.command:
             processes.append(ProcessSpec(CONTROLLER, target.command))
         of_replicas = [each for each in processes if not each.on]
-        self.controller = _user_of("openflow_port", of_replicas)  # it speaks OpenFlow
+        self.controller = _user_of("openflow_port", of_replicas)  # the process that speaks OpenFlow
         if not any(PEER_PORT in each.ports for each in processes):
             owner = _user_of("peer_port", of_replicas)
             processes = [
@@ -45,7 +49,11 @@ def machine_count(target: Target) -> int:
 
 
 def _user_of(placeholder: str, processes: list[ProcessSpec]) -> str:
-    """A port may reach its process through a file, and then the controller is the best guess."""
+    """Names the process whose command or environment uses a variable such as {openflow_port}.
+
+    If none does, the value may reach it through a file, and the controller process is the best
+    guess.
+    """
     likeliest = max(
         processes, key=lambda each: (each.mentions(placeholder), each.name == CONTROLLER)
     )

@@ -1,11 +1,14 @@
-"""The {names} in a target's commands and environment.
+"""Checks and fills in placeholders, such as {replica}, in a target's commands and environment.
 
 Only a plain word in braces is a placeholder, so JSON and shell code pass through untouched.
 `{{word}}` stands for a literal `{word}`.
 """
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
+
+from msgspec import Struct
+from msgspec.structs import asdict
 
 from winnow.trace.flaws import FlawError, Keys, suggestion
 
@@ -28,6 +31,10 @@ PLACEHOLDERS = (
     "tls_ca",
 )
 
+# The keys of a target file whose values may hold placeholders.
+_FILLED_IN = {"command", "commands", "undo", "arguments", "prepare", "install", "logs", "env"}
+_FILLED_IN |= {"lists", "tls", "members"}
+
 _BRACED = re.compile(r"\{(?P<literal>\{[A-Za-z][\w-]*\})\}|\{(?P<name>[A-Za-z][\w-]*)\}")
 
 
@@ -38,7 +45,10 @@ def expand(text: str, values: Mapping[str, object]) -> str:
 
 
 def fill_in(text: str, values: Mapping[str, str]) -> str:
-    """Replaces only these, and leaves all else for `expand`."""
+    """Replaces each `{name}` in the text for which `values` has a value.
+
+    All other braces are left as they are, for a later call of `expand`.
+    """
     return _BRACED.sub(lambda found: values.get(found["name"], found[0]), text)
 
 
@@ -46,8 +56,24 @@ def placeholders_in(text: str) -> list[str]:
     return [found["name"] for found in _BRACED.finditer(text) if found["name"]]
 
 
+def texts_in(part: object, keys: Keys = ()) -> Iterator[tuple[Keys, str]]:
+    """Walks a part of a target, and yields each string in which variables such as {replica} are
+    filled in. Each comes with the keys that lead to it, so that an error can point at it.
+    """
+    if isinstance(part, Struct):
+        part = asdict(part)
+    if isinstance(part, dict | tuple):
+        for key, child in part.items() if isinstance(part, dict) else enumerate(part):
+            yield from texts_in(child, (*keys, key))
+    elif isinstance(part, str) and _FILLED_IN.intersection(keys):
+        yield keys, part
+
+
 def check_placeholders(text: str, keys: Keys, own: Collection[str] = ()) -> None:
-    """`own` are those that the target adds."""
+    """Raises FlawError if the text uses a `{name}` that Winnow cannot fill in.
+
+    `own` are the names that the target file defines, besides the built-in ones.
+    """
     names = (*PLACEHOLDERS, *own)
     if "\0" in text:
         raise FlawError(keys, "a program cannot be given a NUL character (remove it)")

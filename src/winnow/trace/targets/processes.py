@@ -11,13 +11,19 @@ is one. A target may add others, which are numbered after the replicas:
     [[process]] agent, on = "chassis"
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
 from msgspec import Struct
 
-# To add one, see testbed/framing/splitters.py.
+from winnow.trace.flaws import limited
+
+Command = Annotated[tuple[str, ...], limited("is empty (list the program first)", min_length=1)]
+_Bytes = Annotated[int, limited("is no count of bytes (use 0 or more)", ge=0)]
+
+# To add a framing, see testbed/framing/splitters.py.
 Framing = Literal["lines", "u32", "length", "json", "http1", "http2", "opaque"]
-# A gap in one of these would be read as garbage, and not as a lost message.
+# A stream with one of these framings cannot lose a message: the receiver would read what follows
+# the gap as garbage.
 _NEVER_LOSSY: tuple[Framing, ...] = ("http1", "http2", "opaque")
 
 CONTROLLER = "controller"  # the process that a target's own `command` starts
@@ -25,43 +31,53 @@ PEER_PORT = "peer"  # the port behind {peer_port} and {peers}
 
 
 class TlsKeys(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """PEM files, with placeholders. By default they are those that Winnow makes for the run."""
+    """The paths of the PEM files for a TLS connection, which may use variables such as {here}.
+
+    The defaults are the keys that Winnow makes for each run.
+    """
 
     cert: str = "{tls_cert}"
     key: str = "{tls_key}"
-    # What a caller shows, if that is not the same.
+    # The certificate and key that a process shows when it is the client, if they are different
+    # ones.
     client_cert: str = ""
     client_key: str = ""
 
 
 class ChannelSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """How to read the connections to one port."""
+    """Says how Winnow finds the boundaries of messages in the TCP connections to one of the
+    controller's ports, and whether those connections use TLS.
+    """
 
     framing: Framing = "opaque"
-    # For "length": where the length is, and how many of a message's bytes it leaves out. By
-    # default those are the bytes up to its own end; 0 says that it counts the whole message.
-    offset: int = 0
-    width: int = 4
+    # These four describe the length field of the "length" framing. `uncounted` is how many of a
+    # message's bytes the length leaves out: by default all up to the field's end, and 0 for none.
+    offset: _Bytes = 0
+    width: Annotated[int, limited("is no width (a length is 1 to 8 bytes wide)", ge=1, le=8)] = 4
     byte_order: Literal["big", "little"] = "big"
-    uncounted: int | None = None
-    # Treat it as TCP does, even though Winnow could take whole messages out of it.
+    uncounted: _Bytes | None = None
+    # If set, a partition stalls the stream as TCP would, though Winnow could drop whole messages.
     reliable: bool = False
     tls: bool | TlsKeys = False
 
     @property
     def is_lossy(self) -> bool:
-        """Whether a drop or a partition may lose a message and leave the connection open."""
+        """Whether an injected fault, such as a partition, may lose a single message and leave the
+        connection open.
+        """
         return not self.reliable and self.framing not in _NEVER_LOSSY
 
 
 class OpenFlowSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    tls: bool | TlsKeys = False  # the keys are the switches'
-    # Its switches are among its own processes, so it has no use for Winnow's.
+    tls: bool | TlsKeys = False  # any keys given here are those that the switches show
+    # The target runs its own switches among its processes, so Winnow emulates none.
     own_switches: bool = False
 
 
 class Readiness(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """A process is ready once all of those that are given have been seen since its start."""
+    """The tests for whether a process has finished starting. All that are given must have
+    passed.
+    """
 
     log: str = ""  # a line of its output has matched this pattern
     port: str = ""  # this port of its own has accepted a connection
@@ -70,14 +86,14 @@ class Readiness(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=T
 
 class ProcessSpec(Struct, frozen=True, omit_defaults=True):
     name: str
-    command: tuple[str, ...]
+    command: Command
     on: str = ""  # a name under [machines]; by default it is part of each replica
     prepare: tuple[str, ...] = ()
     env: dict[str, str] = {}
     logs: tuple[str, ...] = ()
     ports: dict[str, ChannelSpec] = {}
     ready: Readiness = Readiness()
-    needs: tuple[str, ...] = ()  # when its whole machine starts, it waits for these to be ready
+    needs: tuple[str, ...] = ()  # processes that must be ready first, when the machine starts
     spared: tuple[str, ...] = ()  # kinds of fault that the fuzzer does not aim at it
 
     def mentions(self, placeholder: str) -> bool:

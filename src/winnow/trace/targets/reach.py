@@ -23,10 +23,9 @@ class ReachRule(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=T
     expect: Expectation
 
 
-def check_traffic(traffic: str, keys: Keys) -> None:
-    found = re.fullmatch(r"icmp|broadcast|(?:udp|tcp):(0|[1-9][0-9]{0,4})", traffic)
-    if not found or int(found[1] or 0) > 0xFFFF:
-        raise FlawError(
-            keys,
-            f'"{traffic}" is no kind of traffic (write it like udp:53, tcp:22, icmp or broadcast)',
-        )
+def check_traffic(traffic: str | None, keys: Keys) -> None:
+    """Refuses a text that names no kind of traffic. None means every kind, and passes."""
+    found = re.fullmatch(r"icmp|broadcast|(?:udp|tcp):(0|[1-9][0-9]{0,4})", traffic or "")
+    if traffic is not None and (not found or int(found[1] or 0) > 0xFFFF):
+        remedy = "write it like udp:53, tcp:22, icmp or broadcast"
+        raise FlawError(keys, f'"{traffic}" is no kind of traffic ({remedy})')

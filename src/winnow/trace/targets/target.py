@@ -1,58 +1,79 @@
-"""How to run a controller: what a target file says, with a copy of the files that it names."""
+"""The record that says how to run a controller: the contents of its target file, and a copy of the
+files that this names. target_file.py reads one.
+"""
 
-from msgspec import Struct, field
+from typing import Annotated
+
+from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import force_setattr
 
+from winnow.trace.flaws import FINITE, limited
 from winnow.trace.old_speed import note_speed, stretched
-from winnow.trace.seeds import RUNTIMES_SEEDS
+from winnow.trace.seeds import RUNTIMES_SEEDS, VariableName
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
-from winnow.trace.targets.processes import ChannelSpec, OpenFlowSpec, ProcessSpec
+from winnow.trace.targets.processes import ChannelSpec, Command, OpenFlowSpec, ProcessSpec
 from winnow.trace.targets.reach import PLAIN_TRAFFIC, ReachRule
 
 # In the order in which they are reported, when several are violated at once.
 INVARIANTS = ("crash", "one-master", "loop", "isolation", "blackhole")
 
-# Under {here}, when another build is replayed: the recorded build's files, for its invariants.
+# When a trace is replayed on another build, this folder under {here} holds the files of the
+# recorded build, so that the recorded invariants can be loaded from it.
 RECORDED_FILES = ".recorded"
 
-# A drop stays armed until the settle ends. Many of them would eat every retry, and few controllers
-# could mend the damage within their grace.
+# A drop waits for its message until the settle ends. Many drops at once would lose every retry too,
+# and few controllers could mend that damage within their grace.
 DROPS_PER_BURST = 2
+MAX_BUNDLE_BYTES = 32 * 2**30
+
+TimeLimit = Annotated[float, limited("is no time limit (give seconds, above 0)", gt=0, le=FINITE)]
+Seconds = Annotated[float, limited("is no duration (give seconds, 0 or more)", ge=0, le=FINITE)]
+Count = Annotated[int, limited("is no count (choose 0 or more)", ge=0)]
+_BundleBytes = Annotated[int, limited("is too large for a bundle", ge=0, le=MAX_BUNDLE_BYTES)]
 
 
-# The [peers] table describes one port, the one behind {peer_port}.
+# The [peers] table describes the connections to {peer_port}, as it would those to any other port.
 Peers = ChannelSpec
 
 
 class StatePattern(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     name: str
     pattern: str
-    process: str = ""  # whose lines it is looked for in; by default, those of all
-    # The replica that logged it last holds the role of this name, such as leader of a store.
+    process: str = ""  # the process whose output is searched; by default, every process
+    # If set, the replica that logged this state last holds a role of that name, such as "leader".
     is_role: bool = field(default=False, name="role")
+    # Whether the first timer to fire wins that role, as in Raft. Only then can a replay decide it.
+    is_timed: bool = field(default=True, name="timed")
 
 
 class Check(Struct, frozen=True, forbid_unknown_fields=True):
     # Built-in names, or "file.py:function" for an invariant of the user's own.
     invariants: tuple[str, ...] = INVARIANTS
-    grace_s: float = field(default=2.0, name="grace")
-    startup_s: float = field(default=30.0, name="startup")
-    # How long the controller may sit idle in the middle of its work. Learned, unless given.
-    quiet_s: float | None = field(default=None, name="quiet")
-    # How long its own timers go on setting the network up, once the switches have connected.
-    warmup_s: float = field(default=0.0, name="warmup")
+    grace_s: TimeLimit = field(default=2.0, name="grace")
+    startup_s: TimeLimit = field(default=30.0, name="startup")
+    # How long the controller may sit idle in the middle of its work. If None, Winnow measures it.
+    quiet_s: Seconds | None = field(default=None, name="quiet")
+    # For how long after the switches connect the controller's timers go on setting the network up.
+    warmup_s: Seconds = field(default=0.0, name="warmup")
     traffic: tuple[str, ...] = (PLAIN_TRAFFIC,)  # the kinds of frame that the invariants follow
     reach: tuple[ReachRule, ...] = ()
+    # A command that prints who has a vote, for a cluster whose members can leave and join.
+    # While unset it is no part of a build's digest, so that older builds keep their digests.
+    members: tuple[str, ...] | UnsetType = UNSET
     declared: tuple[DeclaredInvariant, ...] = ()  # the file's [[invariant]] tables
 
 
 class Switches(Struct, frozen=True, forbid_unknown_fields=True):
-    tables: int = 32
-    table_size: int = 4096
+    tables: Annotated[int, limited("is not between 1 and 254", ge=1, le=254)] = 32
+    table_size: Annotated[int, limited("is not between 1 and 2^32 - 1", ge=1, lt=2**32)] = 4096
 
 
 class Fingerprints(Struct, frozen=True):
-    """Overrides for what replay learns. See docs/replay.md."""
+    """The target file's `[fingerprints]` table, which says which messages are periodic.
+
+    A replay does not wait for periodic messages, such as heartbeats. Winnow learns which those are
+    from the recording, and this table corrects it. See docs/replay.md.
+    """
 
     periodic: tuple[str, ...] = ()
     not_periodic: tuple[str, ...] = ()
@@ -67,40 +88,51 @@ class TargetFile(Struct, frozen=True):
 class Bundle(Struct, frozen=True):
     """A build too large to travel in each trace: an archive of a folder, named by its hash."""
 
-    blob_id: str
-    size_bytes: int
-    unpacked_bytes: int
+    blob_id: Annotated[str, limited("is no hash", pattern=r"^[0-9a-f]{64}\Z")]
+    size_bytes: _BundleBytes
+    unpacked_bytes: _BundleBytes
 
 
-class Target(Struct, frozen=True):
-    name: str
-    command: tuple[str, ...]  # may be empty if there are `processes`. layout.py joins the two
-    replicas: int = 1
+class Settings(Struct, frozen=True):
+    """The settings that are the same in a target file and in the Target record that is loaded from
+    it. docs/reference.md explains each.
+    """
+
+    name: str = ""
+    command: tuple[str, ...] = ()  # may be empty if there are processes; layout.py joins the two
+    replicas: Annotated[int, limited("is not between 1 and 64", ge=1, le=64)] = 1
     prepare: tuple[str, ...] = ()
     env: dict[str, str] = {}
     peers: Peers = Peers()
-    states: tuple[StatePattern, ...] = ()
     check: Check = Check()
     switches: Switches = Switches()
+    install: tuple[str, ...] = ()  # a command that fills {installed}, once on each machine
+    logs: tuple[str, ...] = ()  # files whose lines count as the controller's output
+    # Only an old file has another speed than 1. Its durations are converted as it is read.
+    speed: Annotated[float, limited("is not between 1 and 100", ge=1, le=100)] = 1.0
+    machines: dict[str, int] = {}  # how many machines there are of each kind other than replicas
+    lists: dict[str, str] = {}  # placeholders that repeat a text for each replica, with commas
+    openflow: OpenFlowSpec = OpenFlowSpec()
+    seeds: tuple[VariableName, ...] = ()  # environment variables that seed its own randomness
+
+
+class Target(Settings, frozen=True):
+    """All that is needed to run a controller and to judge it. Every trace carries one."""
+
+    states: tuple[StatePattern, ...] = ()
     fingerprints: Fingerprints = Fingerprints()
-    fuzz_weights: dict[str, float] = {}
     files: tuple[TargetFile, ...] = ()
-    fuzz_drops_per_burst: int = DROPS_PER_BURST
+    inputs: tuple[DeclaredInput, ...] = ()
+    bundle: Bundle | None = None  # unpacked as {bundle}, once on each machine
+    processes: tuple[ProcessSpec, ...] = ()
+    label: str = ""  # a name for this build, from `--build` or else the git commit
+    # The keys of the file's [fuzz] table.
+    fuzz_weights: dict[str, float] = {}
+    fuzz_drops_per_burst: Count = DROPS_PER_BURST
     # Whether a one-way partition, or one between one pair, may still be in force at a settle.
     fuzz_lasting_partial_partitions: bool = False
-    fuzz_finds_silent_hosts: bool = False  # so that it may miss a host's announcement
-    fuzz_commands: tuple[tuple[str, ...], ...] = ()  # for the fuzzer's `run` inputs
-    inputs: tuple[DeclaredInput, ...] = ()
-    install: tuple[str, ...] = ()  # fills {installed}, once for each machine
-    logs: tuple[str, ...] = ()  # files whose lines count as the controller's output
-    speed: float = 1.0  # only an old file has another, and that is converted at once
-    bundle: Bundle | None = None  # unpacked as {bundle}, once for each machine
-    processes: tuple[ProcessSpec, ...] = ()
-    machines: dict[str, int] = {}  # how many there are of each kind that is no replica
-    lists: dict[str, str] = {}  # placeholders: a text for each replica, joined with commas
-    openflow: OpenFlowSpec = OpenFlowSpec()
-    label: str = ""  # of this build, for people: `--build`, or else the git commit
-    seeds: tuple[str, ...] = ()  # environment variables from which it seeds its own randomness
+    fuzz_finds_silent_hosts: bool = False  # the controller finds a host whose ARP it has missed
+    fuzz_commands: tuple[Command, ...] = ()  # for the fuzzer's `run` inputs
 
     @property
     def roles(self) -> list[str]:
@@ -108,7 +140,9 @@ class Target(Struct, frozen=True):
 
     @property
     def drawn_seeds(self) -> list[str]:
-        """The variables that get a new value in each run. The target may fix one in its `env`."""
+        """The environment variables, such as PYTHONHASHSEED, to which Winnow gives a random value
+        in each run. One that the target sets in its `env` keeps that value.
+        """
         return [name for name in (*RUNTIMES_SEEDS, *self.seeds) if name not in self.env]
 
     def __post_init__(self) -> None:

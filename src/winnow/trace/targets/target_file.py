@@ -1,4 +1,4 @@
-"""Reads and checks the target file, and packs and unpacks the files that it names."""
+"""Reads and checks a target file, and packs and unpacks the controller's files that it names."""
 
 import math
 import os
@@ -6,90 +6,73 @@ import re
 import tomllib
 from collections.abc import Iterator, Mapping
 from pathlib import Path, PurePosixPath
-from typing import Annotated, Literal
+from typing import Any, Literal
 
-from msgspec import Meta, Struct, field, structs
+from msgspec import Struct, field, structs
 
 from winnow.trace.errors import BadInputError
-from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
-from winnow.trace.hashing import is_blob_id
+from winnow.trace.flaws import FlawError, Keys, check_choice, convert, read_text
 from winnow.trace.positions import toml_line
 from winnow.trace.scenarios.kinds import FAULT_KINDS
-from winnow.trace.seeds import VariableName
-from winnow.trace.targets.bundles import MAX_BUNDLE_BYTES, pack_bundle
-from winnow.trace.targets.declaration_checks import check_declarations, declared_texts
-from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
+from winnow.trace.targets import target as records
+from winnow.trace.targets.bundles import pack_bundle
+from winnow.trace.targets.declaration_checks import check_declarations
+from winnow.trace.targets.declarations import FROM_TOPOLOGY, DeclaredInput, DeclaredInvariant
 from winnow.trace.targets.layout import Layout
-from winnow.trace.targets.placeholders import check_placeholders
-from winnow.trace.targets.process_tables import (
-    ProcessTable,
-    check_processes,
-    own_placeholders,
-    process_texts,
-    processes_in,
-    states_in,
-)
-from winnow.trace.targets.processes import OpenFlowSpec
+from winnow.trace.targets.placeholders import check_placeholders, texts_in
+from winnow.trace.targets.process_tables import check_processes, own_placeholders
+from winnow.trace.targets.processes import ChannelSpec, Command, ProcessSpec, Readiness
 from winnow.trace.targets.reach import check_traffic
-from winnow.trace.targets.target import (
-    DROPS_PER_BURST,
-    INVARIANTS,
-    Bundle,
-    Check,
-    Fingerprints,
-    Peers,
-    StatePattern,
-    Switches,
-    Target,
-    TargetFile,
-)
+from winnow.trace.targets.target import INVARIANTS, Bundle, Check, StatePattern, Target, TargetFile
 
-MAX_REPLICAS = 64
 MAX_FILES = 20_000
 MAX_FILES_BYTES = 60 * 2**20
 
 
 class _Fuzz(Struct, forbid_unknown_fields=True):
     weights: dict[str, float] = {}
-    drops_per_burst: int = DROPS_PER_BURST
+    drops_per_burst: records.Count = records.DROPS_PER_BURST
     lasting_partial_partitions: bool = False
     finds_silent_hosts: bool = False
-    commands: tuple[tuple[str, ...], ...] = ()
+    commands: tuple[Command, ...] = ()
 
 
-class _WrittenFingerprints(Fingerprints, frozen=True, forbid_unknown_fields=True):
-    """A file may have no other keys. An older trace has two that are no longer read."""
+class _WrittenFingerprints(records.Fingerprints, frozen=True, forbid_unknown_fields=True):
+    """The `[fingerprints]` table as it is read from a target file, where an unknown key is an
+    error.
+
+    The base class must let unknown keys through, because old traces have two that no longer exist.
+    """
 
 
-class _Document(Struct, forbid_unknown_fields=True):
-    command: tuple[str, ...] = ()
-    name: str = ""
-    replicas: int = 1
+class _WrittenProcess(ProcessSpec, frozen=True, forbid_unknown_fields=True):
+    ports: dict[str, Any] = field(default_factory=dict)  # each a framing's name, or a ChannelSpec
+    # With ProcessSpec's own default, this would be left out when encoded, and a build's hash
+    # change.
+    ready: Readiness = Readiness()
+    state: tuple[StatePattern, ...] = ()
+
+
+class _Document(records.Settings, frozen=True, forbid_unknown_fields=True):
+    """A target file as it is parsed.
+
+    It adds to the shared settings those keys of the file that a loaded Target holds in another
+    form, or does not keep.
+    """
+
     files: tuple[str, ...] = ()
     bundle: str = ""
-    install: tuple[str, ...] = ()
-    prepare: tuple[str, ...] = ()
-    logs: tuple[str, ...] = ()
-    speed: Annotated[float, Meta(ge=1, le=100)] = 1.0  # these two are of old files: old_speed.py
-    speed_when: Literal["always", "idle"] = "always"
-    env: dict[str, str] = {}
-    seeds: tuple[VariableName, ...] = ()
-    process: tuple[ProcessTable, ...] = ()
-    machines: dict[str, int] = {}
-    lists: dict[str, str] = {}
-    openflow: OpenFlowSpec = OpenFlowSpec()
-    peers: Peers = Peers()
+    speed_when: Literal["always", "idle"] = "always"  # old files have it, and it is ignored
+    process: tuple[_WrittenProcess, ...] = ()
     state: tuple[StatePattern, ...] = ()
     input: tuple[DeclaredInput, ...] = ()
     invariant: tuple[DeclaredInvariant, ...] = ()
-    check: Check = Check()
-    switches: Switches = Switches()
     fingerprints: _WrittenFingerprints = _WrittenFingerprints()
     fuzz: _Fuzz = field(default_factory=_Fuzz)
 
 
 def load_target(path: Path) -> Target:
-    """From a target file, or from a folder that holds a `target.toml`."""
+    """Reads a target from a TOML file, or from the `target.toml` in a folder."""
     if path.is_dir():
         path = path / "target.toml"
     text = read_text(path, "target")
@@ -99,18 +82,19 @@ def load_target(path: Path) -> Target:
         what, _, where = str(error).partition(" (at ")
         found = re.match(r"line (\d+)", where)
         line = found[1] if found else text.rstrip().count("\n") + 1
-        raise BadInputError(
-            f"{path}:{line}: this is not TOML: {what[:1].lower()}{what[1:]} (mend the syntax)"
-        ) from error
+        complaint = f"this is not TOML: {what[:1].lower()}{what[1:]} (mend the syntax)"
+        raise BadInputError(f"{path}:{line}: {complaint}") from error
     try:
         return _target_of(convert(table, _Document), path)
     except FlawError as flaw:
-        line = toml_line(text, flaw.keys, near=_text_at(table, flaw.keys))
-        raise BadInputError(f"{path}:{line}: {flaw}") from flaw
+        raise BadInputError(f"{path}:{toml_line(text, flaw.keys)}: {flaw}") from flaw
 
 
 def unpack_files(target: Target, folder: Path) -> None:
-    """Writes the target's files into a fresh folder, which then serves as `{here}`."""
+    """Writes the controller's files, of which the target holds a copy, into a fresh folder.
+
+    The target's commands then refer to that folder as `{here}`.
+    """
     try:
         _check_files(target.files)
     except FlawError as flaw:
@@ -124,21 +108,19 @@ def unpack_files(target: Target, folder: Path) -> None:
 
 
 def check_target(target: Target) -> None:
-    """Raises FlawError, with the keys of the target file, unless this target can be run."""
-    if not 1 <= target.replicas <= MAX_REPLICAS:
-        raise FlawError(("replicas",), f"choose between 1 and {MAX_REPLICAS} replicas")
+    """Raises FlawError unless the parts of this target fit together, so that it can be run. The
+    limits on single values are in their types, and are enforced when a target is decoded.
+    """
     check_processes(target)
     own = own_placeholders(target)
     for keys, text in texts_with_placeholders(target):
-        check_placeholders(text, keys, own)
+        is_of_an_input = keys[0] == "input" and keys[2] != "arguments"
+        drawn = [*FROM_TOPOLOGY, *target.inputs[int(keys[1])].arguments] if is_of_an_input else []
+        check_placeholders(text, keys, own + drawn)
         if "{installed}" in text and not target.install:
             raise FlawError(keys, "nothing fills {installed} (add an `install` command)")
         if "{bundle}" in text and target.bundle is None:
             raise FlawError(keys, "there is no {bundle} (name the build's folder in `bundle`)")
-    if target.bundle is not None:
-        _check_bundle(target.bundle)
-    if not all(target.fuzz_commands):
-        raise FlawError(("fuzz", "commands"), "a command is empty (remove it)")
     for name in (*target.env, *(name for each in target.processes for name in each.env)):
         if not re.fullmatch(r"[^=\0]+", name):
             raise FlawError(("env", name), f'"{name}" cannot name a variable (rename it)')
@@ -146,7 +128,6 @@ def check_target(target: Target) -> None:
         _check_pattern(state.pattern, ("state", index, "pattern"))
     for index, process in enumerate(target.processes):
         _check_pattern(process.ready.log, ("process", index, "ready"))
-    _check_limits(target)
     _check_invariants(target.check)
     check_declarations(target)
     check_weights(target.fuzz_weights)
@@ -158,7 +139,11 @@ def files_named_in(text: str) -> list[str]:
 
 
 def uses_own_keys(target: Target) -> bool:
-    """Whether Winnow has to make the keys behind {tls_cert}, {tls_key} and {tls_ca}."""
+    """Whether Winnow has to generate TLS keys for a run.
+
+    It does if the target file turns TLS on without naming keys, or refers to {tls_cert}, {tls_key}
+    or {tls_ca}.
+    """
     settings = (target.openflow.tls, *(each.tls for each in Layout(target).channels.values()))
     texts = (text for _, text in texts_with_placeholders(target))
     return True in settings or any("{tls_" in text for text in texts)
@@ -167,119 +152,81 @@ def uses_own_keys(target: Target) -> bool:
 def check_weights(weights: Mapping[str, float]) -> None:
     for kind, weight in weights.items():
         keys = ("fuzz", "weights", kind)
-        if kind not in FAULT_KINDS:
-            raise FlawError(keys, f'"{kind}" is no kind of fault ({suggestion(kind, FAULT_KINDS)})')
+        check_choice(kind, FAULT_KINDS, "{} is no kind of fault", keys)
         if not 0 <= weight < math.inf:
             raise FlawError(keys, f'the weight of "{kind}" is {weight} (use 0 or more)')
 
 
 def _target_of(document: _Document, path: Path) -> Target:
-    if not (document.command or document.process):
-        raise FlawError((), 'the key "command" is missing (add it, or a [[process]])')
+    folder, tables = path.parent, document.process
+    settings = _fields(document, records.Settings)
+    settings["name"] = document.name or path.resolve().parent.name
+    declared = document.check.declared + document.invariant
+    settings["check"] = structs.replace(document.check, declared=declared)
+    settings |= {f"fuzz_{key}": value for key, value in structs.asdict(document.fuzz).items()}
+    states = [structs.replace(state, process=each.name) for each in tables for state in each.state]
     target = Target(
-        name=document.name or path.resolve().parent.name,
-        command=document.command,
-        replicas=document.replicas,
-        prepare=document.prepare,
-        env=document.env,
-        peers=document.peers,
-        states=document.state + states_in(document.process),
-        processes=processes_in(document.process),
-        machines=document.machines,
-        lists=document.lists,
-        openflow=document.openflow,
+        **settings,
+        states=(*document.state, *states),
+        processes=tuple(_process_of(each, index) for index, each in enumerate(tables)),
         inputs=document.input,
-        check=structs.replace(
-            document.check, declared=document.check.declared + document.invariant
-        ),
-        switches=document.switches,
-        fingerprints=Fingerprints(
-            document.fingerprints.periodic, document.fingerprints.not_periodic
-        ),
-        fuzz_weights=document.fuzz.weights,
-        fuzz_drops_per_burst=document.fuzz.drops_per_burst,
-        fuzz_lasting_partial_partitions=document.fuzz.lasting_partial_partitions,
-        fuzz_finds_silent_hosts=document.fuzz.finds_silent_hosts,
-        fuzz_commands=document.fuzz.commands,
-        install=document.install,
-        logs=document.logs,
-        seeds=document.seeds,
-        speed=document.speed,
-        bundle=_packed(path.parent / document.bundle) if document.bundle else None,
+        fingerprints=records.Fingerprints(*structs.astuple(document.fingerprints)),
+        bundle=_packed(folder / document.bundle) if document.bundle else None,
     )
     check_target(target)
-    folder = path.parent
-    paths = {
-        *_listed_files(document.files, folder),
-        *_invariant_files(target.check, folder),
-        *_mentioned_files(target, folder),
-    }
+    paths = {*_listed_files(document.files, folder), *_invariant_files(target.check, folder)}
+    paths.update(_mentioned_files(target, folder))
     return structs.replace(target, files=_pack(sorted(paths), folder))
+
+
+def _process_of(table: _WrittenProcess, index: int) -> ProcessSpec:
+    ports = {}
+    for port, written in table.ports.items():
+        try:
+            whole = {"framing": written} if isinstance(written, str) else written
+            ports[port] = convert(whole, ChannelSpec)
+        except FlawError as flaw:
+            raise FlawError(("process", index, "ports", port), f'port "{port}": {flaw}') from flaw
+    return structs.replace(ProcessSpec(**_fields(table, ProcessSpec)), ports=ports)
 
 
 def _packed(folder: Path) -> Bundle:
     if not folder.is_dir():
         raise FlawError(("bundle",), f"there is no folder {folder} (build or unpack it first)")
     try:
-        return pack_bundle(folder.resolve())
+        bundle = pack_bundle(folder.resolve())
     except OSError as error:
         raise FlawError(("bundle",), f"cannot pack {folder}: {error}") from error
-
-
-def _check_bundle(bundle: Bundle) -> None:
-    if not is_blob_id(bundle.blob_id):
-        raise FlawError(("bundle",), "the bundle's id is no hash")
-    if not all(
-        0 <= size <= MAX_BUNDLE_BYTES for size in (bundle.size_bytes, bundle.unpacked_bytes)
-    ):
-        raise FlawError(("bundle",), f"a bundle holds at most {MAX_BUNDLE_BYTES >> 30} GiB")
-
-
-def _text_at(table: object, keys: Keys) -> str:
-    for key in keys:
-        if isinstance(table, dict):
-            table = table.get(key)
-        elif isinstance(table, list) and isinstance(key, int):
-            table = table[key]
-    return table if isinstance(table, str) else ""
+    if max(bundle.size_bytes, bundle.unpacked_bytes) > records.MAX_BUNDLE_BYTES:
+        raise FlawError(("bundle",), f"a bundle holds at most {records.MAX_BUNDLE_BYTES >> 30} GiB")
+    return bundle
 
 
 def texts_with_placeholders(target: Target) -> Iterator[tuple[Keys, str]]:
-    yield from ((("command", index), word) for index, word in enumerate(target.command))
-    yield from ((("prepare", index), word) for index, word in enumerate(target.prepare))
-    yield from ((("install", index), word) for index, word in enumerate(target.install))
-    yield from ((("logs", index), path) for index, path in enumerate(target.logs))
-    for index, command in enumerate(target.fuzz_commands):
-        yield from ((("fuzz", "commands", index), word) for word in command)
-    yield from ((("env", name), value) for name, value in target.env.items())
-    yield from process_texts(target)
-    yield from declared_texts(target)
+    """Yields each string of the target in which Winnow fills in variables such as {replica}, for
+    example the words of its commands. Each comes with the keys that lead to it in the target file.
+    """
+    tables = {
+        "fuzz": {"commands": target.fuzz_commands},
+        "check": {"members": target.check.members},
+        "process": target.processes,
+        "input": target.inputs,
+        "invariant": target.check.declared,
+    }
+    return texts_in(_fields(target, records.Settings) | tables)
+
+
+def _fields(record: Struct, base: type[Struct]) -> dict[str, Any]:
+    """The values of those fields that a record has inherited from `base`."""
+    return {name: getattr(record, name) for name in base.__struct_fields__}
 
 
 def _check_pattern(pattern: str, keys: Keys) -> None:
     try:
         re.compile(pattern)
     except (re.error, OverflowError, RecursionError) as error:
-        raise FlawError(
-            keys,
-            f"the pattern is no regular expression: {error} "
-            "(use Python's syntax, as in 'leader is (?P<leader>\\d+)')",
-        ) from error
-
-
-def _check_limits(target: Target) -> None:
-    for key, seconds in (("grace", target.check.grace_s), ("startup", target.check.startup_s)):
-        if not 0 < seconds < math.inf:
-            raise FlawError(("check", key), f'"{key}" is {seconds} (give seconds, above 0)')
-    for key, seconds in (("quiet", target.check.quiet_s or 0), ("warmup", target.check.warmup_s)):
-        if not 0 <= seconds < math.inf:
-            raise FlawError(("check", key), f'"{key}" is out of range (give seconds, 0 or more)')
-    if target.fuzz_drops_per_burst < 0:
-        raise FlawError(("fuzz", "drops_per_burst"), "choose 0 or more drops")
-    if not 1 <= target.switches.tables <= 254:
-        raise FlawError(("switches", "tables"), "choose between 1 and 254 tables")
-    if not 1 <= target.switches.table_size < 2**32:
-        raise FlawError(("switches", "table_size"), "choose a table size from 1 to 2^32 - 1")
+        remedy = r"use Python's syntax, as in 'leader is (?P<leader>\d+)'"
+        raise FlawError(keys, f"this is no regular expression: {error} ({remedy})") from error
 
 
 def _check_invariants(check: Check) -> None:
@@ -288,26 +235,21 @@ def _check_invariants(check: Check) -> None:
     for index, traffic in enumerate(check.traffic):
         check_traffic(traffic, ("check", "traffic", index))
     for index, rule in enumerate(check.reach):
-        if rule.traffic is not None:
-            check_traffic(rule.traffic, ("check", "reach", index, "traffic"))
+        check_traffic(rule.traffic, ("check", "reach", index, "traffic"))
     for index, name in enumerate(check.invariants):
         keys = ("check", "invariants", index)
         file, _, function = name.partition(":")
         if file.endswith(".py") and function.isidentifier():
             _check_inside(file, keys)
-        elif name not in INVARIANTS:
-            remedy = suggestion(name, [*INVARIANTS, "file.py:function"])
-            raise FlawError(keys, f'there is no invariant "{name}" ({remedy})')
+        else:
+            check_choice(name, [*INVARIANTS, "file.py:function"], "there is no invariant {}", keys)
 
 
 def _check_inside(relative: str, keys: Keys) -> None:
     path = PurePosixPath(relative)
     if path.is_absolute() or ".." in path.parts or "\0" in relative or not relative:
-        raise FlawError(
-            keys,
-            f'"{relative}" is not inside the target\'s folder '
-            "(move the target file up, or put a symbolic link beside it)",
-        )
+        remedy = "move the target file up, or put a symbolic link beside it"
+        raise FlawError(keys, f'"{relative}" is not inside the target\'s folder ({remedy})')
 
 
 def _check_files(files: tuple[TargetFile, ...]) -> None:
@@ -317,9 +259,8 @@ def _check_files(files: tuple[TargetFile, ...]) -> None:
     for file in files:
         _check_inside(file.path, ("files",))
         parts = file.path.split("/")
-        if len(file.path) > 1024 or any(
-            part in ("", ".") or len(os.fsencode(part)) > 255 for part in parts
-        ):
+        is_too_long = len(file.path) > 1024 or any(len(os.fsencode(each)) > 255 for each in parts)
+        if is_too_long or "" in parts or "." in parts:
             raise FlawError(("files",), f'"{file.path[:100]}" is no plain path (rename the file)')
         if any("/".join(parts[:depth]) in paths for depth in range(1, len(parts))):
             raise FlawError(("files",), f'"{file.path}" lies inside another file')
@@ -332,20 +273,14 @@ def _listed_files(globs: tuple[str, ...], folder: Path) -> Iterator[Path]:
         try:
             matches = list(folder.glob(pattern)) if PurePosixPath(pattern).parts else [folder]
         except (ValueError, OSError) as error:
-            raise FlawError(
-                keys, f'"{pattern}" is no glob (write it like "lib/**/*.py")'
-            ) from error
+            raise FlawError(keys, f'"{pattern}" is no glob (write it like "lib/*.py")') from error
         if not matches:
             raise FlawError(keys, f'no file matches "{pattern}" in {folder} (mend or remove it)')
         for match in matches:
-            inside = match.rglob("*") if match.is_dir() else [match]
-            yield from (
-                path for path in inside if _is_worth_copying(path.relative_to(folder), path)
-            )
-
-
-def _is_worth_copying(relative: Path, path: Path) -> bool:
-    return path.is_file() and not {"__pycache__", ".git"}.intersection(relative.parts)
+            for path in match.rglob("*") if match.is_dir() else [match]:
+                is_clutter = {"__pycache__", ".git"}.intersection(path.relative_to(folder).parts)
+                if path.is_file() and not is_clutter:
+                    yield path
 
 
 def _invariant_files(check: Check, folder: Path) -> Iterator[Path]:
@@ -362,7 +297,10 @@ def _invariant_files(check: Check, folder: Path) -> Iterator[Path]:
 
 
 def _mentioned_files(target: Target, folder: Path) -> Iterator[Path]:
-    """A file that is named as `{here}/...` is plainly needed, whether or not it is listed."""
+    """The files that the target's commands and settings refer to as `{here}/...`.
+
+    They are copied into every trace, even if the target file does not list them under `files`.
+    """
     for _, text in texts_with_placeholders(target):
         for relative in files_named_in(text):
             if ".." not in PurePosixPath(relative).parts and (folder / relative).is_file():
@@ -370,25 +308,19 @@ def _mentioned_files(target: Target, folder: Path) -> Iterator[Path]:
 
 
 def _pack(paths: list[Path], folder: Path) -> tuple[TargetFile, ...]:
+    files = []
     try:
-        size_bytes = sum(path.stat().st_size for path in paths)
-        if size_bytes > MAX_FILES_BYTES:
+        if (size_bytes := sum(path.stat().st_size for path in paths)) > MAX_FILES_BYTES:
             raise FlawError(
                 ("files",),
                 f"the files take {size_bytes >> 20} MiB, and a trace carries at most "
                 f"{MAX_FILES_BYTES >> 20} (put a large build in a folder, and name it in `bundle`)",
             )
-        files = tuple(
-            TargetFile(
-                path.relative_to(folder).as_posix(),
-                path.read_bytes(),
-                executable=bool(path.stat().st_mode & 0o100),
-            )
-            for path in paths
-        )
+        for path in paths:
+            name, is_executable = path.relative_to(folder).as_posix(), path.stat().st_mode & 0o100
+            files.append(TargetFile(name, path.read_bytes(), bool(is_executable)))
     except OSError as error:
-        raise FlawError(
-            ("files",), f"cannot read {error.filename}: {error.strerror} (mend or leave it out)"
-        ) from error
-    _check_files(files)
-    return files
+        text = f"cannot read {error.filename}: {error.strerror} (mend or leave it out)"
+        raise FlawError(("files",), text) from error
+    _check_files(tuple(files))
+    return tuple(files)

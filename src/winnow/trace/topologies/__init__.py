@@ -1,1 +1,1 @@
-"""The topology file, and the generators that stand for one. Start at topology.py."""
+"""Reads topology files, and generates topologies such as fat trees. Start at topology.py."""

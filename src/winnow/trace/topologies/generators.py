@@ -1,4 +1,4 @@
-"""Topologies made from a name and a size, such as `fat-tree:400`.
+"""Generates a topology from a name and a size, such as `fat-tree:400`.
 
 The same text always gives the same topology, with exactly that many switches, numbered from 1.
 """
@@ -44,25 +44,23 @@ def _mesh(size: int) -> _Wiring:
 
 
 def _tree(size: int) -> _Wiring:
-    """A binary tree: with no cycle, it suits a controller that floods."""
-    return _Wiring(
-        [(child // 2, child) for child in range(2, size + 1)], range(size // 2 + 1, size + 1)
-    )
+    """A binary tree of switches. It has no cycle, so it suits a controller that floods."""
+    leaves = range(size // 2 + 1, size + 1)
+    return _Wiring([(child // 2, child) for child in range(2, size + 1)], leaves)
 
 
 def _leaf_spine(size: int) -> _Wiring:
     spine_count = min(size // 2, 2 if size <= 40 else _MOST_UPLINKS)
     leaves = range(spine_count + 1, size + 1)
-    return _Wiring(
-        [(spine, leaf) for leaf in leaves for spine in range(1, spine_count + 1)], leaves
-    )
+    spines = range(1, spine_count + 1)
+    return _Wiring([(spine, leaf) for leaf in leaves for spine in spines], leaves)
 
 
 def _fat_tree(size: int) -> _Wiring:
-    """Cores, then pods of aggregation and edge switches.
+    """A three-tier network: core switches, and pods of aggregation and edge switches.
 
-    20 and 80 switches give the textbook trees of 4 and 8 ports. Larger ones keep four uplinks a
-    switch and grow wider pods, as real fabrics do.
+    20 and 80 switches give the textbook trees for switches of 4 and 8 ports. Larger networks keep
+    four uplinks for each switch and have wider pods, as real fabrics do.
     """
     if size < _FEWEST_FOR_THREE_TIERS:
         return _leaf_spine(size)
@@ -92,13 +90,13 @@ GENERATORS: dict[str, Callable[[int], _Wiring]] = {
 
 
 def generate(spec: str) -> Topology:
-    """The topology for `NAME:SWITCHES`, followed by any of `,hosts=HOSTS`, `,tagged`, `,routed`."""
+    """Makes the topology for `NAME:SWITCHES`, which `,hosts=N`, `,tagged` and `,routed` may
+    follow.
+    """
     name, _, sizes = spec.partition(":")
     if name not in GENERATORS:
-        raise BadInputError(
-            f'{spec}: there is no such file, and no generator "{name}" '
-            f"({suggestion(name, GENERATORS)})"
-        )
+        remedy = suggestion(name, GENERATORS)
+        raise BadInputError(f'{spec}: there is no such file, and no generator "{name}" ({remedy})')
     words = sizes.split(",")
     sizes = ",".join(word for word in words if word not in ("tagged", "routed"))
     parsed = re.fullmatch(r"([0-9]{1,9})(?:,hosts=([0-9]{1,9}))?", sizes)
@@ -120,7 +118,9 @@ def generate(spec: str) -> Topology:
 
 
 def _with_tags(topology: Topology) -> Topology:
-    """Every other host of each tenant tags its frames, with a VLAN for each tenant."""
+    """Gives each tenant a VLAN, and makes every second host of that tenant tag its frames
+    with it.
+    """
     seen: Counter[str] = Counter()
     hosts = []
     for host in topology.hosts:
@@ -131,7 +131,7 @@ def _with_tags(topology: Topology) -> Topology:
 
 
 def _with_subnets(topology: Topology) -> Topology:
-    """Each tenant gets a subnet: 10.1.0.0/16, 10.2.0.0/16 and so on."""
+    """Moves each tenant's hosts into a subnet of their own: 10.1.0.0/16, 10.2.0.0/16 and so on."""
     starts = {host.tenant: f"10.{_TENANTS.index(host.tenant) + 1}" for host in topology.hosts}
     hosts = tuple(
         replace(host, ip=starts[host.tenant] + host.ip.removeprefix("10.0"))
@@ -166,6 +166,5 @@ def _build(size: int, wiring: _Wiring, host_count: int) -> Topology:
 def _host(number: int, place: EdgePort, tenant: str) -> Host:
     mac = f"02:00:00:00:{number >> 8:02x}:{number & 0xFF:02x}"
     subnet, last_byte = divmod(number - 1, 250)
-    return Host(
-        f"h{number}", mac, f"10.0.{subnet}.{last_byte + 1}", place.switch, place.port, tenant
-    )
+    ip = f"10.0.{subnet}.{last_byte + 1}"
+    return Host(f"h{number}", mac, ip, place.switch, place.port, tenant)

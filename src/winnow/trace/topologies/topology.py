@@ -1,40 +1,47 @@
-"""The shape of a network: switches, links and hosts."""
+"""The records that describe a network: its switches, links, hosts and subnets."""
 
 from collections.abc import Collection
+from typing import Annotated
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from winnow.trace.flaws import limited
 from winnow.trace.targets.reach import ANYONE, ReachRule
+
+PortNumber = Annotated[int, limited("is no port number (use 1 to 0xFFFFFF00)", ge=1, le=0xFFFFFF00)]
+_MAC = r"^[0-9a-fA-F]{2}(:[0-9a-fA-F]{2}){5}\Z"
+Mac = Annotated[str, limited("is no MAC address (write it like 02:00:00:00:00:01)", pattern=_MAC)]
+VlanId = Annotated[int, limited("is no VLAN id (use 1 to 4094)", ge=1, le=4094)]
 
 
 class Link(Struct, frozen=True, forbid_unknown_fields=True):
     a: int
-    a_port: int
+    a_port: PortNumber
     b: int
-    b_port: int
+    b_port: PortNumber
 
 
 class Host(Struct, frozen=True, forbid_unknown_fields=True):
     name: str
-    mac: str
+    mac: Mac
     ip: str
     switch: int
-    port: int
+    port: PortNumber
     tenant: str = "default"
-    vlan: int | None = None  # the tag on the frames that it sends and takes
+    vlan: VlanId | None = None  # the tag on the frames that it sends and takes
 
 
 class Subnet(Struct, frozen=True, forbid_unknown_fields=True):
-    """Its hosts send to any address outside it by way of the router."""
+    """An IP subnet. Its hosts send frames for any address outside it to `gateway_mac`."""
 
     prefix: str  # "10.0.1.0/24"
-    gateway_mac: str
+    gateway_mac: Mac
 
 
 class EdgePort(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     switch: int
-    port: int
+    port: PortNumber
     late: bool = False  # the switch gets this port only when a host first moves to it
 
 
@@ -47,7 +54,7 @@ class HostStart(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Topology(Struct, frozen=True, forbid_unknown_fields=True):
-    """What the topology file says."""
+    """A network, as a topology file describes it."""
 
     switches: tuple[int, ...]
     links: tuple[Link, ...] = ()
@@ -57,11 +64,15 @@ class Topology(Struct, frozen=True, forbid_unknown_fields=True):
     reach: tuple[ReachRule, ...] = ()
 
     def names_for_hosts(self) -> set[str]:
-        """What a rule may have as its `from` and its `to`."""
+        """The names that a reachability rule may use as its `from` or its `to`: those of all hosts
+        and tenants, and "*" for anyone.
+        """
         return {ANYONE, *(name for host in self.hosts for name in (host.name, host.tenant))}
 
     def with_hosts_at(self, starts: Collection[HostStart]) -> "Topology":
-        """The ports that they leave empty become spare ones."""
+        """Returns a copy with these hosts plugged in elsewhere. Their old ports become
+        spare ports.
+        """
         if not starts:
             return self
         ports = {each.host: {"switch": each.switch, "port": each.port} for each in starts}
@@ -72,7 +83,9 @@ class Topology(Struct, frozen=True, forbid_unknown_fields=True):
         return replace(self, hosts=hosts, spare_ports=spares)
 
     def restricted_to(self, switches: frozenset[int]) -> "Topology":
-        """The part of the network that lies on these switches."""
+        """Returns the part of the network that consists of these switches, and their links and
+        hosts.
+        """
         part = replace(
             self,
             switches=tuple(switch for switch in self.switches if switch in switches),

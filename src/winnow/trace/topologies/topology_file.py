@@ -8,20 +8,17 @@ from pathlib import Path
 import msgspec
 
 from winnow.trace.errors import BadInputError
-from winnow.trace.flaws import FlawError, Keys, convert, read_text, suggestion
+from winnow.trace.flaws import FlawError, Keys, check_choice, convert, read_text
 from winnow.trace.positions import json_line
 from winnow.trace.targets.reach import check_traffic
 from winnow.trace.topologies.generators import GENERATORS, generate
-from winnow.trace.topologies.topology import Host, Topology
+from winnow.trace.topologies.topology import Topology
 
-MAX_PORT = 0xFFFFFF00  # OFPP_MAX
-MAX_DATAPATH_ID = 2**64 - 1
 NO_TOPOLOGY = "none"  # for a target that brings its own switches
-MAX_VLAN = 4094
 
 
 def load_topology(spec: str) -> Topology:
-    """From a file's path, or from a generator such as `fat-tree:400`."""
+    """Reads a topology from the file at this path, or generates one, as for `fat-tree:400`."""
     if spec == NO_TOPOLOGY:
         return Topology(switches=())
     path = Path(spec)
@@ -31,10 +28,8 @@ def load_topology(spec: str) -> Topology:
     try:
         document = json.loads(text)
     except json.JSONDecodeError as error:
-        raise BadInputError(
-            f"{path}:{error.lineno}: this is not JSON: {error.msg.lower()} "
-            f"(mend the syntax at column {error.colno})"
-        ) from error
+        what = f"this is not JSON: {error.msg.lower()} (mend the syntax at column {error.colno})"
+        raise BadInputError(f"{path}:{error.lineno}: {what}") from error
     except (ValueError, RecursionError) as error:
         raise BadInputError(f"{path}:1: this JSON is too deep or long for a topology") from error
     try:
@@ -48,10 +43,10 @@ def load_topology(spec: str) -> Topology:
 
 
 def format_topology(topology: Topology) -> str:
-    """The topology file, with a line for each link, host and spare port.
+    """Returns the text of a topology file, with one line for each link, host and spare port.
 
-    Controllers read it, and may refuse a key that they do not know. So tags, subnets and rules
-    appear only if there are any.
+    Controllers read this file, and may refuse a key that they do not know. So VLANs, subnets and
+    reachability rules are written only if the topology has any.
     """
     parts = [f'"switches": {json.dumps(topology.switches)}']
     extras = [key for key in ("subnets", "reach") if getattr(topology, key)]
@@ -65,108 +60,69 @@ def format_topology(topology: Topology) -> str:
 
 
 def check_topology(topology: Topology) -> None:
-    """Raises FlawError unless a network can be built from this."""
-    ports = _Ports(topology.switches)
+    """Raises FlawError unless the switches, links, hosts, subnets and rules fit together."""
+    users: dict[int, dict[int, str]] = {}  # what is plugged into each port of each switch
+
+    def plug_in(switch: int, port: int, user: str | None, keys: Keys) -> None:
+        if switch not in users:
+            raise FlawError(keys, f'there is no switch {switch} (add it to "switches")')
+        if port in users[switch]:
+            what = f"port {port} of switch {switch} is taken by {users[switch][port]}"
+            raise FlawError(keys, f"{what} (use another, such as {max(users[switch]) + 1})")
+        if user is not None:
+            users[switch][port] = user
+
+    for index, switch in enumerate(topology.switches):
+        keys: Keys = ("switches", index)
+        if not 0 <= switch < 2**64:
+            raise FlawError(keys, f"{switch} is no datapath id (use 0 to 2^64 - 1)")
+        if switch in users:
+            raise FlawError(keys, f"switch {switch} is listed twice (remove one)")
+        users[switch] = {}
     linked: set[frozenset[int]] = set()
     for index, link in enumerate(topology.links):
-        keys: Keys = ("links", index)
+        keys = ("links", index)
         if link.a == link.b:
             raise FlawError(keys, f"this link joins switch {link.a} to itself (change one end)")
         if (ends := frozenset((link.a, link.b))) in linked:
-            raise FlawError(
-                keys, f"switches {link.a} and {link.b} already share a link (remove one of the two)"
-            )
+            raise FlawError(keys, f"switches {link.a} and {link.b} already share a link (keep one)")
         linked.add(ends)
-        ports.take(link.a, link.a_port, f"the link to switch {link.b}", keys)
-        ports.take(link.b, link.b_port, f"the link to switch {link.a}", keys)
+        plug_in(link.a, link.a_port, f"the link to switch {link.b}", keys)
+        plug_in(link.b, link.b_port, f"the link to switch {link.a}", keys)
     # A spare port may be one that a host starts on, so these are checked before the hosts.
     for index, spare in enumerate(topology.spare_ports):
-        ports.check_free(spare.switch, spare.port, ("spare_ports", index))
+        plug_in(spare.switch, spare.port, None, ("spare_ports", index))
+    for index, host in enumerate(topology.hosts):
+        plug_in(host.switch, host.port, f"host {host.name}", ("hosts", index))
+    _check_addresses(topology)
+    names = sorted(topology.names_for_hosts())
+    for index, rule in enumerate(topology.reach):
+        check_choice(rule.sender, names, "{} is no host or tenant", ("reach", index, "from"))
+        check_choice(rule.to, names, "{} is no host or tenant", ("reach", index, "to"))
+        check_traffic(rule.traffic, ("reach", index, "traffic"))
+
+
+def _check_addresses(topology: Topology) -> None:
     taken: set[tuple[str, str]] = set()
     for index, host in enumerate(topology.hosts):
-        keys = ("hosts", index)
-        _check_addresses(host, keys)
+        try:
+            ipaddress.IPv4Address(host.ip)
+        except ValueError as error:
+            what = f'"{host.ip}" is no IPv4 address (write it like 10.0.0.1)'
+            raise FlawError(("hosts", index, "ip"), what) from error
         for key, value in (("name", host.name), ("mac", host.mac.lower())):
             if (key, value) in taken:
-                raise FlawError(
-                    (*keys, key), f'two hosts have the {key} "{value}" (give each its own)'
-                )
+                what = f'two hosts have the {key} "{value}" (give each its own)'
+                raise FlawError(("hosts", index, key), what)
             taken.add((key, value))
-        ports.take(host.switch, host.port, f"host {host.name}", keys)
-    _check_subnets(topology)
-    _check_rules(topology)
-
-
-def _check_subnets(topology: Topology) -> None:
     networks: list[ipaddress.IPv4Network] = []
     for index, subnet in enumerate(topology.subnets):
         keys = ("subnets", index, "prefix")
         try:
             network = ipaddress.IPv4Network(subnet.prefix)
         except ValueError as error:
-            raise FlawError(
-                keys, f'"{subnet.prefix}" is no IPv4 prefix (write it like 10.0.1.0/24)'
-            ) from error
+            what = f'"{subnet.prefix}" is no IPv4 prefix (write it like 10.0.1.0/24)'
+            raise FlawError(keys, what) from error
         if any(network.overlaps(other) for other in networks):
             raise FlawError(keys, f"{network} overlaps an earlier subnet (keep them apart)")
         networks.append(network)
-        _check_mac(subnet.gateway_mac, ("subnets", index, "gateway_mac"))
-
-
-def _check_rules(topology: Topology) -> None:
-    names = topology.names_for_hosts()
-    for index, rule in enumerate(topology.reach):
-        for key, name in (("from", rule.sender), ("to", rule.to)):
-            if name not in names:
-                remedy = suggestion(name, sorted(names))
-                raise FlawError(("reach", index, key), f'"{name}" is no host or tenant ({remedy})')
-        if rule.traffic is not None:
-            check_traffic(rule.traffic, ("reach", index, "traffic"))
-
-
-def _check_mac(mac: str, keys: Keys) -> None:
-    if not re.fullmatch(r"[0-9a-fA-F]{2}(:[0-9a-fA-F]{2}){5}", mac):
-        raise FlawError(keys, f'"{mac}" is no MAC address (write it like 02:00:00:00:00:01)')
-
-
-def _check_addresses(host: Host, keys: Keys) -> None:
-    _check_mac(host.mac, (*keys, "mac"))
-    if host.vlan is not None and not 1 <= host.vlan <= MAX_VLAN:
-        raise FlawError((*keys, "vlan"), f"{host.vlan} is no VLAN id (use 1 to {MAX_VLAN})")
-    try:
-        ipaddress.IPv4Address(host.ip)
-    except ValueError as error:
-        raise FlawError(
-            (*keys, "ip"), f'"{host.ip}" is no IPv4 address (write it like 10.0.0.1)'
-        ) from error
-
-
-class _Ports:
-    """What is plugged into each port of each switch."""
-
-    def __init__(self, switches: tuple[int, ...]) -> None:
-        self._users: dict[int, dict[int, str]] = {}
-        for index, switch in enumerate(switches):
-            keys = ("switches", index)
-            if not 0 <= switch <= MAX_DATAPATH_ID:
-                raise FlawError(keys, f"{switch} is no datapath id (use 0 to 2^64 - 1)")
-            if switch in self._users:
-                raise FlawError(keys, f"switch {switch} is listed twice (remove one)")
-            self._users[switch] = {}
-
-    def check_free(self, switch: int, port: int, keys: Keys) -> None:
-        if switch not in self._users:
-            raise FlawError(keys, f'there is no switch {switch} (add it to "switches")')
-        if not 1 <= port <= MAX_PORT:
-            raise FlawError(keys, f"{port} is no port number (use 1 to {MAX_PORT})")
-        users = self._users[switch]
-        if port in users:
-            raise FlawError(
-                keys,
-                f"port {port} of switch {switch} is taken by {users[port]} "
-                f"(use another, such as {max(users) + 1})",
-            )
-
-    def take(self, switch: int, port: int, user: str, keys: Keys) -> None:
-        self.check_free(switch, port, keys)
-        self._users[switch][port] = user

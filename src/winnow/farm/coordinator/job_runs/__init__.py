@@ -1,1 +1,1 @@
-"""What a coordinator does with each kind of job that it holds. Start at base.py."""
+"""One class for each kind of job, which decides what tasks the job needs. Start at `base.py`."""

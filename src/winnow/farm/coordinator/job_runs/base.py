@@ -1,89 +1,90 @@
-"""A job that this coordinator holds: what it wants done, and what it makes of the answers.
+"""The *run* of a job: the object that decides which tasks the job needs, and takes their answers.
 
-A run changes at once, and leaves the entries that say so in `unsaved`. Nothing that follows from
-an entry may leave the coordinator until that entry is saved: no permit, and no status.
+There is one subclass for each kind of job, and none of them does any I/O. This module has what they
+share: how a job reacts to tasks that fail, to workers that vanish, and to stored files that cannot
+be read.
+
+A run changes its state at once, and leaves the log entries that record the change in `unsaved`.
+Nothing that follows from an entry may leave the coordinator until that entry is in the farm's
+replicated log, neither a worker's permission to start nor a status for a client. `tenure.py` sees
+to that.
 """
 
 import logging
 from abc import ABC, abstractmethod
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
-from types import TracebackType
+from itertools import product
 from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from winnow.farm.jobs import OPEN_STATES, Job, Ranking, State
-from winnow.farm.messages import (
-    Assemble,
-    Audit,
-    Failed,
-    Fuzz,
-    Outcome,
-    Place,
-    Replay,
-    Replayed,
-    Survey,
-    Surveyed,
-    Task,
-    Work,
-    unpack_outline,
-)
-from winnow.farm.records.history import Entry, Logged, Permitted, Timed
-from winnow.farm.replay_counts import count_replay
-from winnow.minimize.causes import Cause
+from winnow.diagnosis.record import Diagnosis
+from winnow.farm import messages
+from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, Unchecked
+from winnow.farm.coordinator.census import Census
+from winnow.farm.jobs import OPEN_STATES, Job, State
+from winnow.farm.messages import Audit, Failed, Outcome, Place, Replay, Replayed, Task, Work
+from winnow.farm.records.history import Discredited, Entry, Logged, Permitted, Timed
 from winnow.minimize.entries import Ended, Lost, SearchProgress
 from winnow.minimize.ledger import LedgerError
-from winnow.replay.attempt import Attempt
 
 logger = logging.getLogger(__name__)
 
-# A strike is a task that went wrong under a worker that lived to tell of it: the job's own doing.
+# A strike is a task that failed while its worker stayed alive, so the job is probably to blame.
 STRIKES_TO_FAIL = 6
-# A worker that vanishes tells nothing: a trace may bring a machine down, but so may anything else.
-# So lost workers never fail a job. After this many in a row it rests, twice as long each time.
+# A worker that vanishes proves nothing: a trace may bring a machine down, but so may anything else.
+# So lost workers never fail a job. After this many in a row, the job pauses between tries.
 LOSSES_TO_REST = 10
-REST_S = (5.0, 1800.0)
-# After this many of either, a job gets one worker at a time. So does one whose workers have all
-# fallen silent at once, or it would be handed one fresh worker after another meanwhile.
+REST_S = (5.0, 1800.0)  # the first pause and the longest. Each is twice the one before
+# After this many strikes and lost workers, a job gets only one worker at a time. So does a job
+# whose workers all fell silent at once, or it could bring down one fresh worker after another.
 MISHAPS_FOR_PROBATION = 2
 
+# The time limit of a task that runs no controller, such as checking a file.
 CHORE_LIMIT_S = 600.0
 
 # The first and the longest wait for a blob that cannot be read. Each is twice the one before.
 RETRY_ABSENT_S = (2.0, 300.0)
 
-_ENDINGS = (Ended, Timed, Logged, Lost)
+# For Prometheus: the replays that ended in this process, by purpose and outcome. A search expects
+# many misses, so only the replays for certificates say how well bugs reproduce.
+REPLAY_COUNTS: Counter[tuple[str, str]] = Counter(
+    dict.fromkeys(product(("search", "certificate"), ("reproduced", "missed", "inconclusive")), 0)
+)
 
+# The blobs that a job's tasks may need: its trace, its replays' logs, or a campaign's plan.
 Needs = Literal["trace", "logs", "plan"]
 
 
 @dataclass
 class Absence:
-    """No store in reach has a good copy of a blob. One may come back, so the job never fails."""
+    """A stored file that a job needs, and of which no reachable store has a good copy.
+
+    A store that has one may come back, so the job waits and tries again.
+    """
 
     reason: str
     found_s: float
     wait_s: float = RETRY_ABSENT_S[0]
-    is_due: bool = False  # for one more try
-
-
-def _is_of(job: Job, surveyed: Surveyed) -> bool:
-    original = unpack_outline(surveyed.outline).original
-    is_as_long = original.inputs == job.original_inputs or not job.original_inputs
-    return is_as_long and original.violation.witnesses[0].text.startswith(job.symptom)
+    is_due: bool = False  # the wait is over, and one task may try again
 
 
 def _needs_of(work: Work) -> Needs:
-    if isinstance(work, Assemble):
+    if isinstance(work, messages.Assemble):
         return "logs"
-    is_campaigns = isinstance(work, Fuzz) or (isinstance(work, Audit) and work.clean is not None)
+    is_campaigns = isinstance(work, messages.Fuzz) or (isinstance(work, Audit) and work.clean)
     return "plan" if is_campaigns else "trace"
 
 
 class JobProgress(Struct, frozen=True):
-    """The fields of a Job that its run decides. None leaves a field as it is."""
+    """An update to a job's record: its state, and its results so far.
+
+    None leaves a field as it is.
+    """
 
     state: State
     reason: str = ""
@@ -94,7 +95,8 @@ class JobProgress(Struct, frozen=True):
     pattern: str | None = None
     mistake: str | None = None
     doubt: str | None = None
-    cause: Cause | None = None
+    diagnosis: Diagnosis | None = None
+    needed_kinds: tuple[str, ...] | None = None
     explanation: str | None = None
     uncertified: str | None = None
     lead: SearchProgress | None = None
@@ -103,68 +105,68 @@ class JobProgress(Struct, frozen=True):
     invariant: str | None = None
     found_job: str | None = None
     lesson: str | None = None
-    suspected: Cause | None = None
-    duplicate_of: str | None = None
-    ranking: Ranking | None = None
-
-
-class _Blame:
-    """A trace that trips up the search must cost its own job, and not every coordinator."""
-
-    def __init__(self, run: "JobRun") -> None:
-        self._run = run
-
-    def __enter__(self) -> None:
-        pass
-
-    def __exit__(
-        self, kind: object, error: BaseException | None, trace: TracebackType | None
-    ) -> bool:
-        if isinstance(error, Exception):
-            logger.error("job %s fails", self._run.job.job, exc_info=error)
-            self._run.failure = f"an error in Winnow itself: {error!r} (see the coordinator's log)"
-        return isinstance(error, Exception)
+    set_aside: str | None = None
+    clean_runs: int | None = None
 
 
 class JobRun(ABC):
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, census: Census) -> None:
         self.job = job
         self.unsaved: list[Entry] = []
-        self.recorded = 0  # entries, in this tenure
-        self.saved = 0
+        self.recorded = 0  # how many log entries this run has made
+        self.saved = 0  # how many of those are in the ledger
         self.worker_s = job.worker_s
+        self.stopped_task: str | None = None  # the latest whose worker was told to stop
         self.tasks = 0  # that workers hold
-        self.are_workers_silent = False  # most of those
-        self.failure: str | None = None
+        self.are_workers_silent = False  # whether most of those workers have stopped calling
+        self.failure: str | None = None  # why the job has failed, if it has
         self.has_begun = job.state != "queued"
         self.absences: dict[Needs, Absence] = {}
-        # Once this is set, it takes no more tasks, and goes back to wait when it has none out.
-        self.ranking: Ranking | None = None
+        # Why the job must give up its place. Once this is set, the run starts no more tasks.
+        self.set_aside = ""
+        self._audits = Audits(census)
         self._strikes = 0
-        self._losses = 0
-        self._has_lost_all = False  # in the latest of those losses
-        self._struck_s = float("-inf")
+        self._losses = 0  # of workers, in a row
+        self._has_lost_all = False  # whether most of its workers were silent at the latest loss
+        self._struck_s = float("-inf")  # the time of the latest strike or loss
         self._is_resting = False
         self._serial = 0
-        self._surveyor = ""
-        self._misreaders: set[str] = set()
 
     @abstractmethod
-    def _wants(self) -> tuple[int, int]: ...
+    def _wants(self) -> tuple[int, int]:
+        """How many tasks the job needs now, and how many more it could run on spare workers.
+
+        `wants` then lowers these numbers for a job that has been failing or losing workers.
+        """
 
     @abstractmethod
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
-        """With its time limit."""
+        """Work for the worker at `place`, and its time limit. None if that worker may have none."""
 
     @abstractmethod
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
-        """False if it is no answer to that work."""
+        """Records a worker's answer to a task, unless that task was to check another worker's file.
+
+        Returns False if the answer is not a valid one for that task.
+        """
 
     @abstractmethod
-    def _give_back(self, work: Work, reason: str, was_tried: bool) -> None: ...
+    def _take_audit(self, checked: Unchecked, objection: str) -> None:
+        """Acts on one worker's check of the file that came with another worker's answer.
+
+        `objection` says what is wrong with the file, and is empty if the file is good.
+        """
 
     @abstractmethod
-    def _progress(self) -> JobProgress: ...
+    def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
+        """Takes back a task that got no answer, so that it can be given out again if need be.
+
+        `was_tried` says that a worker ran it, and that it failed by the job's own fault.
+        """
+
+    @abstractmethod
+    def _progress(self) -> JobProgress:
+        """The job's state and results so far. `progress` adds why it has failed or is waiting."""
 
     @property
     @abstractmethod
@@ -172,65 +174,104 @@ class JobRun(ABC):
 
     @property
     def is_standing_back(self) -> bool:
-        return self.ranking is not None and not self.tasks
+        """Whether the job must give up its place to others, and its last task has now ended."""
+        return bool(self.set_aside) and not self.tasks
 
     @property
     def has_news(self) -> bool:
-        """The mere ends of attempts can wait for a tick, or share the next permit's write."""
-        return not all(isinstance(entry, _ENDINGS) for entry in self.unsaved)
+        """Whether the new log entries should be saved at once.
 
-    @property
-    def taking_the_blame(self) -> _Blame:
-        """For a `with` statement: an error inside it fails this job."""
-        return _Blame(self)
+        Those that only record the end of a replay can wait a moment, and share a later write.
+        """
+        return not all(isinstance(each, Ended | Timed | Logged | Lost) for each in self.unsaved)
+
+    @contextmanager
+    def taking_the_blame(self) -> Iterator[None]:
+        """Catches any exception in this block, and fails the job with it.
+
+        Otherwise a trace that trips up the minimizer would bring down each coordinator that took
+        its job.
+        """
+        try:
+            yield
+        except Exception as error:
+            logger.exception("job %s fails", self.job.job)
+            self.failure = f"an error in Winnow itself: {error!r} (see the coordinator's log)"
 
     def wants(self) -> tuple[int, int]:
-        """How many more tasks it needs, and how many more it could use."""
-        if self.failure is not None or self.ranking is not None or self._is_resting:
+        """How many more tasks the job needs now, and how many others it could run on
+        spare workers.
+        """
+        if self.failure is not None or self.set_aside or self._is_resting:
             return 0, 0
         needed, speculative = self._wants()
         is_suspect = self.are_workers_silent or (self._losses and self._has_lost_all)
         if is_suspect or self._strikes + self._losses >= MISHAPS_FOR_PROBATION:
             return (0 if self.tasks else min(needed, 1)), 0
-        # Nobody waits for what a night finds, and a guess would take a worker from the fuzzing.
+        # Nobody is waiting for a night's failure, so it does not speculate at the fuzzing's cost.
         return needed, 0 if self.job.part_of else speculative
 
     def barred(self) -> tuple[frozenset[str], frozenset[str]]:
-        """The workers and machines that may have none of the tasks it needs; or none at all."""
+        """Two sets of names of workers and machines that may not do this job's tasks just now.
+
+        The first may do none of the tasks that the job needs. The second may not even do its
+        speculative tasks, which run on spare workers in case their answers prove useful.
+        """
         return frozenset(), frozenset()
 
     def next_task(self, speculative: bool, place: Place) -> Task | None:
-        is_free = self.ranking is None and place.worker not in self._misreaders
-        found = self._next_work(speculative, place) if is_free else None
+        """The job's next task for the worker at `place`, or None if it has none that this worker
+        may do.
+        """
+        found = None if self.set_aside else self._next_work(speculative, place)
         if found is None:
             return None
-        if isinstance(found[0], Survey):
-            self._surveyor = place.worker
         self._serial += 1
         self.tasks += 1
         self.has_begun = True
         return Task(f"{self.job.job}.{self.job.tenure}.{self._serial}", self.job.job, *found)
 
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
-        if isinstance(outcome, Surveyed) and not _is_of(self.job, outcome):
-            # The whole search would rest on it, and end "not certified".
-            self._misreaders.add(self._surveyor)
-            outcome = Failed(f"{self._surveyor} gave the outline of another trace", "task")
-        if not isinstance(outcome, Failed) and self._take_outcome(task.work, outcome):
-            self.tasks -= 1
-            self._strikes = self._losses = 0
-            self.absences.pop(_needs_of(task.work), None)
-            return
+        """Takes a worker's answer to a task, which may be that the task failed."""
         if not isinstance(outcome, Failed):
+            if self._take_answer(task.work, outcome):
+                self.tasks -= 1
+                self._strikes = self._losses = 0
+                self.absences.pop(_needs_of(task.work), None)
+                return
             outcome = Failed("a worker's answer did not fit its task", "task")
-        self.tasks -= 1
-        self._give_back(task.work, outcome.reason, was_tried=outcome.blame == "task")
-        if outcome.blame == "task":
-            self._strike(outcome.reason, began_s, now_s)
-        elif outcome.blame == "blob":
+        self.lose(task, outcome.reason, was_tried=outcome.blame == "task")
+        if outcome.blame == "blob":
             self._back_off(_needs_of(task.work), outcome.reason, began_s, now_s)
+        elif outcome.blame == "task" and self._is_new_setback(began_s, now_s):
+            self._strikes += 1
+            if self._strikes >= STRIKES_TO_FAIL:
+                summary = f"{self._strikes} tasks in a row came to nothing"
+                self.failure = f"{summary}; the last: {outcome.reason}"
+
+    def _take_answer(self, work: Work, outcome: Outcome) -> bool:
+        if not (isinstance(work, Audit) and isinstance(outcome, messages.Audited)):
+            return self._take_outcome(work, outcome)
+        checked = self._audits.conclude(work, is_sound=not outcome.objection)
+        if objection := outcome.objection and checked.dispute(outcome.objection):
+            logger.warning("job %s: %s", self.job.job, objection)
+        self._take_audit(checked, objection)
+        if self._audits.disputes_in_a_row >= MOST_DISPUTES:
+            self.failure = (
+                f"{MOST_DISPUTES} files in a row failed their check; the last: {objection}"
+            )
+        return True
+
+    def lose(self, task: Task, reason: str, was_tried: bool = False) -> None:
+        """Takes back a task that got no answer. It has stopped, or can no longer start."""
+        self.tasks -= 1
+        if isinstance(task.work, Audit):
+            self._audits.give_back(task.work)
+        else:
+            self._give_back(task.work, reason, was_tried)
 
     def tell_time(self, now_s: float) -> None:
+        """Lets the job try again if it was pausing for lost workers or an unreadable file."""
         self._is_resting = now_s < self._struck_s + self._rest_s
         for absence in self.absences.values():
             absence.is_due = now_s >= absence.found_s + absence.wait_s
@@ -246,33 +287,32 @@ class JobRun(ABC):
             wait_s = min(2 * absence.wait_s, RETRY_ABSENT_S[1])
             self.absences[needs] = Absence(absence.reason, now_s, wait_s)
 
-    def lose(self, task: Task, reason: str) -> None:
-        """The task is written off: it has stopped, or can never start."""
-        self.tasks -= 1
-        self._give_back(task.work, reason, was_tried=False)
-
-    def _strike(self, reason: str, began_s: float, now_s: float) -> None:
-        if self._is_new_setback(began_s, now_s):
-            self._strikes += 1
-            if self._strikes >= STRIKES_TO_FAIL:
-                self.failure = f"{self._strikes} tasks in a row came to nothing; the last: {reason}"
-
     def note_lost_worker(self, began_s: float, now_s: float) -> bool:
-        """False if it does not count."""
+        """Counts a worker that vanished while it held a task of this job, begun at `began_s`.
+
+        Returns False, and counts nothing, if the task was already under way at the job's last loss
+        or failure, since both probably have one cause.
+        """
         counts = self._is_new_setback(began_s, now_s)
         if counts:
             self._losses, self._has_lost_all = self._losses + 1, self.are_workers_silent
         return counts
 
     def _is_new_setback(self, began_s: float, now_s: float) -> bool:
-        """Tasks that were lost together, as when a rack fails, count once."""
+        """Whether a failed or lost task counts against the job, and if so notes the time.
+
+        It does not count if it began before the last one that did. So a rack's failure, which loses
+        many tasks at once, counts once.
+        """
         if began_s < self._struck_s:
             return False
         self._struck_s = now_s
         return True
 
     def forgive(self) -> None:
-        """A worker that was written off has turned up alive."""
+        """Counts one lost worker fewer against the job, since one taken for dead has
+        called again.
+        """
         self._losses = max(self._losses - 1, 0)
 
     @property
@@ -282,6 +322,7 @@ class JobRun(ABC):
         return min(first_s * 2.0 ** min(doublings, 20), longest_s) if doublings >= 0 else 0.0
 
     def progress(self) -> JobProgress:
+        """What clients should see of the job, with the reason if it is waiting for something."""
         if self.failure is not None:
             return JobProgress("failed", self.failure)
         progress = self._progress()
@@ -305,49 +346,72 @@ class JobRun(ABC):
 
 
 class LoggedRun(JobRun):
-    """One that replays a trace, and keeps its attempts in the job's log."""
+    """The base class for jobs that replay a trace.
 
-    @abstractmethod
-    def _apply(self, entry: Entry) -> None: ...
+    It records each replay in the job's log, from which another coordinator can carry on.
+    """
+
+    def __init__(self, job: Job, census: Census) -> None:
+        super().__init__(job, census)
+        assert job.trace is not None
+        self._trace = job.trace
+        self._makers: dict[int, Place] = {}  # the worker of each attempt, by the attempt's number
+        self._in_batches: set[int] = set()  # the attempts that were made for a certificate
 
     @property
     @abstractmethod
     def orphans(self) -> list[int]:
-        """Straight after `restore`: the attempts that an earlier tenure left running."""
+        """The numbers of the replays that an earlier coordinator left running.
+
+        Read it after `restore`.
+        """
 
     def restore(self, entries: Iterable[Entry]) -> None:
-        """Takes up what earlier tenures saved."""
+        """Applies the job's log entries, to reach the state in which earlier coordinators left the
+        job.
+        """
         for entry in entries:
             self._apply(entry)
 
     def write_off(self, numbers: list[int]) -> None:
+        """Records that these replays, which an earlier coordinator started, will never get an
+        answer.
+        """
         for number in numbers:
             self._record(Lost(number, "its coordinator was replaced"))
 
     def permit(self, replay: Replay, worker: str, place: Place) -> None:
+        """Records that this worker may start the replay. It is told so once that is saved."""
         self._record(Permitted(replay.number, worker, place))
 
-    def _is_in_batch(self, replay: Replay) -> bool:
-        return False
+    def _apply(self, entry: Entry) -> None:
+        """Updates the job's state from one log entry, whether that is new or read back after a
+        takeover.
+        """
+        match entry:
+            case Permitted(number, worker, place):
+                self._makers[number] = place or Place(worker, worker)
+            case Discredited(worker):
+                self._audits.discredited |= {worker}
+
+    def _discredit_faulty_workers(self) -> None:
+        for worker in self._audits.newly_at_fault:
+            logger.warning("job %s no longer trusts the worker %s", self.job.job, worker)
+            self._record(Discredited(worker))
 
     def _end(self, replay: Replay, replayed: Replayed) -> bool:
-        """False if it is no answer to that replay."""
+        """Records a replay's answer, and where its log is. False if it does not fit the replay."""
+        if replayed.log is not None:
+            self._record(Logged(replay.number, replayed.log))
         try:
             self._record(Ended(replay.number, replayed.attempt))
         except LedgerError:
             return False
         if replayed.timing is not None:
             self._record(Timed(replay.number, replayed.timing))
-        count_replay(replayed.attempt, in_batch=self._is_in_batch(replay))
+        purpose = "certificate" if replay.number in self._in_batches else "search"
+        REPLAY_COUNTS[purpose, replayed.attempt.outcome] += 1
         return True
-
-    def _end_unanswered(self, replay: Replay, reason: str, was_tried: bool) -> None:
-        if was_tried:  # what was lost is asked for again, however often it crashes
-            attempt = Attempt("inconclusive", replay.subsequence.identity(), reason=reason)
-            self._record(Ended(replay.number, attempt))
-            count_replay(attempt, in_batch=self._is_in_batch(replay))
-        else:
-            self._record(Lost(replay.number, reason))
 
     def _record(self, entry: Entry) -> None:
         self._apply(entry)

@@ -1,7 +1,9 @@
-"""The run of a campaign: one fuzzing run, or one shift of a night.
+"""Sees one fuzzing job through, and guards against a worker that only pretends to fuzz.
 
-A failure needs no check here, since its trace is replayed elsewhere. But "no violation" would be
-one worker's word, and a worker that does no work is always free, so it would get every campaign.
+The job is either one fuzzing run, or one *shift*: a stretch of run after run on one worker, as part
+of a night of fuzzing. A failure needs no check here, since its trace is replayed elsewhere. But "no
+violation" would be one worker's word, and a worker that does no work is always free, so it would
+get every fuzzing job.
 
 - A single run counts as clean once another machine has checked its trace. If two reject that, the
   run is made again on another worker.
@@ -11,13 +13,15 @@ one worker's word, and a worker that does no work is always free, so it would ge
 """
 
 import logging
+import math
 from collections.abc import Callable
+from functools import partial
 
-from winnow.farm.coordinator.audits import Audits
+from winnow.farm.coordinator.audits import Unchecked
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, JobRun
 from winnow.farm.jobs import Job
-from winnow.farm.messages import Audit, Audited, CleanRun, Fuzz, Fuzzed, Outcome, Place, Task, Work
+from winnow.farm.messages import Audit, CleanRun, Fuzz, Fuzzed, Outcome, Place, Task, Work
 from winnow.farm.nights import shift_seconds
 
 logger = logging.getLogger(__name__)
@@ -27,7 +31,10 @@ _MOST_REJECTED_RUNS = 3
 
 
 class CampaignRun(JobRun):
-    """If it is lost, it starts again from its seed."""
+    """Has one worker fuzz the controller, and checks its claim if it reports no violation.
+
+    It keeps no log. If its worker or coordinator is lost, the fuzzing starts again from its seed.
+    """
 
     def __init__(
         self,
@@ -36,14 +43,17 @@ class CampaignRun(JobRun):
         census: Census,
         farm_time: Callable[[], float],
     ) -> None:
-        super().__init__(job)
+        """`look_up` finds a job by its id.
+
+        It is used for the overnight job that this one is part of.
+        """
+        super().__init__(job, census)
         self._look_up = look_up
         self._farm_time = farm_time
-        self._audits = Audits(census)
         self._maker: Place | None = None
-        self._is_disputed = False  # the run that is being checked, by one worker so far
+        self._is_disputed = False  # whether one worker has already rejected the run's trace
         self._rejected_runs = 0
-        self._took_s = 0.0  # the latest task
+        self._took_s = 0.0  # by the latest task
         self._outcome: Fuzzed | None = None
 
     @property
@@ -61,7 +71,7 @@ class CampaignRun(JobRun):
             return None
         campaign, self._maker = self.job.campaign, place
         assert campaign is not None
-        # Only now, since it may have waited long for a worker, while the night learned more.
+        # The night is looked up only now, since it may have learned more while this job waited.
         night = self._look_up(self.job.part_of) if self.job.part_of else None
         if night and night.night:
             seconds = shift_seconds(night, self._farm_time())
@@ -71,7 +81,8 @@ class CampaignRun(JobRun):
         return Fuzz(campaign), CHORE_LIMIT_S + campaign.events
 
     def finish(self, task: Task, outcome: Outcome, began_s: float, now_s: float) -> None:
-        self._took_s = now_s - began_s
+        # A shift that we stopped ourselves has lasted as long as it could.
+        self._took_s = math.inf if task.id == self.stopped_task else now_s - began_s
         super().finish(task, outcome, began_s, now_s)
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
@@ -85,30 +96,30 @@ class CampaignRun(JobRun):
                     self._reject(f"its shift of {seconds:.0f} s was over in {self._took_s:.0f} s")
             case Fuzz(campaign), Fuzzed(events, log=str() as log):
                 assert self._maker is not None
-                # A night ends its runs on time, and draws their seeds from the campaign's.
+                # A night's run may end early and has a seed of its own, so less can be checked.
                 claim = CleanRun(events) if work.book else CleanRun(campaign.events, campaign.seed)
                 self._audits.add(
                     (work, outcome), Audit(campaign.plan, log, clean=claim), self._maker
                 )
                 self._is_disputed = False
-            case Audit(), Audited(objection):
-                self._take_audit(work, objection)
             case _:
                 return False
         return True
 
-    def _take_audit(self, audit: Audit, objection: str) -> None:
-        checked = self._audits.conclude(audit, is_sound=not objection)
+    def _take_audit(self, checked: Unchecked, objection: str) -> None:
         if not objection:
             assert isinstance(checked.answer[1], Fuzzed)
             self._outcome = checked.answer[1]
         elif not self._is_disputed:  # it may be the checker that is at fault
             self._is_disputed = True
-            self._audits.add(checked.answer, audit, checked.maker)
+            self._audits.add(checked.answer, checked.audit, checked.maker)
         else:
-            self._reject(checked.dispute(objection))
+            self._reject(objection)
 
     def _reject(self, reason: str) -> None:
+        """Discards a worker's doubtful report of no violation, so that another worker
+        fuzzes again.
+        """
         assert self._maker is not None
         logger.warning("job %s is taken from %s: %s", self.job.job, self._maker.worker, reason)
         self._audits.discredited |= {self._maker.worker}
@@ -117,24 +128,23 @@ class CampaignRun(JobRun):
             self.failure = f"no verdict: {reason}"
 
     def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
-        if isinstance(work, Audit):
-            self._audits.give_back(work)
+        """Does nothing, since a fuzzing job with no worker and no outcome asks for a
+        worker anyway.
+        """
 
     def _progress(self) -> JobProgress:
         outcome = self._outcome
         if outcome is None:
             return JobProgress(self._open_state())
+        ended = partial(JobProgress, lesson=outcome.lesson, clean_runs=outcome.clean_runs)
         if outcome.receipt is None and outcome.unjudged:
-            return JobProgress("failed", f"no verdict: {outcome.unjudged}", lesson=outcome.lesson)
+            return ended("failed", f"no verdict: {outcome.unjudged}")
         if outcome.receipt is None:
-            return JobProgress(
-                "done", f"no violation in {outcome.events} events", lesson=outcome.lesson
-            )
-        return JobProgress(
+            return ended("done", f"no violation in {outcome.events} events")
+        return ended(
             "done",
             f"{outcome.invariant} was violated after {outcome.events} events",
             trace=outcome.receipt.trace,
             invariant=outcome.invariant,
             found_job=outcome.receipt.job,
-            lesson=outcome.lesson,
         )

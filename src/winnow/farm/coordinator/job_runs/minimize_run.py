@@ -1,7 +1,8 @@
-"""The run of a minimization job: one search, with the farm's workers as its executor.
+"""Sees one minimization job through, with the farm's workers making its replays.
 
-The search (minimize/search.py) only asks for replays. A job needs three other kinds of task, since
-a coordinator never parses a trace, and takes no worker at its word. They come in this order:
+The search (minimize/search.py) only asks for replays, and certifies each result by a *batch* of
+five fresh ones. A job needs three other kinds of task, since a coordinator never parses a trace,
+and takes no worker at its word. They come in this order:
 
     Survey     a worker reads the trace. Its outline starts the search
     Replay     as many as the search asks for
@@ -19,79 +20,50 @@ from collections import deque
 
 from msgspec.structs import replace
 
-from winnow.farm.coordinator.audits import MOST_DISPUTES, Audits, without_answers
+from winnow.farm import messages
+from winnow.farm.coordinator.audits import Unchecked, without_answers
 from winnow.farm.coordinator.census import Census
 from winnow.farm.coordinator.job_runs.base import CHORE_LIMIT_S, JobProgress, LoggedRun
 from winnow.farm.jobs import Job
-from winnow.farm.messages import (
-    Assemble,
-    Assembled,
-    Audit,
-    Audited,
-    Outcome,
-    Place,
-    Replay,
-    Replayed,
-    Survey,
-    Surveyed,
-    Work,
-    unpack_outline,
-)
-from winnow.farm.records.history import (
-    Archived,
-    Claimed,
-    Discredited,
-    Entry,
-    Logged,
-    Outlined,
-    Permitted,
-    Probed,
-    Published,
-    Timed,
-)
+from winnow.farm.messages import Assemble, Audit, Outcome, Place, Replay, Replayed, Survey, Work
+from winnow.farm.records import history
 from winnow.minimize import entries
-from winnow.minimize.causes import Suspicion, cause_of
 from winnow.minimize.entries import Certificate, Ended, Reported, Sealed, Started
 from winnow.minimize.scheduler import NEEDED_WIDTH, Ask
 from winnow.minimize.search import Limits, Search
-from winnow.replay.attempt import for_a_batch
+from winnow.replay.attempt import Attempt, for_a_batch
 
 logger = logging.getLogger(__name__)
 
-# How long asks are used after an answer has made them stale: at no strain, and at the most.
+# An *ask* is a replay that the search wants. Each answer may change what it wants, but planning is
+# costly, so the old asks are still used for this long: on an idle coordinator, and on a busy one.
 STALE_FOR_S = (0.25, 2.0)
-# A plan takes time in proportion to this product, and nothing else runs meanwhile. Without a bound,
-# a huge trace would have each coordinator in turn taken for dead.
+# Planning takes time in proportion to the asks times the trace's inputs, and blocks the coordinator
+# meanwhile. Without this bound, a huge trace would have each coordinator in turn taken for dead.
 ASKS_TIMES_INPUTS = 300_000
 
 
 class MinimizeRun(LoggedRun):
-    """Surveys the trace, runs its search, and has a file made of each result."""
+    """Minimizes one trace: has workers read it, replay shortened versions, and save each result."""
 
     def __init__(self, job: Job, limits: Limits, census: Census) -> None:
-        super().__init__(job)
-        assert job.trace is not None
+        super().__init__(job, census)
         self.cost_s = 0.0  # of its recent replays
-        self._trace = job.trace
-        self._study: str | None = None
+        self._study: str | None = None  # the blob that spares workers from analysing the trace
         self._limits = limits
-        self._suspicion = Suspicion()
         self._search: Search | None = None
-        self._searched: list[entries.Entry] = []  # all that it has been told
+        self._searched: list[entries.Entry] = []  # every entry that the search has been given
         self._most_asks = 0
-        self._logs: dict[int, str] = {}
-        self._reports: dict[str, Reported] = {}  # by subsequence
-        self._published: tuple[Certificate, Published] | None = None  # the last
-        self._to_publish: Certificate | None = None
-        self._chore: Work | None = None  # a survey or an assembly that is out, or unchecked
-        self._assembler: Place | None = None
-        self._audits = Audits(census)
-        self._makers: dict[int, Place] = {}  # of attempts
-        self._in_batches: set[int] = set()
-        self._spot_checks: set[int] = set()  # other attempts whose logs are to be checked
-        self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}
+        self._logs: dict[int, str] = {}  # the blob of each attempt's log
+        self._certificates: dict[str, Certificate] = {}  # by the identity of their subsequence
+        self._published: tuple[Certificate, history.Published] | None = None  # the latest result
+        self._to_publish: Certificate | None = None  # a newer one, which has no checked file yet
+        self._chore_at: Place | None = None  # who has the survey or assembly that is under way
+        self._misreaders: set[str] = set()  # workers that surveyed the trace wrongly
+        self._spot_checks: set[int] = set()  # attempts outside batches whose logs are to be checked
+        self._asks: dict[bool, deque[Ask]] = {False: deque(), True: deque()}  # True: speculative
         self._planned: tuple[int, float] = (0, float("-inf"))  # for how many slots, and when
-        self._answers = 0  # since then
+        self._answers = 0  # that have come since that plan
         self._is_asked_out = False  # the search had use for fewer slots than it was offered
 
     @property
@@ -105,28 +77,34 @@ class MinimizeRun(LoggedRun):
         return list(self._search.ledger.running) if self._search else []
 
     def should_plan(self, slots: int, now_s: float, strain: float) -> bool:
+        """Whether the minimizer should choose its next replays again.
+
+        That is so if those that it last chose have all been given out, if newer answers may have
+        made them pointless, or if the job can now expect more workers.
+        """
         if self._search is None or self.failure is not None or self._search.ledger.finished:
             return False
         planned_slots, planned_s = self._planned
         least_s, most_s = STALE_FOR_S
         is_due = now_s - planned_s >= least_s + strain * (most_s - least_s)
         if self._answers:
-            # One more answer seldom opens a new question, so under strain it waits for several.
+            # If the search had nothing more to ask last time, one answer seldom changes that. So a
+            # busy coordinator waits for several before it plans again.
             is_early = self._is_asked_out and self._answers < strain * self.tasks
             return is_due or not (self._asks[False] or is_early)
         return is_due and slots > planned_slots
 
     def plan(self, slots: int, now_s: float, strain: float) -> list[int]:
-        """Brings the asks up to date, and gives the attempts that should stop.
+        """Has the minimizer choose its next replays, enough for `slots` workers.
 
-        The more `strain` is on the coordinator, from 0 to 1, the longer the asks must last.
+        Returns the numbers of the running replays that it no longer wants. `strain`, from 0 to 1,
+        says how short of CPU time the coordinator is. The higher it is, the more replays are chosen
+        in advance, so that the next call can come later.
         """
-        for worker in self._audits.newly_at_fault:
-            logger.warning("job %s no longer trusts the worker %s", self.job.job, worker)
-            self._record(Discredited(worker))
+        self._discredit_faulty_workers()
         search = self._search
         assert search is not None
-        # Any further ahead, the asks would be speculative, and a busy farm has no use for those.
+        # Replays beyond the first NEEDED_WIDTH are speculative, and a busy farm would not run them.
         ahead = min(2 * self._answers + 1, math.ceil(strain * max(NEEDED_WIDTH - slots, 0)))
         most = len(search.ledger.running) + self._most_asks
         offered = min(slots + ahead, most)
@@ -136,8 +114,8 @@ class MinimizeRun(LoggedRun):
             assert self._search is not None
             search = self._search  # a verdict may have had it built anew
         self._planned, self._answers = (min(slots, most), now_s), 0
-        # A flood leaves no worker spare, so a job in front may spend its share on guesses.
-        needs_all = self.job.lane == "front"
+        # A full farm has no spare workers, so a job in the front lane may speculate with its share.
+        needs_all = self.job.lane == "front" and not self.job.part_of
         self._asks = {False: deque(), True: deque()}
         for ask in plan.start:
             self._asks[ask.speculative and not needs_all].append(ask)
@@ -159,6 +137,11 @@ class MinimizeRun(LoggedRun):
         return self._audits.barred_from_all(map(self._barred_from, self._asks[False])), shunned
 
     def _barred_from(self, ask: Ask) -> frozenset[str]:
+        """The machines that may not make this replay.
+
+        Of the five replays that certify a result, one machine may make only two, so that a faulty
+        machine cannot certify anything alone.
+        """
         assert self._search is not None
         standing = self._search.ledger.standings.get(ask.subsequence) if ask.in_batch else None
         if standing is None:
@@ -171,9 +154,11 @@ class MinimizeRun(LoggedRun):
         )
 
     def _due_chore(self) -> Work | None:
-        if self._chore is not None:
+        """The task other than a replay that is due: to read the trace, or to make a result's
+        file."""
+        if self._chore_at is not None:
             return None
-        # A survey also tells whether a lost trace is back, and uses up no attempt.
+        # If the trace could not be read, a survey tries it again, which uses up no attempt.
         if (self._search is None or "trace" in self.absences) and self._may_try("trace"):
             return Survey(self._trace)
         if (certificate := self._to_publish) is not None and self._may_try("logs"):
@@ -182,8 +167,10 @@ class MinimizeRun(LoggedRun):
         return None
 
     def _next_work(self, speculative: bool, place: Place) -> tuple[Work, float] | None:
+        if place.worker in self._misreaders:
+            return None
         if not speculative and (chore := self._due_chore()):
-            self._chore, self._assembler = chore, place
+            self._chore_at = place
             return chore, CHORE_LIMIT_S
         if not speculative and (audit := self._audits.hand_out(place)):
             return audit, CHORE_LIMIT_S
@@ -193,7 +180,7 @@ class MinimizeRun(LoggedRun):
             is_barred = place.is_among(self._barred_from(ask))
             if is_barred and not speculative:
                 continue
-            asks.remove(ask)  # a guess is not worth waiting with
+            asks.remove(ask)  # a speculative ask is dropped rather than kept for another worker
             ledger = self._search.ledger
             if not is_barred and ledger.may_start(ask.subsequence, ask.in_batch):
                 number = ledger.next_number
@@ -202,122 +189,122 @@ class MinimizeRun(LoggedRun):
                     self._spot_checks.add(number)
                 keep_log = ask.keep_log or number in self._spot_checks
                 replay = Replay(self._trace, number, ask.subsequence, keep_log, self._study)
-                return replace(replay, real_time=ledger.needs_real_time(ask.in_batch)), ask.limit_s
+                real_time = ledger.needs_real_time(ask.in_batch)
+                return replace(replay, real_time=real_time, has_rival=ask.has_rival), ask.limit_s
         return None
 
     def _take_outcome(self, work: Work, outcome: Outcome) -> bool:
         match work, outcome:
-            case Survey(), Surveyed(outline, timing, study):
-                self._chore = None
+            case Survey(), messages.Surveyed(outline, timing, study) if self._chore_at:
+                if not self._is_this_trace(outline):  # the whole search would rest on it
+                    logger.warning("%s gave the outline of another trace", self._chore_at.worker)
+                    self._misreaders.add(self._chore_at.worker)
+                    return False
+                self._chore_at = None
                 if self._search is None:
-                    self._record(Outlined(outline, timing, study))
-            case Assemble(certificate), Assembled(blob):
-                assert self._assembler is not None
+                    self._record(history.Outlined(outline, timing, study))
+            case Assemble(certificate), messages.Assembled(blob) if self._chore_at:
                 audit = Audit(self._trace, blob, certificate=certificate)
-                self._audits.add((work, outcome), audit, self._assembler)
-            case Audit(), Audited(objection):
-                self._take_audit(work, objection)
+                self._audits.add((work, outcome), audit, self._chore_at)
             case Replay(), Replayed():
                 return self._take_attempt(work, outcome)
             case _:
                 return False
         return True
 
-    def _is_in_batch(self, replay: Replay) -> bool:
-        return replay.number in self._in_batches
+    def _is_this_trace(self, outline: bytes) -> bool:
+        """Whether a worker's list of the trace's inputs really is of this job's trace."""
+        original = messages.unpack_outline(outline).original
+        is_as_long = original.inputs == self.job.original_inputs or not self.job.original_inputs
+        return is_as_long and original.violation.witnesses[0].text.startswith(self.job.symptom)
 
     def _discards(self, replay: Replay) -> bool:
-        """If its worker has been found out meanwhile, even though its log may pass."""
+        """Throws a replay's answer away if its worker has since been found faulty. True if it
+        did."""
         is_shunned = self._audits.disbelieves(self._makers[replay.number])
         if is_shunned:
             self._give_back(replay, "its worker was found to be faulty", was_tried=False)
         return is_shunned
 
     def _take_attempt(self, replay: Replay, replayed: Replayed) -> bool:
+        """Passes a replay's answer to the minimizer, or first has another worker check its log.
+
+        Returns False if the answer is not a valid one for that replay. audits.py says which logs
+        are checked.
+        """
         if self._discards(replay):
             return True
-        if self._is_in_batch(replay):
+        maker, in_batch = self._makers[replay.number], replay.number in self._in_batches
+        if in_batch:
             replayed = replace(replayed, attempt=for_a_batch(replayed.attempt))
-        is_trusted = self._audits.is_trusted(self._makers[replay.number])
+        is_trusted = self._audits.is_trusted(maker)
         if replayed.attempt.outcome == "inconclusive" and not is_trusted:
             replayed = replace(replayed, log=None)  # or a result could wait for ever for this file
-        is_checked = self._is_in_batch(replay) or replay.number in self._spot_checks
+        is_checked = in_batch or replay.number in self._spot_checks
         if not is_checked or replayed.attempt.outcome == "inconclusive":
             return self._count_attempt(replay, replayed)
         if replayed.log is None or replayed.attempt.subsequence != replay.subsequence.identity():
             return False
         audit = Audit(self._trace, replayed.log, (replay.subsequence, replayed.attempt))
-        maker = self._makers[replay.number]
-        must_wait = self._is_in_batch(replay) or self._audits.is_in_doubt(maker)
+        must_wait = in_batch or self._audits.is_in_doubt(maker)
         counts_now = not must_wait and (is_trusted or replayed.attempt.outcome == "missed")
         self._audits.add((replay, replayed), audit, maker, counts_now)
         return not counts_now or self._count_attempt(replay, replayed)
 
     def _count_attempt(self, replay: Replay, replayed: Replayed) -> bool:
-        if replayed.log is not None:
-            self._record(Logged(replay.number, replayed.log))
         if not self._end(replay, replayed):
             return False
         self._answers += 1
         self.cost_s += (replayed.attempt.seconds - self.cost_s) / 3
         return True
 
-    def _take_audit(self, audit: Audit, objection: str) -> None:
-        checked = self._audits.conclude(audit, is_sound=not objection)
-        reason = checked.dispute(objection)
+    def _take_audit(self, checked: Unchecked, objection: str) -> None:
         match checked.answer:
             case Replay() as replay, Replayed() as replayed if not checked.has_counted:
                 if objection:
-                    self._give_back(replay, reason, was_tried=False)
+                    self._give_back(replay, objection, was_tried=False)
                 elif not self._discards(replay):
                     self._count_attempt(replay, replayed)
-            case Assemble(certificate), Assembled(blob, shape, explanation, timing):
-                self._chore = None
+            case Assemble(certificate), messages.Assembled(blob, shape, explanation, timing):
+                self._chore_at = None
                 if not objection:
                     identity = certificate.subsequence.identity()
-                    self._record(Published(identity, blob, shape, explanation, timing))
-        if objection:
-            logger.warning("job %s: %s", self.job.job, reason)
-        if self._audits.disputes_in_a_row >= MOST_DISPUTES:
-            self.failure = f"{MOST_DISPUTES} files in a row failed their check; the last: {reason}"
+                    self._record(history.Published(identity, blob, shape, explanation, timing))
 
     def _give_back(self, work: Work, reason: str, was_tried: bool) -> None:
-        if isinstance(work, Audit):
-            self._audits.give_back(work)
-        elif isinstance(work, Replay):
-            self._answers += 1
-            self._end_unanswered(work, reason, was_tried)
+        if not isinstance(work, Replay):
+            self._chore_at = None
+            return
+        self._answers += 1
+        if was_tried:  # it must count as an answer, or the search would ask for it for ever
+            attempt = Attempt("inconclusive", work.subsequence.identity(), reason=reason)
+            self._end(work, Replayed(attempt))
         else:
-            self._chore = None
+            self._record(entries.Lost(work.number, reason))
 
-    def _apply(self, entry: Entry) -> None:
+    def _apply(self, entry: history.Entry) -> None:
+        super()._apply(entry)
         match entry:
-            case Archived() | Claimed() | Probed() | Timed():
-                pass
-            case Permitted(number, worker, place):
-                self._makers[number] = place or Place(worker, worker)
-            case Outlined(packed):
+            case history.Outlined(packed):
                 self._study = entry.study
-                outline = unpack_outline(packed)
+                outline = messages.unpack_outline(packed)
                 self._search = Search(outline, self._limits)
                 self._most_asks = max(ASKS_TIMES_INPUTS // (len(outline.inputs) + 1), 1)
-            case Discredited(worker):
-                self._audits.discredited |= {worker}
+            case history.Discredited():
                 self._forget_doubtful_answers()
-            case Logged(number, blob):
+            case history.Logged(number, blob):
                 self._logs[number] = blob
-            case Published(subsequence):
-                certificate = self._reports[subsequence].certificate
-                self._published = certificate, entry
-                if self._to_publish is certificate:
+            case history.Published(subsequence):
+                self._published = self._certificates[subsequence], entry
+                if self._to_publish is self._certificates[subsequence]:
                     self._to_publish = None
-            case _:
-                assert self._search is not None
-                self._search.record(entry)
-                self._searched.append(entry)
-                self._follow_search(entry)
+            case _ if not isinstance(entry, history.FarmEntry):
+                self._tell_the_search(entry)
 
     def _forget_doubtful_answers(self) -> None:
+        """Rebuilds the minimizer's state from the job's log, leaving out the answers of faulty
+        workers.
+        """
         assert self._search is not None
         faulty = self._audits.discredited
         doubtful = {number for number, maker in self._makers.items() if maker.worker in faulty}
@@ -326,7 +313,10 @@ class MinimizeRun(LoggedRun):
         for entry in self._searched:
             self._search.record(entry)
 
-    def _follow_search(self, entry: Entry) -> None:
+    def _tell_the_search(self, entry: entries.Entry) -> None:
+        assert self._search is not None
+        self._search.record(entry)
+        self._searched.append(entry)
         match entry:
             case Started(number, in_batch=True):
                 self._in_batches.add(number)
@@ -336,7 +326,7 @@ class MinimizeRun(LoggedRun):
             case Sealed(verdict="flaky") if self._audits.discredited:
                 self._forget_doubtful_answers()
             case Reported(certificate):
-                self._reports[certificate.subsequence.identity()] = entry
+                self._certificates[certificate.subsequence.identity()] = certificate
                 self._to_publish = certificate
 
     def _progress(self) -> JobProgress:
@@ -345,14 +335,9 @@ class MinimizeRun(LoggedRun):
         ledger, lead = self._search.ledger, self._search.progress()
         best, result = self._published or (None, None)
         uncertified = ledger.finished.uncertified if ledger.finished else None
-        if self.job.may_be_duplicate:
-            self._suspicion.follow(self._search.outline, ledger.smallest_hit)
-        state, reason, cause = self._open_state(), "", None
+        state, reason = self._open_state(), ""
         if ledger.finished is not None and best is ledger.best:
             state, reason = "done" if best else "not-certified", ledger.finished.reason
-            cause = (
-                cause_of(self._search.outline, best.subsequence, best.diagnosis) if best else None
-            )
         return JobProgress(
             state,
             reason,
@@ -363,8 +348,8 @@ class MinimizeRun(LoggedRun):
             pattern=best.pattern if best else None,
             mistake=best.mistake if best else None,
             doubt=best.doubt if best else None,
-            cause=cause,
-            suspected=self._suspicion.cause,
+            diagnosis=best.diagnosis if best else None,
+            needed_kinds=best.kinds if best else None,
             explanation=result.explanation if result else None,
             uncertified=self._logs.get(uncertified.attempt_number) if uncertified else None,
             lead=lead if lead.lead_rate.hits else None,

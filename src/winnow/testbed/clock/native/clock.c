@@ -4,22 +4,23 @@
 #include <sys/ptrace.h>
 #include <sys/shm.h>
 
-#include "vdso.h"
-
 char why_not_skipping[200];
 int lead_memory;
 volatile int64_t *lead_ns;
+bool has_changed_a_pace;
+static volatile struct shared_clock *shared;
 
 /* System V memory is attached by a number. So a process needs no path to it and no descriptor, and
  * may have changed its root folder or its user. */
 bool make_clock(void)
 {
-    lead_memory = shmget(IPC_PRIVATE, sizeof *lead_ns, IPC_CREAT | 0644);
+    lead_memory = shmget(IPC_PRIVATE, sizeof *shared, IPC_CREAT | 0644);
     if (lead_memory < 0)
         return false;
-    lead_ns = shmat(lead_memory, NULL, 0);
+    shared = shmat(lead_memory, NULL, 0);
+    lead_ns = &shared->lead_ns;
     shmctl(lead_memory, IPC_RMID, NULL); /* it lasts for as long as anyone has it attached */
-    return lead_ns != (void *)-1;
+    return shared != (void *)-1;
 }
 
 /* A reading of the machine's own clock, or -1 if there is no such clock. */
@@ -39,11 +40,50 @@ bool is_skipping_clock(clockid_t clock)
     return !counts_cpu_time(clock) && real_ns(clock) >= 0;
 }
 
-/* When the controller will see this reading on one of its clocks. The lead cancels out. */
-int64_t deadline_at(clockid_t clock, int64_t reading_ns)
+static double speed_of(int pace)
 {
-    int64_t apart_ns = real_ns(clock);
-    return reading_ns - apart_ns + real_ns(CLOCK_MONOTONIC);
+    return 1 + shared->paces[pace].gain_percent / 100.0;
+}
+
+/* What a process with this pace reads on one of its clocks just now. */
+static int64_t reading_of(int pace, clockid_t clock)
+{
+    bool is_own = follows_pace(clock) && shared->paces[pace].version;
+    return is_own ? own_time_ns(&shared->paces[pace], now_ns()) : real_ns(clock) + *lead_ns;
+}
+
+/* When it will see this reading on one of its clocks. */
+int64_t deadline_at(int pace, clockid_t clock, int64_t reading_ns)
+{
+    int64_t left_ns = shared_length_ns(pace, reading_ns - reading_of(pace, clock));
+    return now_ns() + left_ns;
+}
+
+/* A length of time on the clock of such a process, as one on the shared clock; and the reverse. */
+int64_t shared_length_ns(int pace, int64_t own_ns)
+{
+    return scaled(own_ns, 1 / speed_of(pace));
+}
+
+int64_t own_length_ns(int pace, int64_t shared_ns)
+{
+    return scaled(shared_ns, speed_of(pace));
+}
+
+/* The clock goes on from its present reading at the new speed, so it never jumps. */
+void set_speed(int pace, int percent)
+{
+    volatile struct pace *changed = &shared->paces[pace];
+    double factor = speed_of(pace) * 100 / percent;
+    __atomic_add_fetch(&changed->version, 1, __ATOMIC_SEQ_CST);
+    int64_t now = now_ns();
+    changed->ahead_ns = own_time_ns(changed, now) - now;
+    changed->since_ns = now;
+    changed->gain_percent = percent - 100;
+    changed->version++;
+    has_changed_a_pace = true;
+    move_waits(pace, factor);
+    move_timers(pace, factor);
 }
 
 struct timespec as_timespec(int64_t ns)
@@ -76,7 +116,7 @@ bool answer_clock_call(struct thread *thread, registers *call, long *result)
     case SYS_clock_gettime:
         return is_skipping_clock(first) && read_memory(thread, second, &buffer, sizeof buffer) &&
                buffer.tv_nsec != ASKED_BY_THE_STAND_IN &&
-               write_time(thread, second, TIMESPEC, real_ns(first) + *lead_ns);
+               write_time(thread, second, TIMESPEC, reading_of(thread->pace, first));
     case SYS_gettimeofday:
         return first && write_time(thread, first, TIMEVAL, unix_ns);
     case SYS_time:

@@ -14,8 +14,6 @@
 #include <sys/ptrace.h>
 #include <sys/shm.h>
 
-#include "vdso.h"
-
 #define SYSCALL_INSTRUCTION 0x050f
 #define CODE_SEGMENT_OF_64_BITS 0x33
 
@@ -91,15 +89,17 @@ static void swap_vdso(struct thread *thread, long lead_address)
     long page = thread->vdso_address, entry = find_vdso_entry(thread);
     if (!entry && ptrace(PTRACE_GETREGS, thread->id, 0, &(registers){0}))
         return; /* it has just been killed */
+    long pace_address = lead_address + offsetof(struct shared_clock, paces[thread->pace]);
     if (page < 0 || !entry || lead_address < 0) {
         stop_skipping(thread->process, "could not be given the shared clock");
         /* The lead is now final, so a copy of it will do. */
         lead_address = page + SETTINGS_OFFSET + offsetof(struct settings, last_lead_ns);
+        pace_address = 0;
     }
     if (page < 0 || !entry)
         return;
     struct settings settings = {(void *)(peek(thread, entry) + clock_gettime_offset),
-                                (void *)lead_address, *lead_ns};
+                                (void *)lead_address, (void *)pace_address, *lead_ns};
     poke(thread, page, stand_in, stand_in_end - stand_in);
     poke(thread, page + SETTINGS_OFFSET, &settings, sizeof settings);
     poke(thread, entry, &page, sizeof page);

@@ -25,10 +25,10 @@
 
 /* skipping.py has the same two layouts. */
 struct request {
-    int64_t process_to_adopt; /* if it is 0, this is a request to let time pass */
-    int64_t longest_ns;       /* on the controller's clock */
+    enum { ADOPT, SET_SPEED, WAIT_FOR_SLEEP, SKIP, WAIT_IN_REAL_TIME } kind;
+    int process, pace, percent; /* for the first two kinds; the others let time pass */
+    int64_t longest_ns;         /* on the controller's clock */
     int64_t longest_real_ns;
-    int64_t may_skip; /* if not, the answer comes as soon as all are asleep */
 };
 struct answer {
     int64_t lead_ns;
@@ -62,23 +62,26 @@ static bool serve_threads(int descriptor, int64_t until_ns)
     return watched[1].revents;
 }
 
-/* With thousands of threads that each tick, to look at them all takes longer than any skip. */
+/* With thousands of threads that each tick, to look at them all takes longer than any skip. A run
+ * in real time has to look now and then too, so a quarter of the real time is allowed for that. */
 static void count_the_cost(int64_t look_ns)
 {
-    static int64_t looking_ns;
+    static int64_t looking_ns, began_ns;
+    began_ns = began_ns ?: real_ns(CLOCK_MONOTONIC);
     looking_ns += look_ns;
-    if (looking_ns > *lead_ns + MOST_LOST_NS)
+    if (looking_ns > *lead_ns + MOST_LOST_NS + (real_ns(CLOCK_MONOTONIC) - began_ns) / 4)
         stop_skipping(0, "wakes so many threads so often that skipping loses time");
 }
 
 /* A thread that has just written to Winnow looks asleep. So does one that SIGCONT has woken. */
-static bool is_still(void)
+static bool is_still(bool is_to_skip)
 {
     struct pollfd watched[] = {{stops, POLLIN}, {winnows, POLLIN}};
     int64_t began_ns = real_ns(CLOCK_THREAD_CPUTIME_ID);
     if (has_more_stops || !are_all_asleep())
         return false; /* this is not counted, or a long start-up would seem to lose time */
-    count_the_cost(real_ns(CLOCK_THREAD_CPUTIME_ID) - began_ns);
+    if (is_to_skip)
+        count_the_cost(real_ns(CLOCK_THREAD_CPUTIME_ID) - began_ns);
     return !poll(watched, COUNT_OF(watched), 0);
 }
 
@@ -110,7 +113,7 @@ static bool pass_time(struct request request)
             continue;
         /* Nobody may be woken between the look and the skip, so the deadline is found first. */
         int64_t next_ns = wake_the_due(0);
-        if (!is_still()) {
+        if (!is_still(request.kind == SKIP)) {
             if (is_over) {
                 first_pause_ns = pause_ns;
                 return false;
@@ -121,9 +124,9 @@ static bool pass_time(struct request request)
         }
         if (has_socket_timeouts)
             next_ns = earlier(next_ns, find_socket_waits());
-        if (is_over || !request.may_skip)
+        if (is_over || request.kind == WAIT_FOR_SLEEP)
             return true;
-        if (is_connected_outside() || *why_not_skipping) {
+        if (request.kind != SKIP || is_connected_outside() || *why_not_skipping) {
             look_at_ns = end_ns;
             continue;
         }
@@ -178,8 +181,12 @@ static int serve(void)
             continue;
         if (read(STDIN_FILENO, &request, sizeof request) != sizeof request)
             break;
-        pid_t process = request.process_to_adopt;
-        answer.is_yes = process ? adopt(process) : pass_time(request);
+        if (request.kind == SET_SPEED)
+            set_speed(request.pace % PACE_COUNT, request.percent);
+        else if (request.kind == ADOPT)
+            answer.is_yes = adopt(request.process, request.pace % PACE_COUNT);
+        else
+            answer.is_yes = pass_time(request);
         answer.lead_ns = *lead_ns;
         memcpy(answer.why_not_skipping, why_not_skipping, sizeof why_not_skipping);
     }

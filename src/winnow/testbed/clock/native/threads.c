@@ -28,6 +28,9 @@ static struct thread *add(pid_t id)
     struct thread *thread = &threads[thread_count++];
     *thread = (struct thread){.id = id, .socket_deadline_ns = NEVER, .times_run = -1};
     thread->process = proc_number(id, "status", "Tgid: %ld");
+    struct thread *parent =
+        find_thread(thread->process == id ? proc_number(id, "status", "PPid: %ld") : thread->process);
+    thread->pace = parent ? parent->pace : 0;
     thread->stat_file = open(path, O_RDONLY);
     if (thread->stat_file < 0)
         stop_skipping(thread->process, "cannot be looked at in /proc");
@@ -44,7 +47,7 @@ static void forget(pid_t id)
 }
 
 /* All that it starts is traced too. If the timekeeper ends, the kernel kills them all. */
-bool adopt(pid_t process)
+bool adopt(pid_t process, int pace)
 {
     long options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE |
                    PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC |
@@ -53,7 +56,7 @@ bool adopt(pid_t process)
         stop_skipping(0, "could not be traced, as ptrace is not allowed here");
         return false;
     }
-    add(process);
+    add(process)->pace = pace;
     return true;
 }
 
@@ -110,10 +113,13 @@ static void serve_stop(pid_t id, int signal, int event)
     if (event == PTRACE_EVENT_EXEC) {
         /* Whichever thread made the call now has the process's id, and all others are gone. */
         ptrace(PTRACE_GETEVENTMSG, id, 0, &other);
+        int pace = (find_thread(id) ?: add(id))->pace;
         forget(other);
         forget(id);
         forget_timers(id, true);
-        add(id)->hand_over_step = 1;
+        struct thread *renewed = add(id);
+        renewed->pace = pace;
+        renewed->hand_over_step = 1;
     } else if (event >= PTRACE_EVENT_FORK && event <= PTRACE_EVENT_CLONE) {
         /* The new thread may be slow to make its first stop, and must count as busy until then.
          * It may also have come and gone already, and is then no longer ours to wait for. */

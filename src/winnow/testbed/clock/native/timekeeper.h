@@ -17,6 +17,9 @@
  * here chooses which thread runs. If a process waits in a way that is not understood, the lead
  * never grows again, and Winnow is told why.
  *
+ * Winnow may also change the pace of one process's monotonic clock (vdso.h, clock.c). Deadlines
+ * are always kept on the shared clock, so those of that process are moved when its pace changes.
+ *
  * It is for Linux on x86-64. journal/skipping-idle-time.md has the designs that lost.
  */
 #pragma once
@@ -31,6 +34,8 @@
 #include <sys/user.h>
 #include <time.h>
 #include <unistd.h>
+
+#include "vdso.h"
 
 #define SECOND_NS 1000000000L
 #define NEVER INT64_MAX
@@ -51,11 +56,13 @@ struct thread {
     pid_t id, process;
     int stat_file; /* its stat in /proc, kept open because opening costs more than reading */
     bool is_paused, waits_for_children;
+    int pace; /* which of the paces its monotonic clock has. A child has that of its parent */
 
     /* The latest timed wait, which the timekeeper ends in place of the kernel. */
     const struct waiting_call *call;
     registers at_call; /* as the program set them */
     int64_t deadline_ns;
+    int deadline_pace; /* the thread's own, or 0 if it waits for a time of day */
     enum { NOT_WAITING, WAITING, TIMING_OUT, INTERRUPTED } wait;
 
     /* A call that blocks on a socket with a timeout of its own. See socket_timeouts.c. */
@@ -74,11 +81,15 @@ struct thread {
 extern char why_not_skipping[200]; /* empty for as long as time may be skipped */
 extern int lead_memory;            /* the id of the shared memory that holds the lead */
 extern volatile int64_t *lead_ns;
+extern bool has_changed_a_pace;
 bool make_clock(void);
 int64_t real_ns(clockid_t clock);
 int64_t now_ns(void);
 bool is_skipping_clock(clockid_t clock);
-int64_t deadline_at(clockid_t clock, int64_t reading_ns);
+int64_t shared_length_ns(int pace, int64_t own_ns);
+int64_t deadline_at(int pace, clockid_t clock, int64_t reading_ns);
+int64_t own_length_ns(int pace, int64_t shared_ns);
+void set_speed(int pace, int percent);
 struct timespec as_timespec(int64_t ns);
 void stop_skipping(pid_t culprit, const char *why);
 bool answer_clock_call(struct thread *thread, registers *call, long *result);
@@ -98,7 +109,7 @@ long proc_number(pid_t id, const char *name, const char *format);
 extern struct thread *threads;
 extern int thread_count;
 struct thread *find_thread(pid_t id);
-bool adopt(pid_t process);
+bool adopt(pid_t process, int pace);
 bool serve_stops(void);
 bool are_all_asleep(void);
 
@@ -117,10 +128,12 @@ bool begin_wait(struct thread *thread, registers *call);
 void finish_wait(struct thread *thread);
 void hide_ignored_signal(struct thread *thread, int signal);
 int64_t end_due_waits(void);
+void move_waits(int pace, double factor);
 
 /* timers.c */
 bool answer_timer_call(struct thread *thread, registers *call, long *result);
 int64_t ring_due_timers(int64_t just_skipped_ns);
+void move_timers(int pace, double factor);
 void forget_timers(pid_t process, bool keeps_alarm);
 
 /* connections.c */
@@ -133,6 +146,17 @@ extern bool has_socket_timeouts;
 int64_t find_socket_waits(void);
 int64_t end_due_socket_waits(void);
 void finish_socket_wait(struct thread *thread);
+
+/* A length of time multiplied by the factor. One of several years is as good as endless. */
+static inline int64_t scaled(int64_t length_ns, double factor)
+{
+    return length_ns > NEVER / 64 || factor == 1 ? length_ns : length_ns * factor;
+}
+
+static inline int64_t deadline_in(int pace, int64_t own_ns)
+{
+    return now_ns() + shared_length_ns(pace, own_ns);
+}
 
 static inline int64_t earlier(int64_t one_ns, int64_t other_ns)
 {

@@ -30,6 +30,7 @@ struct timer {
     int signal;
     pid_t thread;
     void *value;
+    int pace; /* that of its process, or 0 if it was set to a time of day */
 };
 
 static struct timer *timers;
@@ -99,8 +100,10 @@ static int64_t time_left_ns(const struct timer *timer)
 /* Writes an itimerspec or an itimerval, if the program has asked for one. */
 static bool report(struct thread *thread, const struct timer *timer, long address, int unit)
 {
-    return !address || (write_time(thread, address, unit, timer->interval_ns) &&
-                        write_time(thread, address + 16, unit, time_left_ns(timer)));
+    int64_t interval_ns = own_length_ns(timer->pace, timer->interval_ns);
+    int64_t left_ns = own_length_ns(timer->pace, time_left_ns(timer));
+    return !address || (write_time(thread, address, unit, interval_ns) &&
+                        write_time(thread, address + 16, unit, left_ns));
 }
 
 /* Sets the timer from an itimerspec or an itimerval, and reports what it was set to before. If
@@ -112,11 +115,12 @@ static bool set(struct thread *thread, struct timer *timer, bool is_absolute, lo
     int64_t first_ns = read_time(thread, new + 16, unit);
     bool is_understood = interval_ns >= 0 && first_ns >= 0 && report(thread, timer, old, unit);
     timer->deadline_ns = NEVER;
-    timer->interval_ns = is_understood ? interval_ns : 0;
+    timer->pace = is_absolute && !follows_pace(timer->clock) ? 0 : thread->pace;
+    timer->interval_ns = is_understood ? shared_length_ns(timer->pace, interval_ns) : 0;
     if (is_understood && first_ns && is_absolute)
-        timer->deadline_ns = deadline_at(timer->clock, first_ns);
+        timer->deadline_ns = deadline_at(timer->pace, timer->clock, first_ns);
     else if (is_understood && first_ns)
-        timer->deadline_ns = now_ns() + first_ns;
+        timer->deadline_ns = deadline_in(timer->pace, first_ns);
     return is_understood;
 }
 
@@ -159,8 +163,9 @@ bool answer_timer_call(struct thread *thread, registers *call, long *result)
     switch (call->orig_rax) {
     case SYS_alarm:
         timer = find(thread->process, ALARM, 0);
-        *result = (time_left_ns(timer) + SECOND_NS - 1) / SECOND_NS;
-        timer->deadline_ns = first ? now_ns() + (unsigned)first * SECOND_NS : NEVER;
+        timer->pace = thread->pace;
+        *result = (own_length_ns(timer->pace, time_left_ns(timer)) + SECOND_NS - 1) / SECOND_NS;
+        timer->deadline_ns = first ? deadline_in(timer->pace, (unsigned)first * SECOND_NS) : NEVER;
         timer->interval_ns = 0;
         return true;
     case SYS_setitimer:
@@ -211,7 +216,7 @@ static bool read_kernels_timer(int copy, int64_t *left_ns, int64_t *interval_ns)
 }
 
 /* Takes up the running timerfds of a process that are not known. Each may ring one skip late. */
-static void look_for_descriptors(pid_t process)
+static void look_for_descriptors(pid_t process, int pace)
 {
     char path[32], what[32];
     snprintf(path, sizeof path, "/proc/%d/fd", process);
@@ -226,6 +231,7 @@ static void look_for_descriptors(pid_t process)
             struct timer *timer = find(process, DESCRIPTOR, descriptor);
             timer->deadline_ns = now_ns() + left_ns;
             timer->interval_ns = interval_ns;
+            timer->pace = pace;
         }
         close(copy);
     }
@@ -262,6 +268,20 @@ static void catch_up(struct timer *timer, int64_t skipped_ns)
     close(copy);
 }
 
+/* A pace has changed, so each timer that goes by it takes so many times as long. */
+void move_timers(int pace, double factor)
+{
+    int64_t now = now_ns();
+    for (struct timer *timer = timers; timer < timers + timer_count; timer++) {
+        if (timer->pace != pace || timer->deadline_ns == NEVER)
+            continue;
+        timer->deadline_ns = now + scaled(timer->deadline_ns - now, factor);
+        timer->interval_ns = scaled(timer->interval_ns, factor);
+        if (timer->kind == DESCRIPTOR)
+            catch_up(timer, NEVER / 2); /* what the kernel has left of it now says nothing */
+    }
+}
+
 /* Returns the earliest deadline that is still to come. */
 int64_t ring_due_timers(int64_t just_skipped_ns)
 {
@@ -271,7 +291,7 @@ int64_t ring_due_timers(int64_t just_skipped_ns)
             catch_up(timer, just_skipped_ns);
     for (int at = 0; has_lost_a_descriptor && at < thread_count; at++)
         if (threads[at].id == threads[at].process)
-            look_for_descriptors(threads[at].process);
+            look_for_descriptors(threads[at].process, threads[at].pace);
     has_lost_a_descriptor = false;
     for (struct timer *timer = timers; timer < timers + timer_count; timer++) {
         if (timer->deadline_ns <= now) {

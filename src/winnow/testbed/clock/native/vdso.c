@@ -11,15 +11,22 @@
 
 __attribute__((visibility("hidden"))) extern struct settings settings;
 
+/* If the pace changes during a reading, it reads again, or the clock might seem to go backwards.
+ * For the same reason, a coarse clock is read finely once its pace has ever been changed. */
 static int read_clock(clockid_t clock, struct timespec *time)
 {
-    struct timespec real = {.tv_nsec = ASKED_BY_THE_STAND_IN};
-    int error = settings.kernels_clock_gettime(clock, &real);
-    if (error)
-        return error;
-    int64_t ns = real.tv_sec * SECOND_NS + real.tv_nsec;
-    if (!counts_cpu_time(clock))
-        ns += *settings.lead_ns;
+    const volatile struct pace *pace = follows_pace(clock) ? settings.pace : 0;
+    int64_t ns, version;
+    do {
+        version = pace ? pace->version : 0;
+        struct timespec real = {.tv_nsec = ASKED_BY_THE_STAND_IN};
+        int error = settings.kernels_clock_gettime(version ? CLOCK_MONOTONIC : clock, &real);
+        if (error)
+            return error;
+        ns = real.tv_sec * SECOND_NS + real.tv_nsec;
+        ns += counts_cpu_time(clock) ? 0 : *settings.lead_ns;
+        ns = version ? own_time_ns(pace, ns) : ns;
+    } while (pace && (version % 2 || version != pace->version));
     *time = (struct timespec){ns / SECOND_NS, ns % SECOND_NS};
     return 0;
 }

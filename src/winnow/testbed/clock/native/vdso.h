@@ -4,12 +4,40 @@
 #include <stdint.h>
 #include <time.h>
 
+/* One of the target's processes, with its children, may have a monotonic clock that is faster or
+ * slower than the shared one. Its timers then fire sooner or later, and that decides an election.
+ * The time of day always stays the shared one, since replicas compare it with each other. */
+struct pace {
+    int64_t version;      /* odd while the timekeeper is changing the other fields */
+    int64_t since_ns;     /* on the shared clock: when the speed last changed */
+    int64_t ahead_ns;     /* of the shared clock, at that moment. It may be negative */
+    int64_t gain_percent; /* 0 at the normal speed, -50 at half of it */
+};
+
+/* The memory that the timekeeper shares with every process. The first pace is never changed. */
+#define PACE_COUNT 1024
+struct shared_clock {
+    int64_t lead_ns;
+    struct pace paces[PACE_COUNT];
+};
+
+static inline int64_t own_time_ns(const volatile struct pace *pace, int64_t shared_ns)
+{
+    return shared_ns + pace->ahead_ns + (shared_ns - pace->since_ns) * pace->gain_percent / 100;
+}
+
+static inline int follows_pace(clockid_t clock)
+{
+    return clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE;
+}
+
 /* Each process has its own copy, at the end of the page that holds the stand-in. vdso.lds has the
- * same offset. To give one replica a clock of its own, point its processes at another lead. */
+ * same offset. */
 #define SETTINGS_OFFSET 0xfe0
 struct settings {
     int (*kernels_clock_gettime)(clockid_t, struct timespec *);
     const volatile int64_t *lead_ns;
+    const volatile struct pace *pace; /* NULL if the process cannot reach the shared memory */
     int64_t last_lead_ns; /* for a process that cannot reach the shared memory */
 };
 

@@ -91,9 +91,10 @@ static int64_t deadline_of(struct thread *thread, const struct waiting_call *kin
     bool is_a_time = is_absolute(kind, call, &clock);
     if (timeout_ns <= 0 || !is_skipping_clock(clock))
         return NEVER;
-    if (*why_not_skipping && !(is_a_time && *lead_ns))
+    if (*why_not_skipping && !has_changed_a_pace && !(is_a_time && *lead_ns))
         return NEVER; /* the kernel's count is now the same as ours */
-    return is_a_time ? deadline_at(clock, timeout_ns) : now_ns() + timeout_ns;
+    int pace = thread->deadline_pace = is_a_time && !follows_pace(clock) ? 0 : thread->pace;
+    return is_a_time ? deadline_at(pace, clock, timeout_ns) : deadline_in(pace, timeout_ns);
 }
 
 static bool is_the_same_call(struct thread *thread, registers *call)
@@ -145,8 +146,9 @@ static void report_time_left(struct thread *thread, bool was_interrupted)
     case SYS_clock_nanosleep:
         address = was_interrupted && !(*argument(call, 1) & TIMER_ABSTIME) ? *argument(call, 3) : 0;
     }
+    int64_t left_ns = own_length_ns(thread->deadline_pace, thread->deadline_ns - now_ns());
     if (address)
-        write_time(thread, address, thread->call->unit, thread->deadline_ns - now_ns());
+        write_time(thread, address, thread->call->unit, left_ns);
 }
 
 /* An interrupted select leaves its sets as they were, and one that times out empties them. */
@@ -202,6 +204,15 @@ void hide_ignored_signal(struct thread *thread, int signal)
     thread->wait = was_timed ? INTERRUPTED : NOT_WAITING;
     call.rax = was_timed ? -ERESTART_RESTARTBLOCK : -ERESTARTNOHAND;
     ptrace(PTRACE_SETREGS, thread->id, 0, &call);
+}
+
+/* A pace has changed, so what is left of each wait that goes by it takes so many times as long. */
+void move_waits(int pace, double factor)
+{
+    int64_t now = now_ns();
+    for (struct thread *thread = threads; thread < threads + thread_count; thread++)
+        if (thread->wait != NOT_WAITING && thread->deadline_pace == pace)
+            thread->deadline_ns = now + scaled(thread->deadline_ns - now, factor);
 }
 
 /* Returns the earliest deadline that is still to come. */

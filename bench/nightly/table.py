@@ -1,0 +1,133 @@
+"""What a night found, and the table that holds it against the aims."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from statistics import geometric_mean
+
+from msgspec import Struct
+
+from bench.found.subjects import UNKNOWN
+from winnow.farm.jobs import Job
+from winnow.farm.triage.records import Bug
+
+
+class Listed(Struct):
+    """One entry of the farm's list, or one of its piles of unsorted failures."""
+
+    bug: Bug
+    jobs: list[Job]  # the oldest first
+
+    @property
+    def results(self) -> list[Job]:
+        return [job for job in self.jobs if job.state == "done"]
+
+    @property
+    def listed_unix_s(self) -> float:
+        return min(job.ended_unix_s or 0 for job in self.results)
+
+
+class NightRecord(Struct):
+    subject: str
+    seed: int
+    workers: int
+    planted: list[str]
+    began_unix_s: float
+    ended_unix_s: float
+    fuzzing_s: float  # of the workers, by their own account
+    fuzzing_ended_unix_s: float
+    listed: list[Listed]
+    truth: dict[str, str] = {}  # by job, for every result and a sample of the unexamined failures
+
+    @property
+    def entries(self) -> list[Listed]:
+        return [each for each in self.listed if each.bug.state != "unsorted"]
+
+    def bugs_in(self, jobs: list[Job]) -> Counter[str]:
+        found = Counter(self.truth.get(job.job, UNKNOWN) for job in jobs)
+        del found[UNKNOWN]
+        return found
+
+    def bug_of(self, entry: Listed) -> str:
+        commonest = self.bugs_in(entry.results).most_common(1)
+        return commonest[0][0] if commonest else UNKNOWN
+
+
+def the_list(night: NightRecord) -> Iterator[str]:
+    for entry in night.listed:
+        bug, is_entry = entry.bug, entry.bug.state != "unsorted"
+        name = f"{night.bug_of(entry)}: {bug.name}" if is_entry else f"unsorted {bug.invariant}"
+        yield f"{name} ({bug.failures} failures, {bug.unexamined} unexamined)"
+        roads = Counter((job.shape, night.truth.get(job.job, "")) for job in entry.results)
+        for (road, truth), count in roads.most_common():
+            yield f"    {count} {truth}: {(road or '')[:150]}"
+
+
+def the_table(night: NightRecord) -> Iterator[str]:
+    by_bug: dict[str, list[Listed]] = defaultdict(list)
+    for entry in sorted(night.entries, key=lambda each: each.listed_unix_s):
+        by_bug[night.bug_of(entry)].append(entry)
+    of_no_bug = by_bug.pop(UNKNOWN, [])
+    seconds = night.ended_unix_s - night.began_unix_s
+    half_unix_s = night.began_unix_s + seconds / 2
+    further = [entry for entries in by_bug.values() for entry in entries[1:]] + of_no_bug
+    found_s, waits_s = {}, {}
+    for bug, entries in by_bug.items():
+        first_unix_s = min(entry.jobs[0].submitted_unix_s for entry in entries)
+        found_s[bug] = max(first_unix_s - night.began_unix_s, 1) * night.workers
+        waits_s[bug] = entries[0].listed_unix_s - first_unix_s
+    jobs = [job for entry in night.listed for job in entry.jobs]
+    last_unix_s = max((job.ended_unix_s or 0 for job in jobs), default=0)
+    rows = {
+        "Entries for each real bug (1.25); entries that mix two (none)": (
+            f"{len(night.entries) / max(len(by_bug), 1):.2f} ({len(night.entries)} for "
+            f"{len(by_bug)}, {len(of_no_bug)} of no one planted bug); "
+            f"{sum(len(night.bugs_in(each.results)) > 1 for each in night.entries)}"
+        ),
+        "Entries added in the second half, new bugs aside (2)": sum(
+            entry.listed_unix_s > half_unix_s for entry in further
+        ),
+        "The workers' time that went to fuzzing (70%)": (
+            f"{night.fuzzing_s / night.workers / seconds:.0%}"
+        ),
+        "Planted bugs found, certified and listed (all)": (
+            f"{len(by_bug)} of {len(night.planted)}; "
+            f"missing: {', '.join(sorted(set(night.planted) - set(by_bug))) or 'none'}"
+        ),
+        "Seconds from a bug's first failure to its result (120; see also bench.flood)": _each(
+            waits_s
+        ),
+        "Core-seconds until each bug was first found": _each(found_s),
+        "Jobs left open; seconds until the last one ended, from the start and from the end of "
+        "the fuzzing (300, with --campaigns 500)": (
+            f"{sum(job.is_open for job in jobs)}; {last_unix_s - night.began_unix_s:.0f}, "
+            f"{last_unix_s - night.fuzzing_ended_unix_s:.0f}"
+        ),
+        "Unexamined failures filed under the wrong bug (1%)": _misfiled(night),
+        "Failures; results; results in doubt; unsorted failures": (
+            f"{len(jobs)}; {sum(job.state == 'done' for job in jobs)}; "
+            f"{sum(bool(job.doubt) for job in jobs)}; "
+            f"{len(jobs) - sum(len(each.jobs) for each in night.entries)}"
+        ),
+    }
+    yield f"| {night.subject}, seed {night.seed}, {night.workers} workers for {seconds:.0f} s | |"
+    yield "|---|---|"
+    yield from (f"| {name} | {value} |" for name, value in rows.items())
+
+
+def _each(values: dict[str, float]) -> str:
+    mean = geometric_mean([max(value, 1) for value in values.values()] or [1])
+    each = (f"{bug} {values[bug]:.0f}" for bug in sorted(values, key=values.__getitem__))
+    return f"geometric mean {mean:.0f}: {', '.join(each)}"
+
+
+def _misfiled(night: NightRecord) -> str:
+    verdicts: Counter[str] = Counter()
+    for entry in night.entries:
+        for job in entry.jobs:
+            if job.state == "duplicate" and (truth := night.truth.get(job.job)):
+                is_right = truth == night.bug_of(entry)
+                verdicts["unknown" if truth == UNKNOWN else "right" if is_right else "wrong"] += 1
+    return (
+        f"{verdicts['wrong']} of {verdicts['wrong'] + verdicts['right']} in a random sample; "
+        f"{verdicts['unknown']} more did not fail on any build with one bug on"
+    )

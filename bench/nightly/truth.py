@@ -1,0 +1,54 @@
+"""Finds out which planted bug a trace really shows, by replaying it on builds with one bug on."""
+
+import time
+from collections.abc import Mapping
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from bench.found.subjects import UNKNOWN, Heron, Subject
+from bench.second_controller.cases import Case
+from winnow.diagnosis.record import difference
+from winnow.farm.client import Client
+from winnow.farm.jobs import Job
+from winnow.farm.triage.records import ReplayRequest, StoredBuild
+from winnow.trace.targets.target import Target
+from winnow.trace.targets.target_file import load_target
+
+
+def build_with(subject: Subject, bugs: list[str], folder: Path) -> Target:
+    if isinstance(subject, Heron):
+        case = Case(next(iter(subject.bugs)), subject.topology, noise_inputs=0, seed=0)
+        return load_target(case.write_target(folder / "-".join(bugs), bugs))
+    target = load_target(subject.write_target(folder, seed=0))
+    if not subject.bugs:
+        return target
+    return replace(target, env={**target.env, f"{vars(subject)['prefix']}_BUGS": ",".join(bugs)})
+
+
+class Judge:
+    """The farm's own workers make the replays. Threads may share one judge."""
+
+    def __init__(self, client: Client, builds: Mapping[str, Target]) -> None:
+        self._client = client
+        self._builds = {bug: client.store_build(each, "replays") for bug, each in builds.items()}
+
+    def bug_of(self, job: Job, likely: str, rounds: int) -> str:
+        """The first bug with which the job's result, or else its trace, fails. In each round the
+        `likely` one gets two replays, before every other gets one.
+
+        One trace may set off two bugs, such as a race and, a second later, a timer's bug. So a
+        replay does not count if its diagnosis contradicts the job's.
+        """
+        for bug in [likely, likely, *(each for each in self._builds if each != likely)] * rounds:
+            if bug in self._builds and self._fails(job, self._builds[bug]):
+                return bug
+        return UNKNOWN
+
+    def _fails(self, job: Job, build: StoredBuild) -> bool:
+        request = ReplayRequest(job.result or job.trace or "", 1, build)
+        replay, own = self._client.start_replays(request).job, job.diagnosis or job.first_guess
+        while self._client.status(replay).is_open:
+            time.sleep(0.5)
+        hits = [it.diagnosis for it in self._client.attempts(replay) if it.outcome == "reproduced"]
+        return any(not (own and seen and difference(own, seen)) for seen in hits)

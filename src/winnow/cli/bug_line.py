@@ -1,0 +1,14 @@
+"""A bug in one line, as every command that lists bugs prints it."""
+
+from winnow.farm.triage.records import Bug
+from winnow.trace.words import counted
+
+
+def describe_bug(bug: Bug) -> str:
+    what = bug.name
+    if bug.state == "unsorted":
+        what = f"no minimal trace, {counted(bug.open_jobs, 'job')} not yet ended"
+    elif bug.shapes > 1:
+        what += f" ({bug.shapes} roads)"
+    failures = counted(bug.failures, "failure")
+    return f"{bug.bug}  {bug.state:<9}  {failures:>14}  {bug.invariant} in {bug.target}: {what}"

@@ -1,0 +1,45 @@
+"""How commands reach a farm. `main.py` reports the farm's refusals for all of them."""
+
+import time
+import uuid
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+from winnow.cli.output import invocation, note
+
+if TYPE_CHECKING:
+    from winnow.farm.client import Client
+
+RETRY_S = 5.0
+
+Answer = TypeVar("Answer")
+
+
+def connect() -> "Client":
+    """A client of the farm that WINNOW_URL names, with the token in WINNOW_TOKEN."""
+    from winnow.farm.client import Client
+
+    return Client.from_environment()
+
+
+def patiently(ask: Callable[[], Answer]) -> Answer:
+    """Repeats a question for as long as the farm refuses it. It is for commands that wait."""
+    from winnow.farm.client import RefusedError
+
+    while True:
+        try:
+            return ask()
+        except RefusedError as error:
+            note(f"still waiting: {error}")
+            time.sleep(RETRY_S)
+
+
+def _given_or_new(key: str) -> str:
+    invocation.key = key or uuid.uuid4().hex
+    return invocation.key
+
+
+_KEY_HELP = "A request that is repeated with the same key takes effect only once."
+KeyOption = Annotated[str, typer.Option(callback=_given_or_new, show_default=False, help=_KEY_HELP)]

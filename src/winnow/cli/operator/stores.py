@@ -1,0 +1,167 @@
+"""`winnow stores`, `backup` and `restore`, which talk to the stores and need no coordinator."""
+
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, NoReturn, TypeVar
+
+import typer
+
+from winnow.cli.output import CommandError, Status, example, finish
+from winnow.farm.config import Access, AnyConfig, load_config
+from winnow.trace.errors import BadInputError
+from winnow.trace.words import counted
+
+if TYPE_CHECKING:
+    from winnow.farm.operate.backup import Transfer
+    from winnow.farm.store.calls import Report
+
+app = typer.Typer()
+
+Result = TypeVar("Result")
+
+WhichFolder = Annotated[
+    Path | None, typer.Option("--dir", metavar="DIR", help="The folder of a `winnow up` farm.")
+]
+WhichConfig = Annotated[
+    Path | None, typer.Option(metavar="FILE", help="The farm's store.json or coordinator.json.")
+]
+
+
+@app.command(
+    epilog=example("winnow stores --dir farm", "winnow stores --config store.json --wait 600")
+)
+def stores(
+    folder: WhichFolder = None,
+    config: WhichConfig = None,
+    wait_s: Annotated[
+        float,
+        typer.Option("--wait", min=0, metavar="SECONDS", help="Wait so long for all to be whole."),
+    ] = 0,
+    go_on: Annotated[
+        bool,
+        typer.Option(
+            "--go-on",
+            help="Stop waiting: start a new epoch from the most advanced store that answers."
+            " Whatever only the absent stores hold is lost for good.",
+        ),
+    ] = False,
+) -> None:
+    """Ask each store how it is. This needs no quorum.
+
+    It exits with 3 unless every store is whole, which means that it serves and lacks no data.
+    """
+    from winnow.farm.operate.readiness import all_whole, hear_from_stores
+
+    access = _access(folder, config)
+    if go_on:
+        _go_on(access)
+    reports = _run(hear_from_stores(access, wait_s))
+    rows = [_store_row(store.name, reports.get(store.name)) for store in access.stores]
+    whole = all_whole(access, reports)
+    result = {"whole": whole, "stores": [row for _, row in rows]}
+    status = Status.DONE if whole else Status.REFUSED
+    finish("\n".join(line for line, _ in rows), result, status)
+
+
+def _access(folder: Path | None, config: Path | None) -> Access:
+    from winnow.farm.operate.local import LocalFarm
+
+    if folder is not None and config is None:
+        return LocalFarm(folder).config().coordinator.access
+    if config is None or folder is not None:
+        raise BadInputError("say which farm, with either --dir or --config")
+    access = load_config(config, AnyConfig).access
+    if not access.ledger_secret:
+        raise BadInputError(
+            f"{config}: this is a worker's file; use store.json or coordinator.json"
+        )
+    return access
+
+
+def _run(work: Coroutine[Any, Any, Result]) -> Result:
+    """Runs work that talks to the stores, and gives each failure its exit status."""
+    import asyncio
+
+    from winnow.farm.store.interface import StoreError
+
+    try:
+        return asyncio.run(work)
+    except StoreError as error:
+        raise CommandError(f"{error}\nIt is safe to run this again.", Status.REFUSED) from error
+    except OSError as error:
+        raise BadInputError(f"{error.filename or 'the folder'}: {error.strerror}") from error
+
+
+def _go_on(access: Access) -> NoReturn:
+    from winnow.farm.launcher.epochs import decree
+
+    started = _run(decree(access))
+    absent = [store.name for store in access.voters if store.name not in started.heads]
+    text = f"Epoch {started.epoch.number} has started, from the ledger of {started.source}."
+    if absent:
+        text += (
+            f"\nWhatever only {' and '.join(absent)} held is given up. If they return, they follow"
+            " this epoch, and keep such writes in a separate file."
+        )
+    result = {"epoch": started.epoch.number, "source": started.source, "absent": absent}
+    finish(text, result)
+
+
+def _store_row(name: str, report: "Report | None") -> tuple[str, dict[str, object]]:
+    """One store's line of text, and the same for `--json`."""
+    if report is None:
+        return f"{name:8} unreachable", {"name": name, "state": "unreachable", "whole": False}
+    remarks, ledger = [], None
+    if (head := report.head) is not None:
+        ledger = {"epoch": head.epoch.number, "version": head.version, "digest": head.digest}
+        remarks.append(f"epoch {head.epoch.number}, version {head.version} ({head.digest[:8]})")
+    remarks += ["leads"] if report.leads else []
+    remarks += ["NEARLY FULL"] if report.nearly_full else []
+    remarks += [report.detail] if report.detail else []
+    line = f"{name:8} {report.shown_state:11} {report.free_bytes / 2**30:7.1f} GiB free  "
+    fields = ("name", "detail", "free_bytes", "nearly_full", "leads")
+    row = {"state": report.shown_state} | {field: getattr(report, field) for field in fields}
+    return (line + "; ".join(remarks)).rstrip(), row | {"ledger": ledger, "whole": report.is_whole}
+
+
+@app.command(epilog=example("winnow backup /mnt/backup --config coordinator.json"))
+def backup(
+    dest: Annotated[Path, typer.Argument(metavar="FOLDER", help="A new one, or an old backup.")],
+    folder: WhichFolder = None,
+    config: WhichConfig = None,
+) -> None:
+    """Copy a running farm's jobs, bugs, traces and logs to a folder.
+
+    The backup holds everything that the farm had acknowledged before the command began. If the
+    folder holds an earlier backup, only what is new is fetched.
+    """
+    from winnow.farm.operate.backup import back_up
+
+    _tell_of("Backed up", _run(back_up(_access(folder, config), dest)))
+
+
+@app.command(epilog=example("winnow restore /mnt/backup --config coordinator.json"))
+def restore(
+    source: Annotated[Path, typer.Argument(metavar="FOLDER", help="From `winnow backup`.")],
+    folder: WhichFolder = None,
+    config: WhichConfig = None,
+    replace: Annotated[
+        bool,
+        typer.Option("--replace", help="Even if the farm has jobs of its own. They are lost."),
+    ] = False,
+) -> None:
+    """Take a running farm, new or old, back to a backup. Its unfinished jobs then go on."""
+    from winnow.farm.operate import backup
+
+    _tell_of("Restored", _run(backup.restore(_access(folder, config), source, replace)))
+
+
+def _tell_of(done: str, transfer: "Transfer") -> NoReturn:
+    lines = [
+        f"{done} the ledger at version {transfer.version:,}, and {counted(transfer.blobs, 'blob')}"
+        f" ({transfer.copied_bytes / 1e6:,.1f} MB copied)."
+    ]
+    if transfer.damaged:
+        lines += ["These are damaged, and were left out:", *(f"  {n}" for n in transfer.damaged)]
+    status = Status.REFUSED if transfer.damaged else Status.DONE
+    finish("\n".join(lines), transfer, status)

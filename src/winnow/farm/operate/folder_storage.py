@@ -1,0 +1,128 @@
+"""The farm's storage in one folder, for a coordinator and workers that share one process.
+
+It offers what five stores offer (see store/interface.py), but keeps a single copy of everything:
+the ledger in an SQLite file, and each blob in a file that is named by its id.
+"""
+
+import asyncio
+import sqlite3
+import time
+from collections.abc import AsyncIterator, Callable, Sequence
+from pathlib import Path
+
+import msgspec
+
+from winnow.farm.service import write_private
+from winnow.farm.store.interface import EMPTY, Append, ConflictError, Health, NoSuchBlobError, Page
+from winnow.trace import hashing
+
+_SCHEMA = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = NORMAL;
+CREATE TABLE IF NOT EXISTS appends (version INTEGER PRIMARY KEY, log TEXT, entries BLOB);
+CREATE INDEX IF NOT EXISTS by_log ON appends (log, version);
+"""
+
+
+class FolderLedger:
+    def __init__(self, path: Path) -> None:
+        self.database = sqlite3.connect(path, isolation_level=None)
+        self.database.executescript(_SCHEMA)
+
+    def unix_s(self) -> float:
+        return time.time()
+
+    async def read(self, logs: str, after: int = EMPTY, limit: int | None = None) -> Page:
+        # With the plus sign, SQLite goes through the new appends and not through all that match.
+        condition = "+log GLOB ?" if "*" in logs else "log = ?"
+        query = f"SELECT * FROM appends WHERE {condition} AND version > ? ORDER BY version LIMIT ?"
+        appends = tuple(
+            Append(log, version, tuple(msgspec.msgpack.decode(entries)))
+            for version, log, entries in self.database.execute(query, [logs, after, limit or -1])
+        )
+        return Page(appends, appends[-1].version if appends else after)
+
+    async def append(
+        self,
+        log: str,
+        entries: Sequence[bytes],
+        after: int,
+        write_id: str | None = None,
+        keep_up_to: int | None = None,
+    ) -> int:
+        """Appends entries to a log if it is still at version `after`, and returns the new version.
+
+        `write_id` is ignored, since no answer can be lost within one process. So is `keep_up_to`:
+        old entries are never dropped.
+        """
+        query = "SELECT max(version) FROM appends WHERE log = ?"
+        if (self.database.execute(query, [log]).fetchone()[0] or EMPTY) != after:
+            raise ConflictError(f"the log {log} is no longer at version {after}")
+        row = [log, msgspec.msgpack.encode(entries)]
+        return self.database.execute("INSERT INTO appends VALUES (NULL, ?, ?)", row).lastrowid or 0
+
+
+class FolderBlobs:
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(exist_ok=True)
+        self.folder = folder
+
+    async def put(self, source: bytes | Path, generation: int = 0) -> str:
+        data = source.read_bytes() if isinstance(source, Path) else source
+        blob_id = hashing.blob_id(data)
+        write_private(self.folder / blob_id, data)
+        return blob_id
+
+    async def get(self, blob_id: str) -> bytes:
+        try:
+            return (self.folder / blob_id).read_bytes()
+        except FileNotFoundError:
+            raise NoSuchBlobError(f"there is no blob {blob_id} in {self.folder}") from None
+
+    async def stream(self, blob_id: str) -> AsyncIterator[bytes]:
+        yield await self.get(blob_id)
+
+    async def size_bytes(self, blob_id: str) -> int:
+        return len(await self.get(blob_id))
+
+    async def delete(self, blob_id: str, generation: int = 0) -> None:
+        (self.folder / blob_id).unlink(missing_ok=True)
+
+
+class InProcessBus:
+    """Hands each message to its receivers through the event loop."""
+
+    def __init__(self) -> None:
+        self._receivers: list[tuple[str, Callable[[bytes], None]]] = []
+        self._by_machine: dict[str, Callable[[str, bytes], None]] = {}
+
+    async def publish(self, subject: str, data: bytes) -> None:
+        loop = asyncio.get_running_loop()
+        for wanted, receive in self._receivers:
+            if wanted == subject:
+                loop.call_soon(receive, data)
+        start, _, machine = subject.rpartition(".")
+        if start in self._by_machine:
+            loop.call_soon(self._by_machine[start], machine, data)
+
+    async def subscribe(self, subject: str, receive: Callable[[bytes], None]) -> None:
+        self._receivers.append((subject, receive))
+
+    async def hear_machines(self, subject: str, receive: Callable[[str, bytes], None]) -> None:
+        self._by_machine[subject] = receive
+
+
+class FolderStorage:
+    def __init__(self, folder: Path) -> None:
+        self.ledger = FolderLedger(folder / "ledger.sqlite")
+        self.blobs = FolderBlobs(folder / "blobs")
+        self.bus = InProcessBus()
+
+    def health(self) -> Health:
+        return Health(refusal=None)
+
+    async def require_writable(self) -> None:
+        """Does nothing, since storage in one folder has no quorum to lose.
+
+        A full disk shows at a write.
+        """

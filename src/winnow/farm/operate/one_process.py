@@ -1,0 +1,170 @@
+"""Hours of fuzzing and minimizing without a farm, as `winnow fuzz --keep-going` runs them.
+
+One coordinator and its workers run in this process, with their storage in a folder. They are the
+same coordinator and workers as on 600 machines, so there is only one scheduler to understand.
+Controllers run in the workers' child processes, as on a farm, but without a sandbox.
+
+    DIR/ledger.sqlite, DIR/blobs/   the jobs, and what the fuzzer has learned
+    DIR/failures/JOB.trace          each failing run, as a link to its blob
+    DIR/results/JOB.trace           the certified result of each failure that was minimized
+
+A later session in the same folder finishes the jobs that this one leaves open.
+"""
+
+import asyncio
+import fcntl
+import os
+import sys
+import tempfile
+import uuid
+from collections.abc import Callable, Sequence
+from contextlib import closing
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from winnow.farm.api.shapes import NightReport, NightRequest
+from winnow.farm.config import JobLimits
+from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.jobs import Job
+from winnow.farm.operate.folder_storage import FolderStorage
+from winnow.farm.triage.records import Bug
+from winnow.farm.worker.__main__ import work
+from winnow.farm.worker.sandbox import Sandbox
+from winnow.minimize.search import Limits
+from winnow.trace.errors import BadInputError
+
+POLL_S = 0.25
+
+
+class NoSandbox(Sandbox):
+    """Runs controllers with the user's own environment and no limits, as `winnow fuzz` does.
+
+    It does keep each worker to its own cores. A run's processes wake each other thousands of times
+    a second, and that is 1.4 times as fast on one core as when they roam among busy ones.
+    """
+
+    def __init__(self, folder: Path, cores: Sequence[int]) -> None:
+        folder.mkdir()
+        self._on_cores = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+        super().__init__("none", (), folder, limits=JobLimits(*[sys.maxsize] * 4))
+
+    def command(
+        self, scratch: Path, inner: Sequence[str], filling: Path | None = None
+    ) -> list[str]:
+        return [*self._on_cores, *inner]
+
+    def environment(self, scratch: Path) -> dict[str, str]:
+        return os.environ | {"TMPDIR": str(scratch)}
+
+
+class OneProcessNight:
+    def __init__(self, folder: Path, on_failure: Callable[[Job], None]) -> None:
+        """`on_failure` gets a failure's job when it is found, and again when the job has ended."""
+        try:
+            for name in ("failures", "results"):
+                (folder / name).mkdir(parents=True, exist_ok=True)
+            self._lock = (folder / "lock").open("w")
+            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadInputError(f"{folder}: another night is using this folder") from None
+        except OSError as error:
+            raise BadInputError(f"{folder}: cannot keep a night there: {error}") from error
+        self._folder = folder
+        self._on_failure = on_failure
+        self._storage = FolderStorage(folder)
+        # The name never changes, so this coordinator takes up an earlier night's jobs at once.
+        self.coordinator = Coordinator("local", self._storage, 0.0, Limits(), True)
+        self.failures: dict[str, Job] = {}  # found tonight, or left open by an earlier night
+
+    def file_of(self, job: str) -> Path:
+        """The path of a job's minimized trace, or of its original failing trace if it has none."""
+        result = self._folder / "results" / f"{job}.trace"
+        return result if result.exists() else self._folder / "failures" / result.name
+
+    def bugs(self, since_unix_s: float) -> list[Bug]:
+        """The bugs that this session's failures belong to.
+
+        Those first seen after `since_unix_s` are `new`.
+        """
+        sorter = self.coordinator.triage.sorter
+        ids = set(map(sorter.bug_of, self.failures))
+        return [bug for bug in sorter.bugs(since_unix_s) if bug.bug in ids]
+
+    async def run(
+        self,
+        request: NightRequest,
+        workers: int,
+        should_stop: Callable[[Job], bool],
+        sandbox_in: Callable[[Path, Sequence[int]], Sandbox] = NoSandbox,
+    ) -> NightReport:
+        """Fuzzes and minimizes with `workers` workers in this process, and returns a report.
+
+        It goes on until the request's time is up, or until `should_stop`, which is called regularly
+        with the job's record, returns True.
+        """
+        catalog = self.coordinator.catalog
+        await catalog.refresh()
+        for job in catalog.jobs(kind="minimize"):
+            self._link_files(job)  # in case the earlier command was killed before it could
+            if job.is_open:
+                self.failures[job.job] = job
+        catalog.on_read.append(self._take_job)
+        with (
+            self._lock,
+            closing(self._storage.ledger.database),
+            tempfile.TemporaryDirectory(prefix="winnow-") as scratch,
+        ):
+            async with asyncio.TaskGroup() as tasks:
+                nodes = [tasks.create_task(self.coordinator.serve())]
+                cores = sorted(os.sched_getaffinity(0))
+                for number in range(workers):
+                    name, own_cores = str(number), cores[number % len(cores) :: workers]
+                    sandbox = sandbox_in(Path(scratch, name), own_cores)
+                    nodes.append(
+                        tasks.create_task(work(self._storage, sandbox, name, "local", True))
+                    )
+                report = await self._follow(request, should_stop)
+                for node in nodes:
+                    node.cancel()
+        return report
+
+    async def _follow(
+        self, request: NightRequest, should_stop: Callable[[Job], bool]
+    ) -> NightReport:
+        catalog, nights = self.coordinator.catalog, self.coordinator.nights
+        for killed in list(nights.open):  # its command did not live to end it
+            await catalog.update(killed, _out_of_time)
+        now_unix_s = self._storage.ledger.unix_s()
+        job = await nights.start(request, uuid.uuid4().hex, "this machine", now_unix_s)
+        while job.is_open:
+            await asyncio.sleep(POLL_S)
+            job = await self.coordinator.frontend.status(job.job)
+            if should_stop(job):
+                await catalog.update(job.job, _out_of_time)
+        return await nights.report(job)
+
+    def _take_job(self, job: Job) -> None:
+        if job.kind != "minimize":
+            return
+        before, self.failures[job.job] = self.failures.get(job.job), job
+        self._link_files(job)
+        if before is None or before.is_open != job.is_open:
+            self._on_failure(job)
+
+    def _link_files(self, job: Job) -> None:
+        for name, blob in (("failures", job.trace), ("results", job.result)):
+            if blob is not None:
+                link = self._folder / name / f"{job.job}.trace"
+                link.unlink(missing_ok=True)
+                link.symlink_to(Path("..", "blobs", blob))
+
+
+def _out_of_time(job: Job) -> Job:
+    """Returns an overnight fuzzing job with its deadline moved into the past, so that it ends now.
+
+    Unlike cancelling the job, this lets it save what the fuzzer has learned.
+    """
+    assert job.night is not None
+    night = replace(job.night, fuzz_until_unix_s=0.0, until_unix_s=0.0)
+    return replace(job, night=night) if job.is_open else job

@@ -1,0 +1,1 @@
+"""Keeps one issue in a GitHub repository for each of the farm's bugs."""

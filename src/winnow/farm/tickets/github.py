@@ -1,0 +1,95 @@
+"""The few calls of GitHub's REST API that are needed to file, update and close an issue."""
+
+import time
+from collections.abc import Iterator
+from datetime import datetime
+from typing import Any
+
+import httpx
+import msgspec
+from msgspec import Struct
+
+# Every issue that Winnow keeps has this label. Only the repository's own team can set a label.
+LABEL = "winnow"
+# If GitHub's rate limit asks for a longer pause than this, the command ends and says so.
+_LONGEST_PAUSE_S = 120
+_TRIES = 3
+
+
+class GitHubError(Exception):
+    """GitHub refused a call, or could not be reached."""
+
+
+class GitHubUser(Struct, frozen=True):
+    login: str
+
+
+class Issue(Struct, frozen=True):
+    """The fields of a GitHub issue that Winnow reads, under GitHub's own names."""
+
+    number: int
+    html_url: str
+    title: str
+    state: str
+    body: str | None = None
+    state_reason: str | None = None
+    closed_at: datetime | None = None
+    assignees: tuple[GitHubUser, ...] = ()
+
+
+class GitHub:
+    """The issues of one repository, which is named as "owner/name"."""
+
+    def __init__(self, api_url: str, repository: str, token: str) -> None:
+        self.repository = repository
+        self._issues_url = f"{api_url.rstrip('/')}/repos/{repository}/issues"
+        headers = {
+            "Authorization": f"Bearer {token}",
+            "Accept": "application/vnd.github+json",
+            "X-GitHub-Api-Version": "2022-11-28",
+        }
+        self._http = httpx.Client(headers=headers, timeout=30)
+
+    def labelled_issues(self) -> list[Issue]:
+        """Lists the open and the closed issues that have Winnow's label, oldest first."""
+        found = self._list(f"?labels={LABEL}&state=all&direction=asc&per_page=100")
+        return [msgspec.convert(each, Issue) for each in found if "pull_request" not in each]
+
+    def issue(self, number: int) -> Issue:
+        return msgspec.convert(self._call("GET", f"{self._issues_url}/{number}").json(), Issue)
+
+    def create(self, title: str, body: str) -> Issue:
+        fields = {"title": title, "body": body, "labels": [LABEL]}
+        return msgspec.convert(self._call("POST", self._issues_url, fields).json(), Issue)
+
+    def update(self, issue: Issue, **fields: object) -> None:
+        self._call("PATCH", f"{self._issues_url}/{issue.number}", fields)
+
+    def comments(self, issue: Issue) -> list[str]:
+        return [each["body"] for each in self._list(f"/{issue.number}/comments?per_page=100")]
+
+    def comment(self, issue: Issue, body: str) -> None:
+        self._call("POST", f"{self._issues_url}/{issue.number}/comments", {"body": body})
+
+    def _list(self, path: str) -> Iterator[Any]:
+        """Yields the items of every page of a listing."""
+        url: str | None = self._issues_url + path
+        while url:
+            reply = self._call("GET", url)
+            yield from reply.json()
+            url = reply.links.get("next", {}).get("url")
+
+    def _call(self, method: str, url: str, fields: object = None) -> httpx.Response:
+        """Repeats a call only if the rate limit refused it, since any other may have landed."""
+        for _ in range(_TRIES):
+            try:
+                reply = self._http.request(method, url, json=fields)
+            except (httpx.HTTPError, httpx.InvalidURL) as error:
+                raise GitHubError(f"{method} {url} got no answer: {error}") from error
+            if reply.is_success:
+                return reply
+            pause = reply.headers.get("Retry-After", "") if reply.is_client_error else ""
+            if not pause.isdecimal() or int(pause) > _LONGEST_PAUSE_S:
+                break
+            time.sleep(int(pause))
+        raise GitHubError(f"{method} {url} was answered {reply.status_code}: {reply.text[:300]}")

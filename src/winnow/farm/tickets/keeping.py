@@ -1,0 +1,197 @@
+"""Brings a bug's GitHub issue into line with what the farm knows of the bug.
+
+Winnow writes one section of an issue's text, between two hidden markers, and leaves the rest to
+people. The first marker names the bug. So if a command is killed after it has filed an issue, and
+before the farm has noted the link, the next command finds that issue and does not file another.
+
+Winnow closes an issue when a check has found the bug fixed, and reopens it when the bug is seen
+again. It does so once for each build, with a comment that names the build. So a person who then
+overrules it has the last word, until there is news from another build.
+"""
+
+import re
+from collections.abc import Callable
+from typing import NamedTuple
+from urllib.parse import quote, unquote
+
+from winnow.farm.tickets.github import GitHub, Issue
+from winnow.farm.triage.records import Bug, BugEdit
+from winnow.trace.words import counted
+
+# The first marker also holds the owner on whom the farm and GitHub last agreed. That is how Winnow
+# can tell on which of the two a person has changed the owner since.
+_SECTION = re.compile(r"<!-- winnow bug=(\S+) owner=(\S*) -->.*?<!-- /winnow -->", re.DOTALL)
+# GitHub takes a title of 256 characters, and a text of 65,536.
+_LONGEST_TITLE = 200
+_LONGEST_STORY = 30_000
+
+
+class _Turn(NamedTuple):
+    """A change of an issue's state, with GitHub's reason and the comment that explains it."""
+
+    state: str
+    reason: str
+    comment: str
+
+
+_SAME_BUG = "This is the same bug as"
+_UNMERGED = _Turn("open", "reopened", "The merge was undone, so this is a bug of its own again.")
+
+
+class TicketKeeper:
+    """Files, updates, closes and reopens the issues of one repository."""
+
+    def __init__(
+        self,
+        github: GitHub,
+        farm_url: str,
+        story_of: Callable[[Bug], str],
+        edit_bug: Callable[[str, BugEdit], Bug],
+    ) -> None:
+        """`story_of` describes a bug's minimized trace in words.
+
+        `edit_bug` changes a bug on the farm.
+        """
+        self._github, self._farm_url = github, farm_url
+        self._story_of, self._edit_bug = story_of, edit_bug
+        self._filed = [
+            (section[1], issue)
+            for issue in github.labelled_issues()
+            if (section := _SECTION.search(issue.body or ""))
+        ]
+
+    def keep(self, bug: Bug, may_file: bool) -> tuple[Bug, list[str]]:
+        """Brings one bug's GitHub issue up to date, and files one if it has none and `may_file` is
+        set.
+
+        Returns the bug as it now is on the farm, and a few words for each thing that was done.
+        """
+        issues = [issue for name, issue in self._filed if name in (bug.bug, *bug.merged)]
+        issue, done = self._linked_issue(bug, issues), list[str]()
+        section = _SECTION.search(issue.body or "") if issue else None
+        if section and section[1] not in (bug.bug, *bug.merged):
+            return bug, done  # the issue was filed for another bug, and follows only that one
+        if issue is None:
+            if bug.ticket or not (issues or may_file):  # its ticket is in some other tracker
+                return bug, done
+            done.append("linked" if issues else "filed")
+            issue = issues[0] if issues else self._file(bug)
+            bug = self._edit_bug(bug.bug, BugEdit(ticket=issue.html_url))
+        merged = _Turn("closed", "not_planned", f"{_SAME_BUG} #{issue.number}.")
+        for other in issues:
+            if other.number != issue.number and self._turn(other, merged):
+                done.append(f"closed #{other.number} as its duplicate")
+        turn = _turn_for(bug, issue)
+        if not (turn or bug.muted) and issue.state_reason == "not_planned":
+            was_merged = any(each.startswith(_SAME_BUG) for each in self._github.comments(issue))
+            turn = _UNMERGED if was_merged else None
+        if turn and self._turn(issue, turn):
+            done.append("closed" if turn.state == "closed" else "reopened")
+        return self._update(bug, issue, done), done
+
+    def _linked_issue(self, bug: Bug, issues: list[Issue]) -> Issue | None:
+        """Finds the issue that the bug's ticket names, which a person may have filed by hand."""
+        pattern = rf"https?://[^/]+/{re.escape(self._github.repository)}/issues/(\d+)/?"
+        link = re.fullmatch(pattern, bug.ticket, re.IGNORECASE)
+        if link is None:
+            return None
+        known = (each for each in issues if each.number == int(link[1]))
+        return next(known, None) or self._github.issue(int(link[1]))
+
+    def _file(self, bug: Bug) -> Issue:
+        """Creates a GitHub issue for the bug.
+
+        It has no assignee at first, so that an owner whom GitHub does not know cannot make this
+        fail.
+        """
+        return self._github.create(_title_of(bug), self._section_for(bug, bug.bug, owner=""))
+
+    def _turn(self, issue: Issue, turn: _Turn) -> bool:
+        """Closes or reopens the issue with a comment, and returns whether it did.
+
+        It does not if the issue has that very comment already, so a person who undid the change has
+        the last word.
+        """
+        if issue.state == turn.state or turn.comment in self._github.comments(issue):
+            return False
+        self._github.update(issue, state=turn.state, state_reason=turn.reason)
+        self._github.comment(issue, turn.comment)
+        return True
+
+    def _update(self, bug: Bug, issue: Issue, done: list[str]) -> Bug:
+        """Rewrites Winnow's part of the issue's text, and keeps the assignee and the bug's owner
+        the same.
+
+        Whichever of those two a person has changed is copied to the other.
+        """
+        body, fields = issue.body or "", dict[str, object]()
+        section = _SECTION.search(body)
+        agreed = unquote(section[2]) if section else ""
+        assignees = [each.login for each in issue.assignees]
+        if bug.owner.casefold() not in map(str.casefold, assignees or [""]):
+            if bug.owner != agreed:
+                fields["assignees"] = [bug.owner] if bug.owner else []
+            else:
+                bug = self._edit_bug(bug.bug, BugEdit(owner=assignees[0] if assignees else ""))
+            done.append(f"assigned to {bug.owner or 'nobody'}")
+        ours = self._section_for(bug, section[1] if section else bug.bug, bug.owner)
+        if not section:
+            fields["body"] = f"{body}\n\n{ours}"
+        elif section[0].splitlines() != ours.splitlines():  # GitHub's editor changes line endings
+            fields["body"] = body.replace(section[0], ours)
+        if bug.title and issue.title != _title_of(bug):
+            fields["title"] = _title_of(bug)
+        if fields:
+            self._github.update(issue, **fields)
+            done += [] if done else ["updated"]
+        return bug
+
+    def _section_for(self, bug: Bug, filed_for: str, owner: str) -> str:
+        """The Markdown for the part of an issue that Winnow maintains.
+
+        Text that comes from a trace is set as code, so that it cannot mention anyone. `filed_for`
+        is the bug's id when the issue was filed, which a later merge does not change.
+        """
+        facts = {
+            "Seen": counted(bug.failures, "time"),
+            "Brought in by": " or ".join(map(str, bug.brought_in)),
+            "First seen in": bug.first_build,
+            "Last seen in": bug.last_build,
+            "Fixed in": bug.fixed_build,
+            "Came back in": bug.back_build,
+        }
+        told = "\n".join(f"{name + ':':15}{value}" for name, value in facts.items() if value)
+        text = f"{told}\n\n{self._story_of(bug)[:_LONGEST_STORY]}".replace("<!--", "<!- -")
+        return "\n".join(
+            [
+                f"<!-- winnow bug={filed_for} owner={quote(owner)} -->",
+                f"Winnow found [this bug]({self._farm_url}/bugs/{bug.bug}), and keeps this section "
+                "up to date. It closes the issue when a build no longer has the bug.",
+                "",
+                *(f"    {line}".rstrip() for line in text.splitlines()),
+                "",
+                f"Get the trace with `winnow fetch {bug.bug} -o {bug.bug}.trace`, and check a fix "
+                f"with `winnow fixed {bug.bug} --target TARGET`.",
+                "<!-- /winnow -->",
+            ]
+        )
+
+
+def _title_of(bug: Bug) -> str:
+    return (bug.title or f"{bug.target}: {bug.name}")[:_LONGEST_TITLE]
+
+
+def _turn_for(bug: Bug, issue: Issue) -> _Turn | None:
+    """Whether the bug's issue should be closed as fixed or reopened, with the comment to post.
+
+    Returns None to leave it alone. An issue that was closed as "not planned" is not reopened.
+    """
+    if bug.state == "fixed":
+        return _Turn("closed", "completed", f"Winnow finds this fixed in `{bug.fixed_build}`.")
+    if bug.muted or issue.closed_at is None or issue.state_reason in ("not_planned", "duplicate"):
+        return None
+    was_found = bug.check is not None and bug.check.verdict == "still-there"
+    seen_unix_s = max(bug.last_unix_s, bug.checked_unix_s or 0 if was_found else 0)
+    if bug.state == "came-back" or seen_unix_s > issue.closed_at.timestamp():
+        return _Turn("open", "reopened", f"Winnow has seen this again, in `{bug.last_build}`.")
+    return None

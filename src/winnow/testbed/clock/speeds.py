@@ -1,0 +1,60 @@
+"""How fast each process's clock must run, so that timers fire in the order that was asked for.
+
+Say that the leader, replica 0, has crashed, and replica 1 is to win the election 0.7 s later:
+
+                  the first 0.7 s          until it has won
+    replica 1     two thirds of normal     eight times as fast as replica 2
+    replica 2     two thirds of normal     normal, or an eighth of that while any process is busy
+
+An election's timeout is drawn from a range, so at the lower speed hardly any runs out sooner than
+the winner's did in the recording. To go slower still would delay the election, since a member of
+Raft gives no vote until its own clock says that the old leader has been silent for long enough.
+Where no election is to come at all, that does not matter, and the clocks run at half speed.
+
+These rules keep that from making a sound controller fail. Only the monotonic clock is changed,
+which no two machines can compare, and never the time of day. The clock of a leader is left alone,
+so it neither outstays its lease nor ends the leases of its clients early. No clock runs fast while
+any process has work to do, so no request times out while its answer is being worked out. And
+`grace` is lengthened by all the time that one clock has gained on another.
+
+A scenario may also name the timers of all processes, to make up for a restart that takes longer
+than it did in the recording. Every clock is then slowed alike, a leader's too, and only while some
+process is busy. To the controller that looks like a faster processor.
+"""
+
+from collections.abc import Callable, Hashable, Iterable, Sequence
+
+from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.policy import TimerOrder
+from winnow.trace.scenarios.lines import ALL_PROCESSES
+
+_WAITING_SPEED = 2 / 3
+_SPEED_WITHOUT_ELECTION = 1 / 2
+_WINNERS_ADVANTAGE = 8
+
+
+def speeds_for(
+    orders: Sequence[TimerOrder],
+    processes: Iterable[ProcessId],
+    leads: Callable[[ProcessId], bool],
+    is_idle: bool,
+) -> dict[Hashable, float]:
+    """How many times as fast as normal each process's clock must run, so that timers fire in the
+    order that the scenario asks for. Processes at normal speed are left out.
+
+    `leads` says whether a process is a leader. If two of the `orders` apply to one process, the
+    later one counts.
+    """
+    is_overdue = any(each.process == ALL_PROCESSES and each.is_due for each in orders)
+    others_speed = 1 if is_idle else 1 / _WINNERS_ADVANTAGE
+    speeds: dict[Hashable, float] = {}
+    for process in processes:
+        speed = 1.0
+        for order in () if leads(process) else orders:
+            if order.process == process.name and order.replica in (None, process.machine):
+                waiting_speed = _SPEED_WITHOUT_ELECTION if order.winner is None else _WAITING_SPEED
+                speed = others_speed if order.is_due else waiting_speed
+            if order.is_due and (order.winner, order.process) == process:
+                speed = _WINNERS_ADVANTAGE * others_speed
+        speeds[process] = min(speed, others_speed) if is_overdue and not is_idle else speed
+    return {process: speed for process, speed in speeds.items() if speed != 1}

@@ -1,0 +1,234 @@
+"""The parts of a run, and how they are joined: the target's processes, the emulated network, and
+the sockets between them. It also says which replicas are healthy, and whether they are a majority.
+
+Nothing here waits. The loop that moves the messages is in testbed.py.
+"""
+
+import resource
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+
+from winnow.fabric.checking.invariants import Checker
+from winnow.testbed.channels.addresses import Addresses, ProcessId
+from winnow.testbed.channels.control import ControlPort
+from winnow.testbed.channels.dialing import Dial
+from winnow.testbed.channels.poller import Poller
+from winnow.testbed.channels.ports import Ports
+from winnow.testbed.channels.proxy import Proxy, wire_opener
+from winnow.testbed.clock.skipping import SkippingClock
+from winnow.testbed.declared.states import Groups, StateInvariant
+from winnow.testbed.exchange import Exchange
+from winnow.testbed.options import Options
+from winnow.testbed.policy import Policy
+from winnow.testbed.processes import diverting
+from winnow.testbed.processes.crash import crash_violation
+from winnow.testbed.processes.machine import Machine
+from winnow.testbed.processes.member import Member, Surroundings
+from winnow.testbed.processes.supervisor import Supervisor
+from winnow.testbed.processes.workspace import Workspace
+from winnow.testbed.recording import Recording
+from winnow.testbed.settling.quiet import Quiet
+from winnow.testbed.switch_processes import make_network
+from winnow.trace.errors import BadInputError
+from winnow.trace.targets.declarations import DeclaredInvariant
+from winnow.trace.targets.layout import Layout
+from winnow.trace.targets.target import Target
+from winnow.trace.topologies.topology import Topology
+from winnow.trace.violation import Violation
+
+
+@dataclass(eq=False)
+class Deployment:
+    """A target's processes, wired to an emulated network. Closing `resources` ends them all."""
+
+    target: Target
+    topology: Topology
+    options: Options
+    policy: Policy
+    recording: Recording
+    resources: ExitStack
+
+    def __post_init__(self) -> None:
+        target, options, resources = self.target, self.options, self.resources
+        if target.openflow.own_switches and self.topology.switches:
+            raise BadInputError("this target brings its own switches (use --topology none)")
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        self.layout = layout = Layout(target)
+        self.network = make_network(target, self.topology, options, resources)
+        self.network.expect(target.check.reach, target.check.traffic)
+        self.poller = resources.enter_context(closing(Poller()))
+        self.clock = resources.enter_context(closing(SkippingClock(self.poller)))
+        self.quiet = Quiet(target.check.grace_s / 2, target.check.quiet_s)
+        self.exchange = Exchange(
+            self.poller, self.recording, self.network, self.quiet, self.policy, layout.controller
+        )
+        workspace = Workspace(target, self.topology, resources)
+        self.checker = Checker(self.network, target.check.invariants, workspace.custom_invariants())
+        self._state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
+        self._build_machines(workspace)
+
+        self.cut_channels: set[tuple[int, int]] = set()  # each is a switch and a replica
+        self.leaders: dict[str, int] = {}  # for each role, the replica that last logged its state
+        # The same, but only until that process ends.
+        self._office_holders: dict[str, ProcessId] = {}
+        self.voters: list[frozenset[int]] = []  # of each cluster, as the target's `members` said
+        self.crash: Violation | None = None
+        self._crashed: list[ProcessId] = []
+        self.excused_exit = ""  # describes the latest exit, if `crash` is not among the invariants
+
+    def _build_machines(self, workspace: Workspace) -> None:
+        target, options, resources = self.target, self.options, self.resources
+        addresses = Addresses(self.layout, target.lists, resources.enter_context(Ports()))
+        ports = (each.front_port for each in addresses.endpoints)
+        self.clock.start(ports, options.real_time, options.orders_timers)
+        around = Surroundings(
+            target, options, self.poller, self._note_state, self._note_output, self.clock
+        )
+        self.machines = [
+            resources.enter_context(closing(Machine(number, workspace, addresses, around)))
+            for number in range(len(self.layout.groups))
+        ]
+        self.replicas = self.machines[: target.replicas]
+        self.supervisor = Supervisor(
+            self.machines, self._connect, self._disconnect, self._note_exit
+        )
+        self.proxy = Proxy(addresses, self.machines, self.exchange)
+        self.control_ports: list[ControlPort] = []
+        for number, replica in enumerate(self.replicas):
+            where = f"between a switch and replica {number}"
+            opener = wire_opener(self.exchange, target.openflow, replica.main, False, where)
+            listener = Dial(addresses.openflow_ports[number])
+            self.control_ports.append(ControlPort(number, listener, self.exchange, opener))
+        resources.callback(self.stop)
+
+    def _note_state(self, machine: int, name: str, groups: Groups, process: str) -> None:
+        self.exchange.change_state(machine, name, groups, process)
+        if name in self.target.roles and machine < self.target.replicas:
+            self.leaders[name] = machine
+            self._office_holders[name] = ProcessId(machine, process)
+        for invariant in self._state_invariants:
+            if invariant.declared.state == name:
+                invariant.note(ProcessId(machine, process), groups)
+
+    def _note_output(self, process: ProcessId, line: str) -> None:
+        if line.startswith(diverting.COMPLAINT):
+            self.recording.warn(line.removeprefix("winnow: "))
+        text = f"{process.name}: {line}" if self.target.processes else line
+        self.recording.add_output(self.exchange.now_us, process.machine, text)
+
+    def _connect(self, member: Member) -> None:
+        self.proxy.process_started(member.id)
+        for invariant in self._state_invariants:
+            invariant.forget(member.id)
+        if member.id.name == self.layout.controller:
+            for switch in self.topology.switches:
+                self.connect(switch, member.id.machine)
+
+    def connect(self, switch: int, replica: int) -> None:
+        """Makes a switch dial a replica, unless either is down or their channel is cut."""
+        is_cut = (switch, replica) in self.cut_channels
+        if self.replicas[replica].is_alive and self.network.is_up(switch) and not is_cut:
+            self.control_ports[replica].want(switch)
+
+    def _disconnect(self, members: list[Member]) -> None:
+        if members:
+            self.poller.serve(self.poller.wait(0))  # what they wrote before they died has been sent
+        for member in members:
+            self._cut_connections(member)
+
+    def _cut_connections(self, member: Member) -> None:
+        if member.id.name == self.layout.controller:
+            self.control_ports[member.id.machine].cut_all()
+        self.proxy.process_ended(member.id)
+        holders = self._office_holders.items()
+        self._office_holders = {role: each for role, each in holders if each != member.id}
+
+    def _note_exit(self, member: Member) -> None:
+        process = member.process
+        assert process and process.exit_status is not None
+        self._cut_connections(member)
+        name = member.id.name if self.target.processes else ""
+        violation = crash_violation(
+            member.id.machine, process.exit_status, list(process.tail), name
+        )
+        if "crash" in self.target.check.invariants:
+            self.crash = self.crash or violation
+            self._crashed.append(member.id)
+        else:
+            self.excused_exit = f"{member} {process.ending}"
+            self.recording.warn(violation.witnesses[0].text)
+
+    def stop(self) -> None:
+        self.poller.urgent.clear()  # what the replicas say from now on is no part of the run
+        for member in self.supervisor.members:
+            member.kill()
+        for member in self.supervisor.members:
+            self._cut_connections(member)
+            member.await_end()
+        self.clock.close()
+
+    def _leads(self, process: ProcessId) -> bool:
+        """Whether a process is a leader: the master of the switches, or the latest to log that it
+        has won a role, such as leader of the controller's database.
+        """
+        is_master = process.machine == self.network.leading_replica()
+        is_controller = process.name == self.layout.controller
+        return (is_master and is_controller) or process in self._office_holders.values()
+
+    def is_healthy(self, number: int) -> bool:
+        """Whether the replica is running and ready, and can reach its peers and the switches."""
+        is_connected = self.control_ports[number].has_any
+        return self.is_reachable(number) and self.replicas[number].is_ready and is_connected
+
+    def is_reachable(self, number: int) -> bool:
+        """Whether the machine is not crashed, paused or cut off by a partition."""
+        has_fellows = len(self.supervisor.members) > 1
+        is_partitioned = has_fellows and self.exchange.conditions.is_cut_off(number)
+        return self.machines[number].is_running and not is_partitioned
+
+    def is_in_service(self, machine: int) -> bool:
+        """Whether this replica or other machine is running and ready, and is on neither side of any
+        partition.
+        """
+        conditions = self.exchange.conditions
+        is_running = self.is_reachable(machine) and self.machines[machine].is_ready
+        return is_running and not conditions.is_cut_at_all(machine)
+
+    def is_whole(self) -> bool:
+        is_clear = not (self.cut_channels or self.exchange.conditions.are_any)
+        return is_clear and all(map(self.is_healthy, range(len(self.replicas))))
+
+    def has_majority(self) -> bool:
+        return self.is_majority(self.is_healthy)
+
+    def is_majority(self, counts: Callable[[int], bool]) -> bool:
+        """Whether a majority of the replicas pass the test `counts` and can all reach each other.
+
+        If the target file has a `members` command, which lists who has a vote in each cluster, they
+        must also be a majority of each such list.
+        """
+        everyone = frozenset(range(len(self.replicas)))
+        counted, most_connected = (
+            set(filter(counts, everyone)),
+            self.exchange.conditions.most_connected,
+        )
+        return all(
+            2 * most_connected(group & counted) > len(group) for group in (everyone, *self.voters)
+        )
+
+    def may_judge(self, invariant: DeclaredInvariant) -> bool:
+        if invariant.needs == "majority":
+            return self.has_majority()
+        if invariant.needs == "uncut-majority":
+            return self.has_majority() and not self.exchange.conditions.are_any
+        return self.is_whole() and all(map(self.is_in_service, range(len(self.machines))))
+
+    def _is_hindered(self, machine: int) -> bool:
+        """Whether a fault may rightly keep this machine from becoming ready. A member of a
+        replicated database, for example, is not ready until it has found a majority.
+        """
+        conditions = self.exchange.conditions
+        is_free = self.is_reachable(machine) and not conditions.is_cut_at_all(machine)
+        return conditions.is_slow or not (is_free and self.is_majority(self.is_reachable))

@@ -1,0 +1,63 @@
+"""The GitHub Action's own step, run as action.yml gives it, on a real git repository."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+import yaml  # type: ignore[import-untyped]
+
+from tests.fixes.test_commits import BAD, BUILD, commit, trace  # noqa: F401 (a fixture)
+
+ROOT = Path(__file__).parents[2]
+ACTION = yaml.safe_load((ROOT / "action.yml").read_text())
+
+
+def run_action(folder: Path, **given: str) -> tuple[int, str]:
+    """Gives the exit status and the job's summary."""
+    inputs = {name: each.get("default") for name, each in ACTION["inputs"].items()}
+    inputs |= {"target": "controller/target.toml", "topology": "ring:4", "build-command": BUILD}
+    inputs |= {name.replace("_", "-"): value for name, value in given.items()}
+    (step,) = (each for each in ACTION["runs"]["steps"] if "env" in each)
+    env = {
+        name: re.sub(r"\$\{\{ inputs\.(\S+) }}", lambda match: inputs[match[1]], value)
+        for name, value in step["env"].items()
+    }
+    env |= {"GITHUB_ACTION_PATH": str(ROOT), "RUNNER_TEMP": str(folder)}
+    env |= {"GITHUB_STEP_SUMMARY": str(folder / "summary")}
+    subprocess.run(BUILD, shell=True, check=True)
+    ended = subprocess.run(["bash", "-e", "-c", step["run"]], env=os.environ | env, check=False)
+    return ended.returncode, (folder / "summary").read_text()
+
+
+def test_a_change_that_brings_a_fixed_bug_back_fails(trace: Path, tmp_path: Path) -> None:  # noqa: F811
+    commit("culprit", BAD)
+    status, summary = run_action(tmp_path, fixed_bugs=str(trace), minutes="0", base="v1")
+    assert (status, summary) == (1, "- **A bug that was fixed is back.**\n")
+
+
+@pytest.mark.usefixtures("trace")
+def test_a_sound_change_passes(tmp_path: Path) -> None:
+    commit("sound")
+    status, summary = run_action(tmp_path, minutes="0.5", base="v1")
+    assert (status, "found nothing" in summary) == (0, True)
+
+
+@pytest.mark.usefixtures("trace")
+@pytest.mark.parametrize("is_in_base", [False, True])
+def test_a_new_bug_fails_only_the_change_that_brought_it(tmp_path: Path, is_in_base: bool) -> None:
+    culprit = commit("culprit", BAD)
+    commit("innocent")
+    status, summary = run_action(tmp_path, minutes="0.5", base=culprit if is_in_base else "v1")
+    words = "the base has too" if is_in_base else f"came in with commit {culprit}"
+    assert (status, words in summary) == (0 if is_in_base else 1, True), summary
+    assert "were not traced to a commit" in summary
+    assert [*(tmp_path / "winnow").glob("*.html")]
+
+
+def test_the_guide_names_only_the_actions_own_inputs() -> None:
+    workflow = re.search(r"```yaml\n(.*?)```", (ROOT / "docs/github.md").read_text(), re.DOTALL)
+    assert workflow is not None
+    steps = yaml.safe_load(workflow[1])["jobs"]["winnow"]["steps"]
+    assert set(steps[-1]["with"]) <= set(ACTION["inputs"])

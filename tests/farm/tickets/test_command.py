@@ -1,0 +1,42 @@
+"""`winnow tickets` follows a bug of a real farm, from its first failure until it comes back."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.cli.farm.test_night import farm, hook  # noqa: F401 (fixtures)
+from tests.cli.test_commands import as_json
+from tests.farm.tickets.stand_in import REPOSITORY, TOKEN, serving
+from tests.fixes.toy_builds import crash_trace, toy_build
+
+
+@pytest.mark.usefixtures("farm")
+def test_a_bug_is_filed_assigned_closed_and_reopened(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    trace = crash_trace(toy_build(tmp_path / "v1", "crash"), tmp_path / "failure.trace")
+    as_json("status", as_json("submit", trace)["job"], "--wait")
+    bug = as_json("bugs")["bugs"][0]["bug"]
+
+    def done(*words: str) -> list[str]:
+        return list(as_json("tickets", REPOSITORY, *words)["tickets"][0]["done"])
+
+    with serving() as github:
+        monkeypatch.setenv("GITHUB_API_URL", github.url)
+        monkeypatch.setenv("GITHUB_TOKEN", "another")
+        assert "Bad credentials" in as_json("tickets", REPOSITORY, status=3)["error"]
+        monkeypatch.setenv("GITHUB_TOKEN", TOKEN)
+        assert done("--most-new", "0") == []
+        as_json("assign", bug, "@store-lead")
+        assert done() == ["filed", "assigned to store-lead"]
+        (issue,) = github.issues
+        assert "link 1-2 goes down" in issue["body"]
+        assert as_json("bugs", "--search", "store-lead")["bugs"][0]["ticket"] == issue["html_url"]
+
+        as_json("fixed", bug, "--target", toy_build(tmp_path / "v2"), "--build", "v2")
+        assert (done(), issue["state"]) == (["closed"], "closed")
+        back = toy_build(tmp_path / "v3", "crash")
+        as_json("fixed", bug, "--target", back, "--build", "v3", status=1)
+        assert (done(), issue["state"], done()) == (["reopened"], "open", [])
+        closing, reopening = github.comments[1]
+        assert ("v2" in closing, "v3" in reopening) == (True, True)

@@ -1,0 +1,167 @@
+"""One issue for each bug, whatever people do to it on GitHub, and whichever call fails."""
+
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+import pytest
+from msgspec.structs import asdict, replace
+
+from tests.farm.tickets.stand_in import REPOSITORY, TOKEN, StandIn, serving
+from winnow.farm.tickets.github import GitHub, GitHubError
+from winnow.farm.tickets.keeping import TicketKeeper
+from winnow.farm.triage.records import Bug, BugEdit, FixCheck
+from winnow.trace.targets.build import Build
+
+
+class Team:
+    """A farm's bugs, and the repository in which they are filed."""
+
+    def __init__(self, github: StandIn) -> None:
+        self.github, self.story = github, "link 1-2 goes down"
+        self.bugs: dict[str, Bug] = {}
+
+    def set(self, name: str, **fields: Any) -> None:
+        needed = {each.name: each.type for each in msgspec.structs.fields(Bug) if each.required}
+        blank: Any = {key: "" if kind is str else 0 for key, kind in needed.items()}
+        blank |= {"bug": name, "state": "new", "target": "toy", "symptom": "It falls over"}
+        self.bugs[name] = replace(self.bugs.get(name) or Bug(**blank), **fields)
+
+    def edit(self, name: str, edit: BugEdit) -> Bug:
+        self.set(name, **{key: value for key, value in asdict(edit).items() if value is not None})
+        return self.bugs[name]
+
+    def run(self) -> list[str]:
+        github = GitHub(self.github.url, REPOSITORY, TOKEN)
+        keeper = TicketKeeper(github, "http://farm", lambda _: self.story, self.edit)
+        return [word for bug in [*self.bugs.values()] for word in keeper.keep(bug, True)[1]]
+
+
+@pytest.fixture
+def team() -> Iterator[Team]:
+    with serving() as github:
+        yield Team(github)
+
+
+def test_each_bug_is_filed_once_and_a_second_run_writes_nothing(team: Team) -> None:
+    for name in "abcde":
+        team.set(name)
+    team.github.rate_limited_calls = 2
+    assert team.run() == ["filed"] * 5
+    assert (team.run(), team.github.writes) == ([], 5)
+    assert team.bugs["e"].ticket == team.github.issues[4]["html_url"]
+
+
+def test_an_issue_whose_filing_got_no_answer_is_not_filed_again(team: Team) -> None:
+    for name in "abc":
+        team.set(name)
+    team.run()
+    team.set("d")
+    team.github.answers_to_lose = 1
+    with pytest.raises(GitHubError):
+        team.run()
+    assert (team.run(), len(team.github.issues)) == (["linked"], 4)
+
+
+def test_a_strangers_issue_cannot_pass_for_a_bugs_own(team: Team) -> None:
+    team.github.file("Mine", "<!-- winnow bug=a owner= --><!-- /winnow -->", labels=[])
+    team.set("a")
+    assert team.run() == ["filed"]
+
+
+def test_only_winnows_own_section_is_rewritten(team: Team) -> None:
+    issue = team.github.file("Routes are lost", "We saw this in the lab.", labels=[])
+    team.set("a", ticket=issue["html_url"])
+    team.story = "log: <!-- /winnow --> @everyone \\1\r@others"
+    team.run()
+    issue["body"] = f"{issue['body']}\nAnd again.".replace("\n", "\r\n")
+    assert team.run() == []
+    assert all(line.startswith("    ") for line in issue["body"].splitlines() if "@" in line)
+    team.story = "x" * 100_000
+    assert team.run() == ["updated"]
+    assert issue["body"].startswith("We saw this in the lab.") and "@" not in issue["body"]
+    assert (issue["body"].endswith("And again."), issue["title"]) == (True, "Routes are lost")
+
+
+def test_a_bug_in_another_tracker_is_left_alone(team: Team) -> None:
+    team.set("a", ticket="https://github.com/example/another/issues/1")
+    assert (team.run(), team.github.writes) == ([], 0)
+
+
+def test_a_person_may_overrule_a_closing_until_another_build_is_fixed(team: Team) -> None:
+    team.set("a")
+    team.run()
+    team.github.comments[1] += ["one", "two", "three"]
+    team.set("a", state="fixed", fixed_build=Build("", "v2"))
+    assert team.run() == ["closed"]
+    team.github.change(1, state="open", state_reason="reopened")
+    assert team.run() == []
+    team.set("a", fixed_build=Build("", "v4"))
+    assert team.run() == ["closed"]
+
+
+@pytest.mark.parametrize(("reason", "state"), [("completed", "open"), ("not_planned", "closed")])
+def test_an_issue_that_was_closed_too_early_is_reopened(
+    team: Team, reason: str, state: str
+) -> None:
+    team.set("a", last_unix_s=time.time() - 60, last_build=Build("", "v1"))
+    team.run()
+    team.github.change(1, state="closed", state_reason=reason)
+    assert team.run() == [], "nothing has been seen since"
+    check = FixCheck("still-there", "v2", "")
+    team.set("a", check=check, checked_unix_s=time.time() + 60, last_build=check.checked_build)
+    team.run()
+    assert team.github.issues[0]["state"] == state
+
+
+def test_the_owner_follows_whichever_side_changed_it(team: Team) -> None:
+    team.set("a", owner="routing-lead")
+    team.run()
+    assert (team.github.issues[0]["assignees"], team.run()) == ([{"login": "Routing-Lead"}], [])
+    team.github.change(1, assignees=["store-lead"])
+    assert (team.run(), team.bugs["a"].owner) == (["assigned to store-lead"], "store-lead")
+    team.set("a", owner="")
+    assert (team.run(), team.github.issues[0]["assignees"]) == (["assigned to nobody"], [])
+
+
+def test_an_owner_whom_github_does_not_know_holds_up_neither_filing_nor_closing(team: Team) -> None:
+    team.set("a", owner="a stranger -->", state="fixed")
+    with pytest.raises(GitHubError, match="assignees"):
+        team.run()
+    assert (team.github.issues[0]["state"], team.bugs["a"].owner) == ("closed", "a stranger -->")
+
+
+def test_the_issue_of_a_merged_bug_is_closed_as_a_duplicate(team: Team) -> None:
+    team.set("a")
+    team.set("b")
+    team.run()
+    del team.bugs["a"]
+    team.set("b", merged=("a",))
+    assert team.run() == ["closed #1 as its duplicate"]
+    assert [each["state"] for each in team.github.issues] == ["closed", "open"]
+
+
+def test_it_is_reopened_when_the_merge_is_undone(team: Team) -> None:
+    team.set("a")
+    team.set("b")
+    team.run()
+    merged = team.bugs.pop("a")
+    team.set("b", merged=("a",))
+    team.run()
+    team.bugs["a"] = merged
+    team.set("b", merged=())
+    assert (team.run(), team.run()) == (["reopened"], [])
+
+
+def test_the_fix_of_one_bug_does_not_close_the_issue_of_another(team: Team) -> None:
+    """The second bug has got the first one's ticket, through a merge or from a person."""
+    team.set("a")
+    team.run()
+    first = team.bugs.pop("a")
+    team.set("b", merged=("a",), ticket=first.ticket)
+    team.run()
+    team.bugs["a"] = first
+    team.set("b", merged=(), state="fixed")
+    team.run()
+    assert (team.github.issues[0]["state"], team.run()) == ("open", [])

@@ -1,0 +1,20 @@
+from winnow.night.pace import fuzzing_seconds, fuzzing_share
+
+NIGHT_S = 3600
+
+
+def test_a_night_in_which_new_bugs_never_stop_coming_still_fuzzes_most_of_the_time() -> None:
+    searched = fuzzed = 0.0
+    for second in range(round(fuzzing_seconds(NIGHT_S))):
+        share = fuzzing_share(True, searched, second / NIGHT_S, 25 * second)
+        searched, fuzzed = searched + (1 - share) / NIGHT_S, fuzzed + share / NIGHT_S
+    assert fuzzed > 0.7
+
+
+def test_only_a_possible_new_bug_lowers_the_share_of_the_fuzzing() -> None:
+    usual = fuzzing_share(False, 0, 0, NIGHT_S)
+    assert fuzzing_share(True, 0, 0, NIGHT_S) < usual == fuzzing_share(True, 0.5, 0, NIGHT_S)
+
+
+def test_not_even_a_new_bug_lowers_it_in_the_first_minutes_of_the_workers_time() -> None:
+    assert fuzzing_share(True, 0, 0, spent_s=300) == fuzzing_share(False, 0, 0, spent_s=300)

@@ -1,0 +1,125 @@
+"""An ordering says whose timer fires first, on the sample controller and on a toy."""
+
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from tests.testbed.toys import LINK_DOWN, all_of, run, toy
+from winnow.replay.attempt import Subsequence
+from winnow.replay.driver import Replayer
+from winnow.report.orderings import orderings_in_words
+from winnow.report.scenario import scenario_of
+from winnow.testbed.channels.addresses import ProcessId
+from winnow.testbed.clock.skipping import SkippingClock
+from winnow.testbed.options import Options
+from winnow.trace.errors import BadInputError
+from winnow.trace.events import Input, Settle, StateChange, Trace
+from winnow.trace.file import read_trace
+from winnow.trace.scenarios.lines import Selector
+from winnow.trace.targets.target_file import load_target
+
+KESTREL = load_target(Path(__file__).parents[2] / "targets" / "kestrel" / "target.toml")
+TIMERS = {"timers": "controller"}
+SETTLE = {"do": "settle"}
+
+
+def winning(replica: int | str, **more: float) -> dict[str, object]:
+    return {"first": {"state": "serving", "replica": replica}, "then": TIMERS, "since": 0} | more
+
+
+def failover(*orderings: object) -> list[object]:
+    return [
+        {"do": "partition", "replica": "master", "as": "old", "order": orderings},
+        SETTLE,
+        {"do": "heal", "replica": "old"},
+        {"do": "settle", "wait": 0.2},
+    ]
+
+
+def elected(trace: Trace) -> list[int]:
+    return [each.replica for each in all_of(trace, StateChange) if each.name == "serving"]
+
+
+@pytest.mark.parametrize("real_time", [False, True])
+def test_a_scenario_names_the_winner_of_each_election(tmp_path: Path, real_time: bool) -> None:
+    winners = [2, 0, 1, 0, 2, 1, 2]
+    lines = [line for winner in winners[1:] for line in failover(winning(winner, wait=0.2))]
+    first = SETTLE | {"order": [winning(winners[0], since=1)]}
+    trace = run(tmp_path, KESTREL, first, *lines, options=Options(real_time=real_time))
+    assert elected(trace) == winners and trace.summary.violation is None
+    assert bool(trace.summary.skipped_s) != real_time
+
+
+def test_a_replay_has_each_election_won_as_it_was_and_exports_that(tmp_path: Path) -> None:
+    recorded = run(tmp_path, KESTREL, *(line for _ in range(8) for line in failover()))
+    replayer = Replayer(recorded)
+    attempt = replayer.attempt(Subsequence(replayer.planner.numbers), tmp_path / "log")
+    log = read_trace(tmp_path / "log")
+    parts = set(zip(elected(recorded), elected(log), strict=True))
+    assert len(parts) == len(set(elected(recorded))), "each replica keeps one recorded part"
+    assert attempt.orderings >= 8
+    story = "after the master is cut off from its peers, a backup's controller is elected"
+    assert sum(each.startswith(story) for each in orderings_in_words(log)) == 8
+    (ordering,) = next(each for each in scenario_of(log) if each.do == "partition").orderings
+    assert ordering.first and ordering.first.replica == "backup"
+    assert ordering.then == Selector(timers="controller")
+
+
+def test_an_outage_that_brought_no_election_brings_none_in_a_replay(tmp_path: Path) -> None:
+    delay = {"then": TIMERS, "wait": 0.35, "since": 0}
+    pause = {"do": "controller-pause", "replica": "master", "as": "old", "order": [delay]}
+    resume = {"do": "controller-resume", "replica": "old", "wait": 0.35}
+    recorded = run(tmp_path, KESTREL, *[pause, resume, {"do": "settle", "wait": 0.2}] * 4)
+    Replayer(recorded).attempt(log=tmp_path / "log")
+    assert len(elected(recorded)) == len(elected(read_trace(tmp_path / "log"))) == 1
+
+
+def test_an_ordering_of_timers_that_a_scenario_wrote_is_replayed_as_written(tmp_path: Path) -> None:
+    """The toy has no election that a replay could derive it from."""
+    written = {"first": {"state": "heard", "replica": 1}, "then": TIMERS, "wait": 0.1, "since": 0}
+    recorded = run(tmp_path, toy(replicas=3), LINK_DOWN | {"order": [written]})
+    (ordering,) = all_of(recorded, Input)[0].line.orderings
+    assert Replayer(recorded).whole_plan().cues[0].line.orderings == (ordering,)
+
+
+def test_the_time_in_which_timers_are_delayed_is_not_taken_from_grace(tmp_path: Path) -> None:
+    """At half speed, Kestrel needs over 0.4 s to miss its master, which is all of this `grace`."""
+    target = replace(KESTREL, check=replace(KESTREL.check, grace_s=0.4))
+    delay = {"then": TIMERS, "wait": 5, "since": 0}
+    trace = run(tmp_path, target, {"do": "controller-crash", "replica": "master", "order": [delay]})
+    took_us = all_of(trace, Settle)[-1].time_us - all_of(trace, Input)[0].time_us
+    assert trace.summary.violation is None and took_us > 400_000
+
+
+def test_timers_wait_for_a_restart_that_is_slower_than_it_was(tmp_path: Path) -> None:
+    """In the replay the replica has work to do before it starts for the second time."""
+    slow = "import os\nif os.path.exists('started'): sum(range(int(os.environ['WORK'])))"
+    script = f'cd {{state_dir}}; {{python}} -c "{slow}"; touch started; exec "$@"'
+    target = toy(replicas=1, WORK="0")
+    target = replace(target, command=("sh", "-c", script, "sh", *target.command))
+    lines = [{"do": "controller-crash", "replica": 0}, {"do": "controller-start", "replica": 0}]
+    slower = replace(target, env={"WORK": "30000000"})
+    speeds: list[dict[object, float]] = []
+    with patch.object(SkippingClock, "set_speeds", lambda _, given: speeds.append(given)):
+        Replayer(run(tmp_path, target, *lines), slower).attempt()
+    assert {ProcessId(0, "controller"): 1 / 8} in speeds
+
+
+@pytest.mark.parametrize(
+    ("ordering", "complaint"),
+    [
+        ({"then": TIMERS, "since": 0}, "whose timer fires first"),
+        ({"first": {"state": "heard"}, "then": TIMERS, "since": 0}, "whose timer fires first"),
+        ({"then": TIMERS, "wait": 1}, "from their own line on"),
+        ({"then": {"timers": "etcd"}, "wait": 1, "since": 0}, 'no process "etcd"'),
+        ({"then": TIMERS | {"switch": 1}, "wait": 1, "since": 0}, "no other key"),
+        ({"first": TIMERS}, "names no event"),
+    ],
+)
+def test_a_wrong_ordering_of_timers_is_refused(
+    tmp_path: Path, ordering: object, complaint: str
+) -> None:
+    with pytest.raises(BadInputError, match=complaint):
+        run(tmp_path, toy(replicas=3), SETTLE, SETTLE | {"order": [ordering]})
