@@ -125,3 +125,7 @@ Their code is in commit 4488833.
 - [The stores under load, and under faults](storage-under-load.md)
 - [The stores on separate machines](storage-on-separate-machines.md)
 - [What the check found on the first storage](checking-the-first-storage.md)
+
+## Bugs
+
+One file for each bug: how it showed, what caused it, how it was fixed, and which test shows it.

@@ -21,8 +21,11 @@ def pytest_runtest_makereport(
     item: pytest.Item,
 ) -> Generator[None, pytest.TestReport, pytest.TestReport]:
     report = yield
-    if report.skipped and item.config.getoption("--no-skips"):
+    # pytest also reports a test that failed as expected as skipped, though that one did run.
+    failed_as_expected = report.when == "call" and hasattr(report, "wasxfail")
+    if report.skipped and not failed_as_expected and item.config.getoption("--no-skips"):
         report.outcome = "failed"
+        vars(report).pop("wasxfail", None)  # pytest counts no failure that has this attribute
     return report
 
 
