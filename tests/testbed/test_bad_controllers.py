@@ -1,3 +1,4 @@
+from math import inf
 from pathlib import Path
 
 import pytest
@@ -6,7 +7,10 @@ from msgspec.structs import replace
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
 from winnow.replay.driver import Replayer
 from winnow.testbed.errors import FloodError, StartError
+from winnow.testbed.processes.workspace import Workspace
+from winnow.testbed.settling.strain import Strain, Usage
 from winnow.trace.events import Connection, Settle
+from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.target import Check
 
 
@@ -112,3 +116,31 @@ def test_one_that_is_lost_in_a_computation_gets_no_verdict(tmp_path: Path) -> No
 def test_a_run_that_ends_with_the_controller_down_says_so(tmp_path: Path) -> None:
     summary = run(tmp_path, toy(), {"do": "controller-crash", "replica": 0}).summary
     assert any("only `crash` was judged" in warning for warning in summary.warnings)
+
+
+@pytest.mark.parametrize("mode", ["broken", "rude", "masterless"])
+def test_a_replay_that_the_controller_spoils_says_whose_doing_that_is(
+    mode: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    trace = run(tmp_path, toy(MODE="crash", grace_s=0.3), LINK_DOWN)
+    replayer = Replayer(trace, toy(MODE=mode, grace_s=0.3, startup_s=2))
+    monkeypatch.setattr(Usage, "is_crowded", False)  # whatever else runs on this machine
+    with monkeypatch.context() as calm:
+        calm.setattr(Strain, "_upset", "")
+        calm.setattr("winnow.testbed.channels.poller._STALL_S", inf)
+        attempt = replayer.attempt()
+    assert (attempt.outcome, attempt.is_controllers_doing) == ("inconclusive", True)
+
+    monkeypatch.setattr(Workspace, "is_disk_full", lambda _: True)
+    attempt = replayer.attempt()
+    assert (attempt.outcome, attempt.is_controllers_doing) == ("inconclusive", False)
+    assert "is full" in attempt.reason
+
+
+def test_an_invariant_that_judged_nothing_is_named_in_the_replays_outcome(tmp_path: Path) -> None:
+    on_each_state = tuple(
+        DeclaredInvariant(name=state, state=state, must="agree") for state in ("rerouted", "heard")
+    )
+    target = replace(toy(), check=Check(("crash",), 0.3, declared=on_each_state))
+    trace = run(tmp_path, target, LINK_DOWN)
+    assert trace.summary.idle_invariants == Replayer(trace).attempt().idle_invariants == ("heard",)

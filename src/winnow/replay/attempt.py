@@ -139,6 +139,11 @@ class Attempt(Struct, frozen=True):
     history: History | None = None  # of a small candidate: which messages its inputs caused
     diagnosis: Diagnosis | None = None  # of a hit
     skipped_s: float = 0.0  # the idle time that was skipped, on top of `seconds`; 0 in real time
+    # Whose doing an inconclusive outcome is. True means the controller's: it did not start, spun,
+    # flooded, dropped its switches or failed before any input, on a machine that was sound. False
+    # means the machine's or Winnow's, and such a replay says nothing at all about the controller.
+    is_controllers_doing: bool = False
+    idle_invariants: tuple[str, ...] = ()  # the target's own that never had anything to judge
 
 
 def for_a_batch(attempt: Attempt) -> Attempt:

@@ -141,7 +141,8 @@ class Replayer:
                 )
         except ControllerError as error:
             seconds = time.monotonic() - began_s
-            return replace(attempt, reason=str(error), seconds=seconds, has_run=False)
+            attempt = replace(attempt, reason=str(error), seconds=seconds, has_run=False)
+            return replace(attempt, is_controllers_doing=error.is_controllers_doing)
         return attempt
 
     def whole_plan(self) -> ReplayPlan:

@@ -136,7 +136,8 @@ class ReplayPlayer(Player):
         """
         recorded, seen, gate = self._plan.violation, self._run.violation, self._gate
         tally = Tally(gate.matched, len(gate.lapsed), gate.catches)
-        attempt = replace(attempt, violation=seen, tally=tally)
+        idle = self._testbed.idle_invariants
+        attempt = replace(attempt, violation=seen, tally=tally, idle_invariants=idle)
         is_unprovoked = seen is not None and seen.after_input is None
         if doubt := strain.doubt(was_odd=bool(self._drift) or is_unprovoked):
             return replace(attempt, violation=None, reason=doubt)
@@ -144,11 +145,14 @@ class ReplayPlayer(Player):
         is_too_soon = is_unprovoked and any(cue.number is not None for cue in self._plan.cues)
         if recorded and seen and same_violation(recorded, seen) and not is_too_soon:
             return self._as_a_hit(attempt)
-        doubt = strain.shortage or self._drift
-        if is_unprovoked:
-            doubt = "an invariant was violated before any input"
+        if strain.trouble:
+            return replace(attempt, reason=strain.trouble)
+        doubt = "an invariant was violated before any input" if is_unprovoked else strain.unjudged
         if doubt:
-            return replace(attempt, reason=doubt)
+            return replace(attempt, reason=doubt, is_controllers_doing=True)
+        if self._drift:  # a load that is too mild to count as trouble can still cause an election
+            is_own = not strain.usage.is_crowded
+            return replace(attempt, reason=self._drift, is_controllers_doing=is_own)
         return replace(attempt, outcome="missed", reason=explain_miss(self._plan, gate, seen))
 
     def _as_a_hit(self, attempt: Attempt) -> Attempt:

@@ -64,9 +64,10 @@ class Deployment:
         self.exchange = Exchange(
             self.poller, self.recording, self.network, self.quiet, self.policy, layout.controller
         )
-        workspace = Workspace(target, self.topology, resources)
+        self.workspace = workspace = Workspace(target, self.topology, resources)
         self.checker = Checker(self.network, target.check.invariants, workspace.custom_invariants())
         self._state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
+        self.commands_tried: set[str] = set()  # the names of the invariants whose command has run
         self._build_machines(workspace)
 
         self.cut_channels: set[tuple[int, int]] = set()  # each is a switch and a replica

@@ -6,6 +6,8 @@ from winnow.trace.errors import BadInputError
 class ControllerError(BadInputError):
     """The run could not be completed, so it says nothing about the invariants."""
 
+    is_controllers_doing = True  # False if the machine was overloaded, or its disk was full
+
 
 class StartError(ControllerError):
     """The controller did not start. The error's text includes the last lines of its log."""

@@ -70,6 +70,7 @@ class Run:
         self._was_starved = False
         self._unjudged = ""
         self._failed_inputs: list[int] = []
+        self._strain: Strain | None = None
         self._usage_before = Usage.so_far()
 
     @property
@@ -213,12 +214,15 @@ class Run:
         """Ends the controller, and returns figures on whether the run had too little CPU to be
         trusted. The controller's CPU time is known only once it has ended.
         """
-        stalls = self.testbed.upsetting_stalls
+        if self._strain:
+            return self._strain
+        stalls, is_disk_full = self.testbed.upsetting_stalls, self.testbed.workspace.is_disk_full()
         self.testbed.stop()
         usage = Usage.so_far().since(self._usage_before)
         if self.testbed.clock.waited_s:
             usage = usage.with_timekeeper(self.testbed.clock.waited_s)
-        return Strain(usage, stalls, self._was_starved, self._unjudged)
+        self._strain = Strain(usage, stalls, self._was_starved, self._unjudged, is_disk_full)
+        return self._strain
 
     def summary(self) -> Summary:
         testbed = self.testbed
@@ -236,6 +240,7 @@ class Run:
             skipped_s=testbed.poller.skipped_s,
             why_real_time=testbed.clock.obstacle,
             log_tails=tuple(machine.log_tail for machine in testbed.machines),
+            idle_invariants=testbed.idle_invariants,
         )
 
     def finish(self, attachments: dict[str, bytes] | None = None) -> Summary:
@@ -244,6 +249,8 @@ class Run:
         if violation := summary.violation:
             doubt = self.stop().doubt(was_odd=violation.after_input is None)
             summary = replace(summary, doubt=doubt)
+        if summary.unjudged:
+            summary = replace(summary, is_controllers_doing=not self.stop().trouble)
         if self._writer:
             output = pack_output(self.testbed.recording.output)
             self._writer.finish(summary, {OUTPUT: output, **(attachments or {})})
@@ -285,8 +292,9 @@ def open_run(
         testbed = Testbed(header.target, header.topology, options, policy, recording, resources)
         # This comes after the testbed is built, so that earlier runs can still be collected then.
         resources.enter_context(_without_full_collections())
+        run = Run(header, testbed, writer, quiet_s)
         try:
-            yield Run(header, testbed, writer, quiet_s)
+            yield run
         except FloodError as error:
             logs = (
                 f"The end of replica {each.number}'s log:\n{each.log_tail}"
@@ -297,7 +305,11 @@ def open_run(
             # The cause is often a wrong framing or a failed TLS handshake, which only Winnow's own
             # warnings show.
             warnings = [f"Warning: {each}" for each in testbed.warnings[:_WARNINGS_IN_AN_ERROR]]
-            raise StartError("\n".join([*warnings, str(error)])) from error
+            if trouble := run.stop().trouble:
+                warnings.append(f"Warning: {trouble}")
+            explained = StartError("\n".join([*warnings, str(error)]))
+            explained.is_controllers_doing = not trouble
+            raise explained from error
 
 
 @contextmanager

@@ -267,6 +267,15 @@ class Testbed(Deployment):
                 raise StartError("\n".join([what, *run.tail]))
 
     @property
+    def idle_invariants(self) -> tuple[str, ...]:
+        """The names of the target's own invariants that have judged nothing: their state was never
+        seen, or their command was never run.
+        """
+        seen = {each.declared.name for each in self._state_invariants if each.has_had_a_value}
+        names = (each.name for each in self.target.check.declared)
+        return tuple(name for name in names if name not in seen | self.commands_tried)
+
+    @property
     def warnings(self) -> tuple[str, ...]:
         idle = [
             f'invariant "{each.declared.name}" judged nothing: its state was never seen'

@@ -145,6 +145,9 @@ class Summary(Struct, frozen=True):
     skipped_s: float = 0.0  # the part of `seconds` that was idle, and took no real time
     why_real_time: str = ""  # why idle time could not be skipped, if it could not
     speed: float = 1.0  # an old trace's `speed`, by which its times have been multiplied
+    # Whether `unjudged` is the controller's doing. If not, it is the machine's or Winnow's.
+    is_controllers_doing: bool = False
+    idle_invariants: tuple[str, ...] = ()  # the target's own that never had anything to judge
 
     @property
     def clock(self) -> Clock:

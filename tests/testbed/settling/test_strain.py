@@ -22,7 +22,7 @@ LAGGED = Stalls(lagged_s=2.0)
 
 def test_a_lag_for_the_controllers_own_sake_casts_no_doubt() -> None:
     strain = Strain(ALONE_ON_ONE_CORE, LAGGED, is_controller_starved=False)
-    assert (strain.doubt(was_odd=False), strain.shortage) == ("", "")
+    assert (strain.doubt(was_odd=False), strain.trouble) == ("", "")
 
 
 def test_any_lag_is_blamed_for_something_odd() -> None:
@@ -32,7 +32,7 @@ def test_any_lag_is_blamed_for_something_odd() -> None:
 def test_a_lag_among_other_programs_casts_doubt_on_hits_and_misses() -> None:
     strain = Strain(CROWDED, LAGGED, is_controller_starved=False)
     assert strain.doubt(was_odd=False)
-    assert strain.shortage
+    assert strain.trouble
     assert strain.is_by_others
 
 
@@ -44,7 +44,7 @@ def test_a_freeze_casts_doubt_whoever_had_the_core() -> None:
 
 def test_an_overload_without_a_stall_spoils_only_a_miss() -> None:
     strain = Strain(OVERLOADED, Stalls(), is_controller_starved=False)
-    assert strain.shortage
+    assert strain.trouble
     assert not strain.doubt(was_odd=False)
 
 
@@ -61,7 +61,7 @@ def test_a_run_is_starved_once_it_waits_four_times_its_own_cpu_and_longer_than_i
     usage: Usage, proves_no_miss: bool, is_by_others: bool
 ) -> None:
     strain = Strain(usage, Stalls(), is_controller_starved=False)
-    assert (bool(strain.shortage), strain.is_by_others) == (proves_no_miss, is_by_others)
+    assert (bool(strain.trouble), strain.is_by_others) == (proves_no_miss, is_by_others)
 
 
 def _freeze_and_cut_a_link() -> Iterator[Line]:

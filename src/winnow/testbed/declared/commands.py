@@ -58,6 +58,7 @@ def check_commands(
         while not testbed.crash and testbed.may_judge(invariant):
             began_s = elapsed_s()
             limit_s = max(deadline_s, began_s + own_grace_s / 2)
+            testbed.commands_tried.add(invariant.name)
             witness = _try_everywhere(testbed, invariant, elapsed_s, limit_s)
             if witness is None:
                 break

@@ -23,6 +23,7 @@ from winnow.trace.topologies.topology_file import format_topology
 
 _PREFIX = "winnow-run-"
 _SURELY_LOCKED_AFTER_S = 60
+_LEAST_FREE_BYTES = 1 << 20
 
 
 class Workspace:
@@ -61,6 +62,13 @@ class Workspace:
 
     def data_dir(self, machine: int, process: str) -> Path:
         return _made(self.folder / f"data-{machine}-{process}")
+
+    def is_disk_full(self) -> bool:
+        disk = os.statvfs(self.folder)
+        free_blocks = disk.f_bavail if os.geteuid() else disk.f_bfree  # root may use the reserve
+        # A file system that has no fixed number of blocks or of files reports a total of 0.
+        lacks_bytes = disk.f_blocks > 0 and free_blocks * disk.f_frsize < _LEAST_FREE_BYTES
+        return lacks_bytes or (disk.f_files > 0 and disk.f_ffree == 0)
 
     def custom_invariants(self) -> dict[str, Callable[[Any], str | None]]:
         names = self._target.check.invariants

@@ -61,16 +61,15 @@ class Strain:
     stalls: Stalls
     is_controller_starved: bool  # it got so little CPU that a settle's `grace` was not fair
     unjudged: str = ""  # why some settle ended with no verdict, if one did
+    is_disk_full: bool = False  # the one that holds the controller's state folders
 
     @property
-    def shortage(self) -> str:
-        """Says why this run cannot be trusted if it found no violation: it was short of CPU, or the
-        invariants could not be checked. It is "" if the run can be trusted.
+    def trouble(self) -> str:
+        """Says what was wrong with the machine or with Winnow during the run, or returns "".
+
+        If something was, the lack of a violation proves nothing. If nothing was, then whatever
+        kept the run from a verdict was the controller's doing.
         """
-        return self._lack_of_cpu or self.unjudged
-
-    @property
-    def _lack_of_cpu(self) -> str:
         # On a single core Winnow always waits for the run's own controller, so that does not count.
         # If it did, only replays without a violation would be discarded, which inflates the rate.
         waited_s = self.usage.waited_s
@@ -88,17 +87,19 @@ class Strain:
         if self._upset or not was_odd:
             return self._upset
         lag = f"Winnow lagged for {self.stalls.lagged_s:.1f} s" if self.stalls.lagged_s else ""
-        return self._lack_of_cpu or lag
+        return self.trouble or lag
 
     @property
     def is_by_others(self) -> bool:
         """Whether the run was short of CPU because of other programs, and not its own
         controller.
         """
-        return bool(self._lack_of_cpu) and self.usage.is_crowded
+        return bool(self.trouble) and self.usage.is_crowded and not self.is_disk_full
 
     @property
     def _upset(self) -> str:
+        if self.is_disk_full:
+            return "the disk that holds the run's temporary folder is full"
         if self.is_controller_starved:
             return "the controller was starved of CPU"
         if self.stalls.frozen_s:
