@@ -37,6 +37,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Message, StateChange, Trace
 from winnow.trace.flaws import FlawError
 from winnow.trace.output import output_of
+from winnow.trace.saving import protecting_inputs
 from winnow.trace.scenarios.lines import Line
 from winnow.trace.scenarios.scenario import load_scenario
 from winnow.trace.targets import target_file
@@ -119,6 +120,7 @@ def inputs_of(trace: Trace) -> list[str]:
     return [describe_line(each.line) for each in steps_of(trace) if isinstance(each, Input)]
 
 
+@protecting_inputs()
 def record(
     target: Target | PathLike,
     topology: PathLike,
@@ -133,6 +135,7 @@ def record(
     return _traced(out, lambda path: recorder.record(target, network, lines, path, _WATCHFUL))
 
 
+@protecting_inputs()
 def fuzz(
     target: Target | PathLike,
     topology: PathLike,

@@ -20,6 +20,7 @@ from winnow.cli.local import export, minimize, onboarding, replay, runs, show, t
 from winnow.cli.operator import admin, nodes, operate, stores
 from winnow.cli.output import CommandError, Status, example, finish, invocation, note, printable
 from winnow.trace.errors import BadInputError
+from winnow.trace.saving import protecting_inputs
 
 _HEADINGS = {
     "Get started": "demo init install check topology",
@@ -80,7 +81,8 @@ class _Commands(TyperGroup):
         Python exits with 1 after an exception, and a script would take that for a violation.
         """
         try:
-            return super().invoke(ctx)
+            with protecting_inputs():
+                return super().invoke(ctx)
         except (typer.Exit, typer.TyperException):
             raise
         except BadInputError as error:

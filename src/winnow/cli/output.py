@@ -87,10 +87,3 @@ def made_folder(path: Path) -> Path:
     except OSError as error:
         raise BadInputError(f"{path}: cannot be made: {error.strerror}") from error
     return path
-
-
-def write_file(path: Path, content: bytes) -> None:
-    try:
-        path.write_bytes(content)
-    except OSError as error:
-        raise BadInputError(f"{path}: cannot be written: {error.strerror}") from error

@@ -8,7 +8,8 @@ from typing import Annotated
 import typer
 
 from winnow.cli.connection import connect
-from winnow.cli.output import note, write_file
+from winnow.cli.output import note
+from winnow.trace.saving import save
 
 
 def is_an_id(word: str) -> bool:
@@ -27,7 +28,7 @@ def _fetched(context: typer.Context, path: Path) -> Path:
     if context.resilient_parsing or not (is_an_id(str(path)) and os.environ.get("WINNOW_URL")):
         return path
     file = Path(f"{path}.trace")
-    write_file(file, connect().fetch(str(path)))
+    save(file, connect().fetch(str(path)))
     note(f"Fetched it from the farm, as {file}.")
     return file
 

@@ -3,12 +3,11 @@ in and when: that is a scenario, the fuzzer or a replay.
 """
 
 import gc
-import os
 import secrets
 import time
 import traceback
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Literal
 
@@ -26,11 +25,11 @@ from winnow.testbed.settling.settle import LONGEST_IN_GRACES, Settled, is_judged
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
-from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter, encode_trace, parse_trace
 from winnow.trace.output import OUTPUT, pack_output
 from winnow.trace.sameness import is_due_to_moves, with_followed_first
+from winnow.trace.saving import CannotSaveError, save, saving
 from winnow.trace.scenarios.kinds import KINDS
 from winnow.trace.scenarios.lines import SETTLE, Line
 from winnow.trace.seeds import Seed, with_the_rest_drawn
@@ -327,22 +326,13 @@ def _without_full_collections() -> Iterator[None]:
 
 @contextmanager
 def _writing(out: Path, header: Header) -> Iterator[TraceWriter]:
-    is_special = out.exists() and not out.is_file()  # such as /dev/null, which must not be replaced
-    partial = out if is_special else out.with_name(f".{out.name}.{os.getpid()}.partial")
-    try:
-        stream = partial.open("wb")
-    except OSError as error:
-        raise BadInputError(f"{out}: cannot be written: {error.strerror}") from error
-    try:
-        with stream:
-            writer = TraceWriter(stream, header)
-            yield writer
-        if writer.has_violation and header.made_by != "replay" and not is_special:
-            partial.write_bytes(_diagnosed(partial.read_bytes()))
-        partial.replace(out)
-    finally:
-        if not is_special:
-            partial.unlink(missing_ok=True)
+    is_replay = header.made_by == "replay"  # whoever keeps its log saves that in its own place
+    with saving(out, is_scratch=is_replay) as stream:
+        writer = TraceWriter(stream, header)
+        yield writer
+    if writer.has_violation and not is_replay and out.is_file():
+        with suppress(CannotSaveError):  # the trace is safe, and can do without its diagnosis
+            save(out, _diagnosed(out.read_bytes()))
 
 
 def _diagnosed(recording: bytes) -> bytes:

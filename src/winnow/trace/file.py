@@ -32,6 +32,7 @@ from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Record, Summary, Trace
 from winnow.trace.flaws import FlawError
 from winnow.trace.old_speed import stretched
+from winnow.trace.saving import note_input
 from winnow.trace.soundness import MAX_RECORDS, RecordChecker, check_cover
 from winnow.trace.targets.target import TargetFile
 
@@ -130,6 +131,7 @@ def read_trace_bytes(path: Path) -> bytes:
     the parser to refuse it. A standalone trace file also holds a large build of the controller,
     which is then stored on this machine.
     """
+    note_input(path)
     try:
         with path.open("rb") as stream:
             start = stream.read(len(standalone.MAGIC))

@@ -16,6 +16,7 @@ import msgspec
 from msgspec import inspect
 
 from winnow.trace.errors import BadInputError
+from winnow.trace.saving import note_input
 
 Keys = tuple[str | int, ...]
 Shape = TypeVar("Shape")
@@ -55,6 +56,7 @@ def limited(complaint: str, **limits: Any) -> msgspec.Meta:
 
 def read_text(path: Path, kind: str) -> str:
     try:
+        note_input(path)
         data = path.read_bytes()
     except OSError as error:
         text = f"cannot read this {kind} file: {error.strerror} (check the path)"

@@ -9,6 +9,7 @@ import shutil
 from pathlib import Path
 from typing import BinaryIO
 
+from winnow.trace.saving import save, saving
 from winnow.trace.targets import bundles
 from winnow.trace.targets.target import Bundle
 
@@ -17,9 +18,9 @@ MAGIC = b"\x89WINNOW+"
 
 def write_standalone(trace: bytes, bundle: Bundle | None, path: Path) -> None:
     if bundle is None:
-        path.write_bytes(trace)
+        save(path, trace)
         return
-    with bundles.require_archive(bundle).open("rb") as archive, path.open("wb") as stream:
+    with bundles.require_archive(bundle).open("rb") as archive, saving(path) as stream:
         stream.write(MAGIC + len(trace).to_bytes(8) + trace)
         shutil.copyfileobj(archive, stream)
 

@@ -9,11 +9,12 @@ import typer
 
 from winnow.cli import options
 from winnow.cli.connection import connect
-from winnow.cli.output import CommandError, Status, example, finish, note, write_file
+from winnow.cli.output import CommandError, Status, example, finish, note
 from winnow.cli.trace_argument import is_an_id
 from winnow.fixes.checking import DEFAULT_CONFIDENCE, Assurance, FixReport
 from winnow.fixes.counts import Counts
 from winnow.trace.errors import BadInputError
+from winnow.trace.saving import save
 from winnow.trace.targets.target import Target
 
 if TYPE_CHECKING:
@@ -179,7 +180,7 @@ def write_junit(path: Path | None, suite: str, found: dict[str, FixReport], seco
         for name, each in found.items()
     ]
     if path is not None:
-        write_file(path, junit_of(suite, cases, seconds))
+        save(path, junit_of(suite, cases, seconds))
 
 
 def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> None:

@@ -12,9 +12,10 @@ import typer
 
 from winnow.cli import options
 from winnow.cli.connection import KeyOption, connect, patiently
-from winnow.cli.output import example, finish, note, write_file
+from winnow.cli.output import example, finish, note
 from winnow.cli.trace_argument import is_an_id
 from winnow.farm.jobs import OPEN_STATES, Job, State
+from winnow.trace.saving import save
 from winnow.trace.words import counted
 
 if TYPE_CHECKING:
@@ -139,7 +140,7 @@ def fetch(
     client = connect()
     data = client.fetch(identifier)
     client.fetch_bundle_of(data)
-    write_file(out, data)
+    save(out, data)
     text = f"Wrote {counted(len(data), 'byte')} to {out}."
     finish(text, {"path": str(out), "size_bytes": len(data)})
 

@@ -19,9 +19,10 @@ from winnow.cli import options
 from winnow.cli.bug_line import describe_bug
 from winnow.cli.connection import connect, patiently
 from winnow.cli.farm.jobs import follow
-from winnow.cli.output import Status, example, finish, invocation, note, write_file
+from winnow.cli.output import Status, example, finish, invocation, note
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import Bug
+from winnow.trace.saving import save
 from winnow.trace.targets.build import build_of
 from winnow.trace.words import counted
 
@@ -247,4 +248,4 @@ def _write_junit(path: Path, target: str, outcome: _Night, seconds: float) -> No
         cases.append(Case("every run ends", "error", complaints[0], "\n".join(complaints)))
     else:
         cases.append(Case("every run ends", "passed", clean))
-    write_file(path, junit_of(f"winnow.night.{target}", cases, seconds))
+    save(path, junit_of(f"winnow.night.{target}", cases, seconds))

@@ -9,11 +9,12 @@ from typing import Annotated, Literal
 import typer
 
 from winnow.cli.options import output_option
-from winnow.cli.output import example, finish, invocation, write_file
+from winnow.cli.output import example, finish, invocation
 from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import parse_cover, parse_trace, read_trace, read_trace_bytes
+from winnow.trace.saving import save
 from winnow.trace.scenarios.scenario import format_line
 from winnow.trace.standalone import write_standalone
 from winnow.trace.topologies.topology_file import format_topology
@@ -57,7 +58,7 @@ def export(
         finish("", {"path": str(out)})
     pieces = _exported(parse_trace(data, str(trace_path)), kind, numbered)
     if out is not None:
-        write_file(out, b"".join(pieces))
+        save(out, b"".join(pieces))
         finish("", {"path": str(out)})
     if invocation.wants_json and kind == "scenario":
         finish("", {"lines": [json.loads(piece) for piece in pieces]})
@@ -105,7 +106,5 @@ def report(
     except CertificateError as error:
         raise BadInputError(f"{trace_path}: not certified: {error}") from error
     out = out or trace_path.with_name(f"{trace_path.stem}.html")
-    if out.exists() and out.samefile(trace_path):
-        raise BadInputError(f"{out} is the trace itself (name another file with -o)")
-    write_file(out, page_of(explanation, trace_path.name).encode(errors="replace"))
+    save(out, page_of(explanation, trace_path.name).encode(errors="replace"))
     finish(f"Wrote {out}.", {"path": str(out)})

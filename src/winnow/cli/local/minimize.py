@@ -12,12 +12,13 @@ import typer
 from msgspec.structs import replace
 
 from winnow.cli.options import RealTimeFlag, install_aloud, jobs_option, output_option
-from winnow.cli.output import CommandError, Status, example, finish, made_folder, note, write_file
+from winnow.cli.output import CommandError, Status, example, finish, made_folder, note
 from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
 from winnow.trace.file import read_trace
 from winnow.trace.sameness import causes_of
+from winnow.trace.saving import save
 from winnow.trace.words import counted, describe_speed, describe_violation
 
 if TYPE_CHECKING:
@@ -83,7 +84,7 @@ def minimize(
     began_s = time.monotonic()
     from winnow.cli.local.search_display import SearchDisplay
     from winnow.minimize.certificate import read_certificate
-    from winnow.minimize.local.driver import Driver
+    from winnow.minimize.local.driver import Driver, check_outputs
     from winnow.minimize.local.work_folder import WorkFolder
     from winnow.minimize.outline import outline_of
     from winnow.minimize.search import Limits, Search
@@ -92,12 +93,11 @@ def minimize(
     trace = read_trace(trace_path)
     if trace.summary.violation is None:
         raise BadInputError(f"{trace_path}: it has no violation, so there is nothing to minimize")
-    if out.is_dir() or (out.exists() and out.samefile(trace_path)):
-        raise BadInputError(f"-o {out}: name a file, and another one than the trace itself")
     trace = _following(trace, cause)
     install_aloud(trace.header.target)
     earlier = (read_certificate(read_trace(path).attachments) for path in learn_from or ())
     needed_kinds = tuple(kind for each in earlier if each for kind in each.kinds)
+    check_outputs(out)
     search = Search(outline_of(trace), Limits(max_replays, topology, needed_kinds))
     ledger = search.ledger
     heading = trace.header.run_id if cause == 1 else f"{trace.header.run_id}, cause {cause}"
@@ -110,10 +110,10 @@ def minimize(
         try:
             driver.run(jobs or _default_jobs(), left_s, display.update)
         except KeyboardInterrupt:
-            raise CommandError(_when_interrupted(ledger, out), Status.INTERRUPTED) from None
+            raise CommandError(_when_interrupted(driver.result, out), Status.INTERRUPTED) from None
         if driver.ran_to_its_end and work is None:
             folder.remove()
-    _finish_search(ledger, out, time.monotonic() - began_s, driver.ran_to_its_end)
+    _finish_search(ledger, driver.result, out, time.monotonic() - began_s, driver.ran_to_its_end)
 
 
 @app.command(epilog=example("winnow verify minimal.trace"))
@@ -145,7 +145,7 @@ def verify(
         lines.append(f"  attempt {each.number}: {attempt.outcome}, {attempt.seconds:.1f} s{reason}")
         log = result.attachments.get(log_name(each.number))
         if logs is not None and log is not None:
-            write_file(made_folder(logs) / f"attempt-{each.number}.trace", log)
+            save(made_folder(logs) / f"attempt-{each.number}.trace", log)
     finish("\n".join(lines), {"ok": True, **_fields_of(certificate)})
 
 
@@ -166,13 +166,13 @@ def _following(trace: Trace, cause: int) -> Trace:
 
 
 def _finish_search(
-    ledger: "SearchLedger", out: Path, seconds: float, is_complete: bool
+    ledger: "SearchLedger", best: "Certificate | None", out: Path, seconds: float, is_complete: bool
 ) -> NoReturn:
     from winnow.diagnosis.road import road_of
     from winnow.minimize.local.driver import finding_path, uncertified_path
     from winnow.report.story import story_of
 
-    finished, best = ledger.finished, ledger.best
+    finished = ledger.finished
     assert finished is not None
     spent = f"after {counted(ledger.replays, 'replay')} in {seconds:.0f} s: {finished.reason}."
     fields: dict[str, object] = {
@@ -189,6 +189,8 @@ def _finish_search(
     else:
         result = read_trace(out)
         lines = [f"Certified, {spent}", "", *story_of(result, best, str(out))]
+        if best != ledger.best:
+            lines[0] = f"Kept the earlier result in {out}. Nothing smaller was certified {spent}"
         fields["switches"] = len(result.header.topology.switches)
         fields["shape"] = road_of(result)
     if (trace := finished.uncertified) is not None:
@@ -241,6 +243,6 @@ def _size_of(certificate: "Certificate") -> str:
     )
 
 
-def _when_interrupted(ledger: "SearchLedger", out: Path) -> str:
-    so_far = f"{out} has {_size_of(ledger.best)}" if ledger.best else "nothing is certified yet"
+def _when_interrupted(best: "Certificate | None", out: Path) -> str:
+    so_far = f"{out} has {_size_of(best)}" if best else "nothing is certified yet"
     return f"interrupted: {so_far}. The same command carries on from here."

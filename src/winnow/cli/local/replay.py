@@ -3,7 +3,6 @@ back.
 """
 
 import os
-import shutil
 import tempfile
 import time
 from collections import Counter
@@ -20,6 +19,7 @@ from winnow.fixes.comparable import comparable_build
 from winnow.replay.attempt import Attempt
 from winnow.trace.errors import BadInputError
 from winnow.trace.file import read_trace
+from winnow.trace.saving import CannotSaveError, check_output, save
 from winnow.trace.targets.target_file import load_target
 from winnow.trace.words import counted, describe_doubt, describe_violation
 
@@ -85,11 +85,15 @@ def replay(
     if trace.summary.doubt:
         note(f"In doubt: {describe_doubt(trace.summary.doubt)}.")
 
+    names = [f"replay-{number}.trace" for number in range(1, times + 1)]
+    if logs is not None:
+        for name in names:
+            check_output(made_folder(logs) / name)
+
     attempts: list[Attempt] = []
     findings: list[dict[str, object]] = []
     with tempfile.TemporaryDirectory(prefix="winnow-replay-") as scratch:
-        folder = made_folder(logs or Path(scratch))
-        paths = [folder / f"replay-{number}.trace" for number in range(1, times + 1)]
+        paths = [Path(scratch, name) for name in names]
         at_once = 1 if step else min(times, jobs or _default_jobs())
         limit_s = _LEAST_LIMIT_S + 10 * trace.summary.seconds
         replays = [(partial(replayer.attempt, None, path), limit_s) for path in paths]
@@ -98,12 +102,18 @@ def replay(
             log = paths[index]
             attempts.append(attempt)
             note(f"Replay {index + 1} of {times}: {_describe(attempt)}")
-            if attempt.violation and attempt.outcome != "reproduced":
-                if kept := log if logs else _keep_beside(log, trace_path, attempt):
+            is_finding = attempt.violation is not None and attempt.outcome != "reproduced"
+            kept = None
+            if logs is not None and log.exists():
+                kept = logs / log.name
+                save(kept, log.read_bytes())
+            elif is_finding:
+                kept = _keep_beside(log, trace_path, attempt)
+            if is_finding:
+                if kept:
                     note(f"  That is a finding of its own: {kept}")
                 findings.append({"violation": attempt.violation, "log": kept and str(kept)})
-            if logs is None:
-                log.unlink(missing_ok=True)
+            log.unlink(missing_ok=True)
     if not any(each.has_run for each in attempts):
         raise BadInputError(attempts[-1].reason)
 
@@ -146,10 +156,11 @@ def _fields(attempt: Attempt) -> dict[str, object]:
 
 
 def _keep_beside(log: Path, trace_path: Path, attempt: Attempt) -> Path | None:
-    """Moves the log of a replay that found another violation out of the temporary folder."""
-    name = f"{trace_path.stem}.finding-{attempt.run_id[:8]}.trace"
+    """Saves the log of a replay that found another violation beside the trace."""
+    kept = trace_path.with_name(f"{trace_path.stem}.finding-{attempt.run_id[:8]}.trace")
     try:
-        return Path(shutil.move(log, trace_path.with_name(name)))
-    except OSError as error:
-        note(f"  Its log could not be kept ({error.strerror}); name a folder with --logs.")
+        save(kept, log.read_bytes())
+    except (OSError, CannotSaveError) as error:
+        note(f"  Its log could not be kept ({error}); name a folder with --logs.")
         return None
+    return kept

@@ -4,28 +4,32 @@ Each step of the search is written to a log on disk before it is acted on, so th
 search can be resumed.
 """
 
+import re
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
 
-from winnow.minimize.certificate import build_result
+from winnow.minimize.certificate import build_result, verify
 from winnow.minimize.entries import (
     Certificate,
     Ended,
     Entry,
     Finished,
     Lost,
+    Original,
     Reported,
 )
 from winnow.minimize.ledger import LedgerError
 from winnow.minimize.local.crowding import Crowding
 from winnow.minimize.local.pool import Pool, Replay
 from winnow.minimize.local.sleepers import Sleepers
-from winnow.minimize.local.work_folder import WorkFolder, write_whole
+from winnow.minimize.local.work_folder import WorkFolder
 from winnow.minimize.scheduler import Ask
 from winnow.minimize.search import Search
 from winnow.replay.attempt import for_a_batch
+from winnow.trace.errors import BadInputError
+from winnow.trace.saving import check_output, save
 
 _TICK_S = 0.25
 # Of a budget, this much is left for stopping the replays and writing the files.
@@ -40,6 +44,16 @@ def finding_path(out: Path, attempt_number: int) -> Path:
     return out.with_name(f"{out.stem}.finding-{attempt_number}{out.suffix}")
 
 
+def check_outputs(out: Path) -> None:
+    """Refuses a name for the result if any file that a search may write would be refused."""
+    check_output(out, may_be_stream=False)
+    check_output(uncertified_path(out), may_be_stream=False)
+    finding = re.compile(rf"{re.escape(out.stem)}\.finding-\d+{re.escape(out.suffix)}")
+    for path in out.parent.glob("*.finding-*"):
+        if finding.fullmatch(path.name):
+            check_output(path, may_be_stream=False)
+
+
 class Driver:
     def __init__(self, search: Search, folder: WorkFolder, replay: Replay, out: Path) -> None:
         self._search = search
@@ -51,6 +65,8 @@ class Driver:
         self._sleepers = Sleepers(search.outline.grace_s)
         # False if a budget ended the search. The same command then carries on with it.
         self.ran_to_its_end = True
+        # The result that is in the output file, which an earlier search may have left there.
+        self.result = _earlier_result(out, search.outline.original)
 
     def run(self, jobs: int, budget_s: float | None, watch: Callable[[], None]) -> None:
         """Runs the search to its end, resuming from the log in the work folder if there is one.
@@ -90,8 +106,8 @@ class Driver:
         uncertified = self._ledger.finished and self._ledger.finished.uncertified
         if uncertified:
             log = self._folder.log_path(uncertified.attempt_number)
-            write_whole(uncertified_path(self._out), log.read_bytes())
-        else:
+            save(uncertified_path(self._out), log.read_bytes())
+        elif self.result is not None:
             uncertified_path(self._out).unlink(missing_ok=True)
 
     def _resume(self) -> None:
@@ -143,7 +159,7 @@ class Driver:
             attempt = for_a_batch(answer) if started.in_batch else answer
             log = self._folder.log_path(number)
             if self._ledger.is_new_finding(attempt):
-                write_whole(finding_path(self._out, number), log.read_bytes())
+                save(finding_path(self._out, number), log.read_bytes())
             if started.keep_log and log.exists():
                 self._folder.keep_log(number)
             else:
@@ -151,9 +167,30 @@ class Driver:
             self._record([Ended(number, attempt)])
 
     def _write_result(self, certificate: Certificate) -> None:
+        if self.result is not None and not _may_replace(certificate, self.result):
+            return
         paths = {number: self._folder.log_path(number) for number in certificate.logged}
         logs = {number: log.read_bytes() for number, log in paths.items() if log.exists()}
         for each in certificate.attempts:
             if each.number not in logs:
                 raise self._folder.damaged(f"the log of attempt {each.number} is gone")
-        write_whole(self._out, build_result(certificate, logs))
+        save(self._out, build_result(certificate, logs))
+        self.result = certificate
+
+
+def _earlier_result(out: Path, original: Original) -> Certificate | None:
+    """The certificate of the file at `out`, if that is a sound result of this trace and cause."""
+    try:
+        certificate = verify(out.read_bytes())
+    except (OSError, BadInputError):
+        return None
+    earlier = certificate.original
+    is_of_this_trace = (earlier.run_id, earlier.violation) == (original.run_id, original.violation)
+    return certificate if is_of_this_trace else None
+
+
+def _may_replace(new: Certificate, old: Certificate) -> bool:
+    """A result never grows, and one of a finished search gives way to no early one of its size."""
+    if (new.inputs, new.orderings) == (old.inputs, old.orderings):
+        return old.is_early or not new.is_early
+    return new.inputs <= old.inputs and new.orderings <= old.orderings

@@ -1,10 +1,12 @@
 """Keeps a local search's log on disk, so that it survives Ctrl-C, SIGKILL and a power cut.
 
-The folder holds `entries.jsonl`, one entry a line, and the replay logs that are still needed.
+The folder holds `entries.jsonl`, one entry a line, and a subfolder with the replay logs that are
+still needed. It may be a folder of the user's, so only logs that the entries name are ever deleted.
 """
 
 import fcntl
 import os
+import re
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -12,6 +14,12 @@ from msgspec import DecodeError, json
 
 from winnow.minimize.entries import Entry
 from winnow.trace.errors import BadInputError
+from winnow.trace.saving import check_output, sync
+
+_HEADING_START = b'{"trace":'
+_STARTED = re.compile(rb'^{"entry":"started","number":(\d+)', re.MULTILINE)
+# The name of a replay's log, or of the draft that a killed replay has left of it.
+_LOG_NAME = re.compile(r"\.?attempt-(\d+)\.trace(\.\d+\.partial)?")
 
 
 class WorkFolder:
@@ -19,6 +27,7 @@ class WorkFolder:
         """Opens and locks the folder. What a search of another trace left in it is thrown away."""
         self.path = path
         self._entries_path = path / "entries.jsonl"
+        self._logs = path / "search-logs"
         try:
             path.mkdir(exist_ok=True)
             self._file = self._entries_path.open("a+b", buffering=0)
@@ -32,36 +41,46 @@ class WorkFolder:
             raise BadInputError(
                 f"{path}: another `winnow minimize` is working here (stop it, or change -o)"
             ) from error
-        self.entries = self._read(json.encode({"trace": run_id}) + b"\n")
+        try:
+            self.entries = self._read(json.encode({"trace": run_id}) + b"\n")
+        except BaseException:
+            self._file.close()
+            raise
 
     def append(self, entries: Sequence[Entry]) -> None:
         self._write(b"".join(json.encode(entry) + b"\n" for entry in entries))
 
     def log_path(self, number: int) -> Path:
-        return self.path / f"attempt-{number}.trace"
+        return self._logs / f"attempt-{number}.trace"
 
     def keep_log(self, number: int) -> None:
-        _sync(self.log_path(number))
-        _sync(self.path)
+        sync(self.log_path(number))
+        sync(self._logs)
 
     def close(self) -> None:
         self._file.close()
 
     def remove(self) -> None:
         """Removes the search's files, and the folder too unless something else is in it."""
+        logs = self._own_logs()
         self._entries_path.unlink()
-        self._remove_logs()
+        for log in logs:
+            log.unlink(missing_ok=True)
+        if self._logs != self.path and not any(self._logs.iterdir()):
+            self._logs.rmdir()
         if not any(self.path.iterdir()):
             self.path.rmdir()
 
     def _read(self, heading: bytes) -> list[Entry]:
         self._file.seek(0)
         data = self._file.read()
-        if not data.startswith(heading):
-            self._file.truncate(0)
-            self._remove_logs()
-            self._write(heading)
-            _sync(self.path)
+        if not (data.startswith(_HEADING_START) or _HEADING_START.startswith(data)):
+            remedy = "name another folder with --work"
+            raise BadInputError(f"{self._entries_path} is not the log of a search ({remedy})")
+        if data.startswith(heading) and not self._logs.is_dir():
+            self._logs = self.path  # where earlier versions kept them
+        elif not data.startswith(heading):
+            self._begin_afresh(heading)
             return []
         # A last line with no end was cut short, so nothing was done on the strength of it.
         whole, _, _ = data.rpartition(b"\n")
@@ -86,26 +105,24 @@ class WorkFolder:
                 "(mend that, and the same command carries on)"
             ) from error
 
-    def _remove_logs(self) -> None:
-        for log in self.path.glob("*attempt-*.trace*"):
-            log.unlink(missing_ok=True)
+    def _begin_afresh(self, heading: bytes) -> None:
+        logs = self._own_logs()
+        for log in logs:
+            check_output(log)  # the user may have asked to minimize one of them
+        try:
+            for log in logs:
+                log.unlink()
+            self._file.truncate(0)
+            self._logs.mkdir(exist_ok=True)
+            sync(self.path)
+            sync(self.path.parent)
+        except OSError as error:
+            text = f"{self.path}: cannot work in this folder: {error.strerror}"
+            raise BadInputError(text) from error
+        self._write(heading)
 
-
-def write_whole(path: Path, data: bytes) -> None:
-    """Replaces a file in one step, so a power cut leaves either its old content or its new."""
-    partial = path.with_name(f".{path.name}.partial")
-    try:
-        partial.write_bytes(data)
-        _sync(partial)
-        partial.replace(path)
-        _sync(path.parent)
-    except OSError as error:
-        raise BadInputError(f"{path}: cannot write the result: {error.strerror}") from error
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    def _own_logs(self) -> list[Path]:
+        self._file.seek(0)
+        numbers = {int(number) for number in _STARTED.findall(self._file.read())}
+        named = ((path, _LOG_NAME.fullmatch(path.name)) for path in self._logs.glob("*"))
+        return [path for path, match in named if match and int(match[1]) in numbers]

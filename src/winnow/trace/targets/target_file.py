@@ -13,6 +13,7 @@ from msgspec import Struct, field, structs
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError, Keys, check_choice, convert, read_text
 from winnow.trace.positions import toml_line
+from winnow.trace.saving import note_input
 from winnow.trace.scenarios.kinds import FAULT_KINDS
 from winnow.trace.targets import target as records
 from winnow.trace.targets.bundles import pack_bundle
@@ -318,6 +319,7 @@ def _pack(paths: list[Path], folder: Path) -> tuple[TargetFile, ...]:
             )
         for path in paths:
             name, is_executable = path.relative_to(folder).as_posix(), path.stat().st_mode & 0o100
+            note_input(path)
             files.append(TargetFile(name, path.read_bytes(), bool(is_executable)))
     except OSError as error:
         text = f"cannot read {error.filename}: {error.strerror} (mend or leave it out)"
