@@ -20,7 +20,7 @@ def test_a_bug_that_the_old_build_shows_and_the_new_does_not_is_fixed() -> None:
     assert finding.verdict == "fixed"
     assert [(each.old.reproduced, each.new.clean) for each in finding.comparisons] == [
         (7, 7),
-        (2, 2),
+        (7, 7),
     ]
 
 

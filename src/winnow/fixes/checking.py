@@ -10,11 +10,15 @@ likely to fall to the one as to the other. So seven hits on the old build, and n
 happen by luck less than once in a hundred checks, whatever the bug's rate is. That takes 7 pairs of
 a result that always comes back, and about 21 of one that comes back a third of the time.
 
-Then come its *neighbours* (copies with slightly different timing), the recording that it came from,
-and the other minimized traces of the same bug. Each is replayed so often that a bug with the rate
-that was just measured would show in it, with the same confidence. A neighbour may meet another bug
-with the very same violation. Its hit is put down to that only if its diagnosis is unlike the
-result's, and the old build fails in that other way there too.
+The result was made dependable, so its rate says nothing of the result with fresh seeds, of the
+recording that it came from, or of the other minimized traces of the same bug. Each of those is
+*measured* by the same rule. If the old build seldom fails in one, it is replayed so often that a
+bug which comes once in five replays would show.
+
+The result's *neighbours* are copies with slightly different timing. They search for a bug that has
+moved, and each is replayed so often that a bug with the result's rate would show in it. A neighbour
+may meet another bug with the very same violation. Its hit is put down to that only if its diagnosis
+is unlike the result's, and the old build fails in that other way there too.
 
 Two kinds of neighbour only search for a place to which the bug may have moved, so the old build
 replays them only when something has gone wrong on the new one:
@@ -47,6 +51,9 @@ NeighbourKind = Literal["paired", "one-of-many-delays", "longer-ending"]
 DEFAULT_CONFIDENCE = 0.99
 # A trace is given up when fewer than about one in so many of its replays tell anything.
 _PATIENCE = 6
+# A measured trace in which the old build seldom fails is replayed often enough to show a bug that
+# comes once in so many replays. That is one less than the above, since it may also stop earlier.
+_RAREST_ONE_IN = _PATIENCE - 1
 # After two replays that could not even start, a third tells no more.
 _MOST_FALSE_STARTS = 2
 # A result must meet all of its few messages. A long trace has hundreds, and some come by chance.
@@ -62,7 +69,7 @@ class Assurance(Struct, frozen=True):
     """How much evidence is needed before a build is called free of a bug."""
 
     confidence: float = DEFAULT_CONFIDENCE  # that a build with the bug as it was does not pass
-    least_clean: int = 1  # replays of the result; this can only add to what the confidence needs
+    least_clean: int = 1  # replays of each measured trace; this can only add to what is needed
 
     def __post_init__(self) -> None:
         if not 0.5 <= self.confidence < 1:
@@ -74,6 +81,10 @@ class Assurance(Struct, frozen=True):
 
     def replays_to_see(self, rate: float) -> int:
         return math.ceil(math.log(1 - self.confidence) / math.log(1 - rate))
+
+    def rate_seen_in(self, replays: int) -> float:
+        """The lowest rate of a bug that so many clean replays rule out."""
+        return 1 - math.pow(1 - self.confidence, 1 / replays)
 
 
 class BuildComparison(Struct, frozen=True):
@@ -105,6 +116,11 @@ class PairedReplays:
     kind: NeighbourKind = "paired"
     old: list[Attempt] = field(default_factory=list)
     new: list[Attempt] = field(default_factory=list)
+
+    @property
+    def is_measured(self) -> bool:
+        """Whether the confidence holds for this trace. The others only vary the result's timing."""
+        return self.result is None or self.has_other_seeds
 
     @property
     def on_old(self) -> Counts:
@@ -238,8 +254,7 @@ class BugCheck:
         if not result.new:
             return [(result, False)]  # a bug that is still there mostly needs no more
         if not _is_futile(old.conclusive, old.reproduced):
-            lacking = max(self._assurance.hits_needed - old.reproduced, 0)
-            times = max(old.conclusive + lacking, self._assurance.least_clean)
+            times = max(self._pairs_needed(result), self._assurance.least_clean)
             if wanted := result.replays_to_have(times):
                 return wanted
         if any(each.has_run for each in result.new):
@@ -266,12 +281,17 @@ class BugCheck:
                 return f"the {trial.name} reproduced in {len(hits)} of {replays} ({seen})"
         return ""
 
+    def _pairs_needed(self, trial: PairedReplays) -> int:
+        """Says after how many pairs of replays the old build may have failed often enough."""
+        old = trial.on_old
+        return old.conclusive + max(self._assurance.hits_needed - old.reproduced, 0)
+
     def _times(self, trial: PairedReplays) -> int:
         """Says how many replays of this trace the new build must pass, before the bug counts as
         gone.
 
-        That follows from how often the old build fails on the minimized trace, or on this trace if
-        that is less often.
+        For a neighbour that follows from how often the old build fails on the minimized trace, or
+        on the neighbour if that is less often.
         """
         if trial.hits:  # they are unlike the result's, so see whether the old build has such too
             return 2 * _PATIENCE
@@ -280,8 +300,11 @@ class BugCheck:
             if not shorter.on_new.clean or max(each.seconds for each in shorter.new) > _QUICK_S:
                 return 0
         result, own = self._result.on_old, trial.on_old
+        if trial.is_measured and result.reproduced >= self._assurance.hits_needed:
+            most = self._assurance.replays_to_see(1 / _PATIENCE)
+            return max(min(self._pairs_needed(trial), most), self._assurance.least_clean)
         measured = [result] if result.reproduced else []
-        if own.reproduced < own.conclusive and (own.reproduced or trial.has_other_seeds):
+        if 0 < own.reproduced < own.conclusive:
             measured.append(own)
         # Half a miss is added, since a few hits in a row do not show that it never misses.
         rates = [(each.reproduced + 0.5) / (each.conclusive + 1) for each in measured]
@@ -306,6 +329,15 @@ class BugCheck:
             f"{counted(telling, 'related run')} in which the old one fails "
             f"({100 * self._assurance.confidence:g}% confidence)"
         )
+        measured = [each for each in self._trials if each.is_measured]
+        rate = self._assurance.rate_seen_in(min(each.on_new.conclusive for each in measured))
+        reason += f"; a bug that now comes in under {math.ceil(100 * rate)}% of replays may be left"
+        hits_needed = self._assurance.hits_needed
+        if rare := [each.name for each in measured if each.on_old.reproduced < hits_needed]:
+            reason += (
+                f", and so may one that always came less than once in {_RAREST_ONE_IN} replays of "
+                f"the {' or the '.join(rare)}"
+            )
         longer = [
             each for each in self._others if each.kind == "longer-ending" and each.on_new.clean
         ]
@@ -335,11 +367,11 @@ class BugCheck:
 
     def _doubt_about_other(self, trial: PairedReplays) -> str:
         old, new, times = trial.on_old, trial.on_new, self._times(trial)
-        if not old.reproduced and old.conclusive >= times:
+        if not (old.reproduced or trial.is_measured) and old.conclusive >= times:
             return ""  # it says nothing of this bug
         if new.conclusive < times:
             why = new.complaint or old.complaint
             return f"only {new.conclusive} replays of the {trial.name} were conclusive ({why})"
-        if not (new.clean or trial.result):
+        if not (new.clean or trial.result) and old.reproduced:
             return f"the {trial.name} never ran clean on the new build ({new.complaint})"
         return ""

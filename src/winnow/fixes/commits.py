@@ -3,6 +3,7 @@
 They are checked out and built in a clone, so the user's own files and branch are never touched.
 """
 
+import os
 import shutil
 import subprocess
 from contextlib import suppress
@@ -13,11 +14,14 @@ from winnow.trace.targets.target import Target
 from winnow.trace.targets.target_file import load_target
 
 _LINES_OF_A_FAILED_BUILD = 5
+# These hold settings, such as `safe.directory`, and name no repository.
+_SETTINGS = ("GIT_CONFIG_PARAMETERS", "GIT_CONFIG_COUNT")
 
 
 class Repository:
     def __init__(self, folder: Path, scratch: Path) -> None:
         """Opens the git repository that contains `folder`, and clones it into `scratch`."""
+        _forget_the_callers_repository(folder)
         self._top = Path(_git(folder, "rev-parse", "--show-toplevel"))
         self._clone = scratch / "clone"
         _git(self._top, "clone", "--quiet", "--shared", "--no-checkout", ".", str(self._clone))
@@ -29,21 +33,26 @@ class Repository:
             raise BadInputError(f"{revision} is no commit of the repository {self._top}") from None
 
     def leading_to(self, last: str, after: str) -> list[str]:
-        """Lists the commits after `after` up to `last`, oldest first.
+        """Lists the commits up to `last` that `after` lacks, oldest first, behind the one on which
+        they build. That one need not be `after`, which may be on another branch.
 
         It follows first parents only, so a merge stands for the whole branch that it brought in.
+        The list is empty if `after` lacks none.
         """
-        return _git(
-            self._top, "rev-list", "--first-parent", "--reverse", f"{after}..{last}"
-        ).split()
+        words = ("rev-list", "--first-parent", "--reverse", f"{after}..{last}")
+        commits = _git(self._top, *words).split()
+        return [*self._parents_of(commits[0])[:1], *commits] if commits else []
 
     def merged_by(self, commit: str) -> list[str]:
-        """Lists the commits of the branch that this commit merged.
+        """Lists the commits of the branch that this commit merged, behind the one where it began.
 
         The list is empty if it is not a merge.
         """
-        parents = _git(self._top, "rev-parse", f"{commit}^@").split()
+        parents = self._parents_of(commit)
         return self.leading_to(parents[1], after=parents[0]) if len(parents) == 2 else []
+
+    def _parents_of(self, commit: str) -> list[str]:
+        return _git(self._top, "rev-parse", f"{commit}^@").split()
 
     def describe(self, commit: str) -> str:
         return _git(self._top, "log", "-1", "--format=%h (%s)", "--abbrev=10", commit)
@@ -79,9 +88,9 @@ class Repository:
 
         Raises BadInputError if it does not build.
         """
-        # Only ignored files stay, so a compiler need not begin again at each commit.
+        # Ignored files go too, or what another commit built would be judged as part of this one.
         _git(self._clone, "checkout", "--quiet", "--force", "--detach", commit)
-        _git(self._clone, "clean", "--quiet", "--force", "-d")
+        _git(self._clone, "clean", "--quiet", "--force", "--force", "-d", "-x")
         path, todays = self._clone / target_file, self._top / target_file
         if todays.exists() and not path.exists():  # the bug may be older than the use of Winnow
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -100,6 +109,17 @@ class Repository:
                 tail = "".join(f"\n    {line}" for line in output[-_LINES_OF_A_FAILED_BUILD:])
                 raise BadInputError(f"its build exited with status {built.returncode}{tail}")
         return path
+
+
+def _forget_the_callers_repository(folder: Path) -> None:
+    """Takes GIT_DIR and its kin out of this process's environment, for good.
+
+    git sets them for an alias or a hook. They would turn every git command on the user's own files:
+    ours, the build command's, and those in a target's `install` or `prepare`.
+    """
+    for name in _git(folder, "rev-parse", "--local-env-vars").split():
+        if name not in _SETTINGS:
+            os.environ.pop(name, None)
 
 
 def _git(folder: Path, *words: str) -> str:

@@ -107,17 +107,16 @@ def _bisect_commits(
     """Bisects the git commits from `good` to `bad`, and returns the outcome and the commits
     searched.
 
-    If a merge is to blame, it goes on into the merged branch. The commit that is called good is not
-    trusted, and is replayed if the search gets there.
+    If a merge is to blame, it goes on into the merged branch. A commit is blamed only if its own
+    parent was found good, so the commit that is called good is not trusted.
     """
-    oldest = repository.commit_of(good)
-    commits = [oldest, *repository.leading_to(repository.commit_of(bad), after=oldest)]
-    if len(commits) == 1:
+    commits = repository.leading_to(repository.commit_of(bad), after=repository.commit_of(good))
+    if not commits:
         raise BadInputError(f"{bad} has no commit that {good} lacks (is --good the older one?)")
     reports: dict[str, FixReport] = {}
 
-    def check_commit_at(at: int) -> FixReport:
-        if (commit := commits[at]) not in reports:
+    def check_commit(commit: str) -> FixReport:
+        if commit not in reports:
             note(f"{repository.describe(commit)}:")
             try:
                 reports[commit] = check(commit)
@@ -125,14 +124,25 @@ def _bisect_commits(
                 reports[commit] = FixReport("inconclusive", str(error))
         return reports[commit]
 
+    def search(among: list[str]) -> Bisection:
+        return bisecting.bisect(len(among), lambda at: check_commit(among[at]))
+
+    found = search(commits)
     while True:
-        found = bisecting.bisect(len(commits), check_commit_at)
         first = found.suspects[0] if len(found.suspects) == 1 else 0
         merged = repository.merged_by(commits[first]) if first else []
         if not merged or merged[-1] in commits:
             return found, commits
         # The bug came from a commit of the merged branch, or else from the merge itself.
-        commits = [commits[first - 1], *merged, commits[first]]
+        branch = [*merged, commits[first]]
+        within = search(branch)
+        if 0 in within.suspects:
+            # The branch may have had it from its start, and then the merge undid a fix.
+            if within.suspects == [0]:
+                return found, commits
+            suspects = sorted({*within.suspects[1:], len(branch) - 1})
+            return msgspec.structs.replace(within, suspects=suspects), branch
+        found, commits = within, branch
 
 
 def _finish(found: Bisection, names: list[str], words: list[str], has_good: bool = False) -> None:

@@ -1,0 +1,14 @@
+# `fixed` stated a confidence that it did not have
+
+**How it showed.** `test_a_bug_that_has_moved_to_other_seeds_shows_with_fresh_ones` failed now and then. A bug that had moved to the other half of the seeds was called
+fixed in 18 of 1,000 simulated checks at a confidence of 99.99%, and one that the original showed in half of its replays in 123 of 1,000 at 99%.
+
+**Cause.** The result with fresh seeds, the original and a bug's other results were replayed as often as the *result's* rate asked for. A result is made
+dependable, so that was twice. An original that missed twice on the old build was written off as saying nothing.
+
+**Fix.** Each of those traces is now measured by the result's own rule: pairs of replays until the old build has failed seven times (at 99%). If it seldom fails
+there, the new build must pass 26 replays, which show a bug that comes once in five. The verdict names such a trace, and the rate under which a bug may be left.
+
+**Test.** `tests/fixes/test_confidence.py`. The test that failed is unchanged, and its chance of failing is now 3 to the power of -14.
+
+**Cost.** Seven pairs of each such trace where there were two, and up to 26 where the old build seldom fails. An original can be long.

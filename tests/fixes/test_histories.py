@@ -1,0 +1,147 @@
+"""`winnow bisect --good` blames no innocent commit, and leaves the user's work as it is."""
+
+import json
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.cli.test_commands import winnow
+from tests.fixes.scripted import DOWN, build, record
+from tests.fixes.test_commits import git
+
+BISECT = ("--good", "v1", "--confidence", "0.75")
+
+
+def commit(subject: str, react: str | None = None) -> str:
+    """With no `react`, it only adds an empty file."""
+    Path(subject).touch()
+    if react:
+        build(Path("controller"), react)
+    git("add", "--all")
+    git("commit", "--message", subject)
+    return git("rev-parse", "HEAD")
+
+
+@pytest.fixture
+def trace(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    """Leaves the test in an empty repository."""
+    (tmp_path / "repository").mkdir()
+    monkeypatch.chdir(tmp_path / "repository")
+    git("init", "--initial-branch", "main")
+    return record(build(tmp_path / "old", "crash()"), DOWN)
+
+
+def first_bad(trace: Path, *words: str) -> object:
+    return json.loads(winnow("bisect", trace, *BISECT, "--json", *words).stdout)["first_bad"]
+
+
+def test_a_good_tag_on_a_release_branch_blames_no_innocent_commit(trace: Path) -> None:
+    commit("first", "pass")
+    commit("culprit", "crash()")
+    git("switch", "--create", "release")
+    git("tag", "v1", commit("hotfix-on-the-release-only", "pass"))
+    git("switch", "main")
+    commit("only-adds-an-empty-file")
+    commit("last")
+    assert first_bad(trace) is None
+
+
+def test_a_merge_that_undoes_a_fix_blames_no_innocent_commit_of_its_branch(trace: Path) -> None:
+    commit("first", "crash()")
+    git("branch", "feature")
+    git("tag", "v1", commit("fix", "pass"))
+    git("switch", "feature")
+    commit("only-adds-an-empty-file")
+    commit("more")
+    git("switch", "main")
+    git("merge", "--no-commit", "feature")
+    merge = commit("merge-that-loses-the-fix", "crash()")
+    assert first_bad(trace) == merge
+
+
+def test_what_a_later_commit_built_is_not_judged_as_part_of_an_earlier_one(trace: Path) -> None:
+    """The build copies each plug-in to an ignored folder. The bug came with a new plug-in."""
+    run_them = """
+        folder = os.path.dirname(__file__) + "/built"
+        for name in os.listdir(folder):
+            exec(open(f"{folder}/{name}").read())
+    """
+    build(Path("controller"), run_them, top='files = ["built"]')
+    Path(".gitignore").write_text("built/\n")
+    Path("plugins").mkdir()
+    Path("plugins/routing.py").write_text("pass")
+    git("tag", "v1", commit("first"))
+    commit("second")
+    Path("plugins/damping.py").write_text("crash()")
+    culprit = commit("culprit")
+    commit("last")
+    make = "mkdir -p controller/built && cp plugins/*.py controller/built"
+    subprocess.run(make, shell=True, check=True)
+    assert first_bad(trace, "--build-command", make) == culprit
+
+
+@pytest.fixture
+def culprit(trace: Path) -> str:
+    """Makes three commits, and gives the second, which has the bug."""
+    git("tag", "v1", commit("first", "pass"))
+    culprit = commit("culprit", "crash()")
+    commit("notes")
+    return culprit
+
+
+def begin_some_work() -> dict[str, object]:
+    Path("notes").write_text("staged")
+    git("add", "notes")
+    Path("notes").write_text("a day's work, not yet committed")
+    Path("draft").write_text("a new file, not yet added")
+    return state_of_the_work()
+
+
+def state_of_the_work() -> dict[str, object]:
+    return {
+        "branch": git("rev-parse", "--abbrev-ref", "HEAD"),
+        "staged": git("diff", "--cached", "--name-status"),
+        **{name: Path(name).exists() and Path(name).read_text() for name in ("notes", "draft")},
+    }
+
+
+def first_bad_by_an_alias(trace: Path, *more: str) -> object:
+    """git sets GIT_DIR for an alias that runs in a submodule or in a linked work tree."""
+    alias = f"alias.find-bug=!{shlex.quote(sys.executable)} -m winnow bisect"
+    words = ["git", "-c", alias, "find-bug", str(trace), *BISECT, "--json", *more]
+    return json.loads(subprocess.run(words, capture_output=True, check=False).stdout)["first_bad"]
+
+
+def test_in_a_submodule_it_deletes_no_uncommitted_work(
+    trace: Path, culprit: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "product").mkdir()
+    monkeypatch.chdir(tmp_path / "product")
+    git("init")
+    git("-c", "protocol.file.allow=always", "submodule", "add", "../repository", "part")
+    monkeypatch.chdir("part")
+    before = begin_some_work()
+    found = first_bad_by_an_alias(trace, "--build-command", "git reset --hard")
+    assert (state_of_the_work(), found) == (before, culprit)
+
+
+def test_in_a_linked_work_tree_it_keeps_the_branch_and_the_index(
+    trace: Path, culprit: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    git("worktree", "add", "-b", "work", str(tmp_path / "linked"))
+    monkeypatch.chdir(tmp_path / "linked")
+    before = begin_some_work()
+    found = first_bad_by_an_alias(trace)
+    assert (state_of_the_work(), found) == (before, culprit)
+
+
+def test_with_the_index_named_in_the_environment_it_keeps_what_is_staged(
+    trace: Path, culprit: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    before = begin_some_work()
+    monkeypatch.setenv("GIT_INDEX_FILE", str(Path(".git/index").absolute()))
+    found = first_bad(trace)
+    assert (state_of_the_work(), found) == (before, culprit)
