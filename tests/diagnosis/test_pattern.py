@@ -3,6 +3,7 @@ from msgspec.structs import replace
 from tests.report.examples import trace_of
 from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.pattern import pattern_of as pattern_for
+from winnow.diagnosis.pattern import pattern_of_result
 from winnow.diagnosis.record import Diagnosis
 from winnow.testbed.processes.crash import crash_violation
 from winnow.trace.events import NO_CAUSE, Caught, Fate, Input, Message, Record, Settle, Trace
@@ -92,6 +93,18 @@ def test_a_crash_goes_by_its_stack() -> None:
 def test_a_crash_that_shows_no_stack_goes_by_its_circumstances() -> None:
     assert pattern_of(crash(KILL, DOWN, log="fatal\n")) != pattern_of(crash(DOWN, log="fatal\n"))
     assert pattern_of(crash(DOWN, log="fatal\n")) != pattern_of(crash(MOVE, log="fatal\n"))
+
+
+def test_crashes_with_one_error_and_no_stack_are_one_bug_only_after_the_same_inputs() -> None:
+    def listed_as(*lines: Line, log: str) -> str:
+        found = diagnose(crash(*lines, log=log))
+        assert found is not None
+        return pattern_of_result(found, ", ".join(line.do for line in lines))
+
+    assert listed_as(DOWN, log="fatal\n") == listed_as(ELSEWHERE, log="fatal\n")
+    assert listed_as(DOWN, log="fatal\n") != listed_as(DOWN, UP, log="fatal\n")
+    with_stack = traceback_through("route")
+    assert listed_as(DOWN, log=with_stack) == listed_as(DOWN, UP, log=with_stack)
 
 
 def test_faults_with_one_effect_are_roads_to_one_bug() -> None:

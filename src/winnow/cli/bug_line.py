@@ -10,5 +10,7 @@ def describe_bug(bug: Bug) -> str:
         what = f"no minimal trace, {counted(bug.open_jobs, 'job')} not yet ended"
     elif bug.shapes > 1:
         what += f" ({bug.shapes} roads)"
+    if bug.doubt:
+        what += " (in doubt: its result may show another bug than its failure did)"
     failures = counted(bug.failures, "failure")
     return f"{bug.bug}  {bug.state:<9}  {failures:>14}  {bug.invariant} in {bug.target}: {what}"

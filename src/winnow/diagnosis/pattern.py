@@ -54,6 +54,25 @@ def pattern_of(found: Diagnosis) -> str:
     return digest(found.invariant, "amid writes")  # that stage treats every kind of news alike
 
 
+def pattern_of_result(found: Diagnosis, road: str) -> str:
+    """Returns the hash by which a result is listed. `road` is its inputs in words (`road.py`).
+
+    A crash with no stack does not say where it happened, and many may end in one error, such as
+    "status 1". So two of those are one bug only if the same inputs lead to both.
+    """
+    is_nameless = found.invariant == "crash" and not found.stack
+    return digest(pattern_of(found), road) if is_nameless else pattern_of(found)
+
+
+def pattern_in_doubt(pattern: str, recorded: Diagnosis | None) -> str:
+    """Returns the hash by which to list a result that may show another bug than its recording.
+
+    The recorded mistake then has no result of its own. Under the result's usual `pattern` it would
+    be hidden, and be muted or closed together with that other bug.
+    """
+    return digest(pattern, "in doubt", recorded and recorded.signature)
+
+
 def usual_diagnosis(diagnoses: Iterable[Diagnosis | None]) -> Diagnosis | None:
     """Picks the diagnosis that stands for several replays of the same inputs.
 

@@ -257,8 +257,10 @@ def job_id_for(key: str, run: int = 0) -> str:
 def group_of(target_name: str, violation: Violation) -> str:
     """An id that is the same for failures that look alike, whichever switches they happened on."""
     witness = violation.witnesses[0]
-    # For a crash, the witness's `place` is its error message, with any numbers left out.
-    error = witness.place if violation.invariant == "crash" else ""
+    # The `place` of a crash is its error message, and that of a user's own invariant is its
+    # complaint, each with any numbers left out.
+    has_words = violation.invariant == "crash" or witness.kind in ("custom", "command")
+    error = witness.place if has_words else ""
     return _short_hash(target_name, violation.invariant, witness.kind, error)
 
 

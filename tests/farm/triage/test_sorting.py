@@ -162,8 +162,15 @@ def test_an_unexamined_failure_leaves_its_bug_once_another_bug_explains_it_as_we
 
 def test_one_result_is_enough_to_file_the_duplicates_of_a_crash() -> None:
     jobs = _result("a", "takeover"), _unexamined("c", "takeover")
-    sorter = sorted_from(*(replace(job, invariant="crash") for job in jobs))
+    guess = replace(diagnosis("takeover"), stack=("route", "check"))
+    sorter = sorted_from(*(replace(job, invariant="crash", first_guess=guess) for job in jobs))
     assert list(members(sorter).values()) == ["ac"]
+
+
+def test_one_result_does_not_file_the_crashes_that_show_no_stack() -> None:
+    jobs = _result("a", "takeover"), _unexamined("c", "takeover")
+    sorter = sorted_from(*(replace(job, invariant="crash") for job in jobs))
+    assert list(members(sorter).values()) == ["a", "c"]
 
 
 def test_unexamined_failures_follow_their_results_when_those_are_split_off() -> None:
@@ -171,23 +178,15 @@ def test_unexamined_failures_follow_their_results_when_those_are_split_off() -> 
     assert members(sorted_from(*jobs, Split("mine", ("a", "b")))) == {"mine": "abc"}
 
 
-def test_an_odd_result_is_a_road_of_the_bug_that_explains_it_until_it_is_found_again() -> None:
-    plain, odd = digest("dead-link", "takeover"), digest("dead-link", "takeover, helped")
+def test_a_bug_that_was_seen_once_is_listed_though_it_looks_like_a_known_one() -> None:
+    plain, odd = digest("dead-link", "takeover"), digest("dead-link", "takeover, and more")
     first, second = _result("a", "takeover"), _result("b", "takeover")
-    helped = replace(_result("c", "takeover"), shape="takeover, helped", inputs=5)
-    helped = replace(helped, diagnosis=diagnosis("takeover", "write-lost"))
-    for jobs in permutations((first, second, helped)):
-        assert members(sorted_from(*jobs)) == {plain: "abc"}
-        assert sorted_from(*jobs).bug(odd, 0).bug == plain
-        assert members(sorted_from(*jobs, replace(helped, job="d"))) == {plain: "ab", odd: "cd"}
-    assert members(sorted_from(first, second, replace(helped, inputs=3)))[odd] == "c"
-    needing_another = replace(helped, diagnosis=diagnosis("write-lost"))
-    assert members(sorted_from(first, second, needing_another))[odd] == "c"
-    by_a_timer = replace(diagnosis("takeover"), course="undone")
-    timers = [replace(each, diagnosis=by_a_timer) for each in (first, second)]
-    assert members(sorted_from(*timers, helped))[odd] == "c"
-    ticket = Edited(odd, BugEdit(ticket="NET-1"))
-    assert members(sorted_from(helped, ticket, first, second))[odd] == "c"
+    rare = replace(_result("c", "takeover"), shape="takeover, and more", inputs=5)
+    rare = replace(rare, diagnosis=diagnosis("takeover", "write-lost"))
+    for jobs in permutations((first, second, rare)):
+        sorter = sorted_from(*jobs, Edited(plain, BugEdit(muted="known")))
+        assert members(sorter) == {plain: "ab", odd: "c"}
+        assert sorter.bug(odd, 0).state == "new"
 
 
 def test_later_results_of_a_road_that_a_fix_has_set_apart_follow_it() -> None:

@@ -200,7 +200,7 @@ def _tell_the_farm(bug: str, finding: FixReport, target: Target) -> None:
         client = connect()
         checked = client.note_check(bug, check)
         if is_gone_by_its_own_road(finding) and checked.failures > 1 and client.farm().workers:
-            note("The farm is replaying the bug's other roads and duplicates on this build.")
+            note("The farm is replaying the bug's other failures on this build.")
             note(sort_leftovers(client, checked, target, FarmReplays(client)) or "None fails.")
     except (FarmError, BadInputError) as error:
         note(f"The farm may not have recorded the verdict: {error}")

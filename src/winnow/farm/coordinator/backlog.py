@@ -61,8 +61,8 @@ class _Pile:
         """Whether one more of these similar failures should be minimized, as a spot check.
 
         The number minimized grows with the square root of the number of failures. It may be twice
-        as large if `could_confirm`, which says that this failure could show an unusual earlier
-        result to be a bug of its own.
+        as large if `could_confirm`, which says that this failure could confirm an unusual
+        earlier result.
         """
         return len(self.searched) ** 2 < 2 * self.failures * (4 if could_confirm else 1)
 

@@ -12,6 +12,7 @@ from winnow.farm.jobs import Job
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
 from winnow.fixes.replaying import FailingTrace, ReplayOrder
 from winnow.replay.attempt import Attempt
+from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build, build_of, decode_build
 from winnow.trace.targets.target import Target
 
@@ -53,15 +54,24 @@ class FarmReplays:
         answers = dict(zip(times, self._run_jobs(requests), strict=True))
         return [answers[each].pop(0) for each in wanted]
 
-    def still_failing(self, blobs: Mapping[str, str], build: Target, times: int) -> list[str]:
-        """Replays each trace `times` times on `build`, and returns the names of those that still
-        fail.
+    def still_failing(
+        self, blobs: Mapping[str, str], build: Target, times: int
+    ) -> tuple[list[str], int]:
+        """Replays each trace `times` times on `build`. Returns the names of those that still fail,
+        and the count of those of which that could not be told.
 
         `blobs` maps a name of the caller's choice to the id of a trace on the farm.
         """
-        requests = [ReplayRequest(blob, times, self._store(build)) for blob in blobs.values()]
-        answers = zip(blobs, self._run_jobs(requests), strict=True)
-        return [key for key, made in answers if any(it.outcome == "reproduced" for it in made)]
+        stored, jobs = self._store(build), {}
+        for name, blob in blobs.items():
+            with suppress(BadInputError):  # the retention has deleted it
+                jobs[name] = self._start(ReplayRequest(blob, times, stored))
+        outcomes = {
+            name: {each.outcome for each in self._attempts_of(self._ended(job), times)}
+            for name, job in jobs.items()
+        }
+        judged = sum(each != {"inconclusive"} for each in outcomes.values())
+        return [name for name in outcomes if "reproduced" in outcomes[name]], len(blobs) - judged
 
     def fetch(self, stored: StoredBuild) -> Target:
         target = decode_build(self._client.fetch(stored.blob))

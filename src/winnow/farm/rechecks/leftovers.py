@@ -6,21 +6,22 @@ the fixed build:
 
 - The minimized traces that still fail become a bug of their own, and later ones with the same
   inputs (the same *road*) join them.
-- A failure that was never minimized and still fails is minimized now, and goes where its result
-  belongs (`triage/sorting.py`).
+- So do the other failures whose original traces still fail. Either their searches had slipped to
+  the bug that is now fixed, or they were taken for its duplicates. Those are also minimized now.
 """
 
 from winnow.farm.client import Client
 from winnow.farm.rechecks.farm_replays import FarmReplays
-from winnow.farm.triage.records import Bug
+from winnow.farm.triage.records import MAX_SPLIT_JOBS, Bug, FixCheck
 from winnow.fixes.checking import FixReport
+from winnow.trace.targets.build import build_of
 from winnow.trace.targets.target import Target
 from winnow.trace.words import counted
 
 # A result came back in three of five replays at least, so five more miss it once in a hundred.
 _REPLAYS_OF_A_ROAD = 5
 # There may be thousands of these. One that is missed is found again by fuzzing the fixed build.
-_REPLAYS_OF_A_DUPLICATE = 2
+_REPLAYS_OF_AN_ORIGINAL = 2
 
 
 def is_gone_by_its_own_road(report: FixReport) -> bool:
@@ -37,20 +38,33 @@ def is_gone_by_its_own_road(report: FixReport) -> bool:
 def sort_leftovers(client: Client, bug: Bug, fixed: Target, site: FarmReplays) -> str:
     """Replays a fixed bug's other failures on the fixed build, and separates those that still fail.
 
-    Such failures were never that bug. Minimized ones become a new bug, and the others are submitted
-    to be minimized. Returns sentences that say what was done, or "" if none still fails.
+    Such failures were never that bug, so they become a new one. Returns sentences that say what was
+    done, or "" if every one of them has passed.
     """
+    build, told = build_of(fixed), []
+
+    def set_apart(blobs: dict[str, str], times: int, what: str) -> list[str]:
+        jobs, unjudged = site.still_failing(blobs, fixed, times)
+        if jobs:
+            key = f"leftovers {what} {jobs[0]}"
+            made = client.split(bug.bug, jobs[:MAX_SPLIT_JOBS], key, with_roads=what == "road")
+            reason = f"it still fails, now that bug {bug.bug} is fixed"
+            check = FixCheck("still-there", build.label, reason, build.digest)
+            client.note_check(made.bug, check, key)
+            told.append(f"Still failing, and now bug {made.bug}: {counted(len(jobs), what)}.")
+        if unjudged:
+            told.append(f"Deleted, or replayed with no verdict: {counted(unjudged, what)}.")
+        return jobs
+
     failures = client.bug(bug.bug).failures
     roads = {each.shape: each.job for each in failures if each.shape not in (None, bug.shape)}
     results = {job: client.status(job).result or "" for job in roads.values()}
-    duplicates = (client.status(each.job) for each in failures if each.state == "duplicate")
-    traces = {job.job: job.trace or "" for job in duplicates}
-    told = []
-    if jobs := site.still_failing(results, fixed, _REPLAYS_OF_A_ROAD):
-        made = client.split(bug.bug, jobs, f"leftovers {jobs[0]}", with_roads=True)
-        told.append(f"Still failing, and now bug {made.bug}: {counted(len(jobs), 'road')}.")
-    if jobs := site.still_failing(traces, fixed, _REPLAYS_OF_A_DUPLICATE):
-        for job in jobs:
+    set_apart(results, _REPLAYS_OF_A_ROAD, "road")
+
+    left = client.bug(bug.bug)
+    others = {it.job: client.status(it.job) for it in left.failures if it.job != left.bug.job}
+    traces = {job.job: job.trace or "" for job in others.values()}
+    for job in set_apart(traces, _REPLAYS_OF_AN_ORIGINAL, "original"):
+        if others[job].state == "duplicate":
             client.submit(client.fetch(traces[job]), f"leftover {job}")
-        told.append(f"Still failing, and now being minimized: {counted(len(jobs), 'duplicate')}.")
     return " ".join(told)

@@ -37,6 +37,7 @@ class Failure(Struct, frozen=True, gc=False):
     recorded_unix_s: float = 0.0
     is_in_doubt: bool = False  # its result may be of another bug than its trace
     is_unexamined: bool = False  # it ended with no replay, on its first diagnosis alone
+    ended_unix_s: float = 0.0  # while its job is open, the time of its submission
 
 
 class Road(Struct, frozen=True):
@@ -101,6 +102,8 @@ class Bug(Struct, frozen=True, kw_only=True):
     fixed_build: Build | None = None  # the build of its latest fix, even if it has come back
     back_build: Build | None = None  # the build in which it came back
     brought_in: tuple[Build, ...] = ()  # the first bad build is one of these, by bisection
+    doubt: str = ""  # why its best result may show another bug than its failure did, if it may
+    listed_unix_s: float | None = None  # when it got its first result, and so became a bug
 
     @property
     def name(self) -> str:

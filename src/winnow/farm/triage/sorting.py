@@ -5,15 +5,12 @@ Failures lie in *piles*, and a bug is one pile together with those that users ha
 1. A failure starts in the pile for its kind of violation (the job's `group`), which is listed as
    unsorted.
 2. Once it has been minimized, it moves to the pile of the result's *pattern*, which is the
-   controller's mistake and its circumstances (`diagnosis/pattern.py`).
-3. About one minimization in twenty keeps an input that only happens to help, and so ends in an odd
-   pattern. A result that is alone with its pattern is therefore listed with the simpler results
-   that account for its trace (`explaining.py`), provided that it does the same harm to the network
-   and needs all that they need. A second result of that pattern makes it a bug of its own.
-4. A failure that was never minimized joins the results that explain it, once there are two (one,
-   for a crash). If they are of different bugs, it stays unsorted, since to file it under either
-   would be a guess. If its trace is minimized after all, it goes with that result.
-5. A failure that has been split off stays in the pile that was made for it.
+   controller's mistake and its circumstances (`diagnosis/pattern.py`). A result that has kept a
+   needless input may so list a bug twice. That is better than to hide one that was seen only once.
+3. A failure that was never minimized joins the results that explain it, once there are two (one,
+   for a crash with a stack). If they are of different bugs, it stays unsorted, since to file it
+   under either would be a guess. If its trace is minimized after all, it goes with that result.
+4. A failure that has been split off stays in the pile that was made for it.
 
 The answer depends on the jobs' records and on the log of users' decisions, each in the order in
 which it was written, and not on how the two are interleaved. So every coordinator gives the same
@@ -46,10 +43,11 @@ class _Member(NamedTuple):
 
     look_alikes: LookAlikes
     traits: Traits  # of its first guess
-    needs: Traits  # of its result: the harm, the sort of change, any timer, and the traits
+    has_stack: bool  # it is a crash, and its first guess says where
     failure: Failure
     symptom: str
     mistake: str
+    doubt: str
     trace: str
     own_pile: str  # that of its result, or else that of its violation
     group: str
@@ -79,10 +77,8 @@ class Sorter:
         self._piles: dict[str, set[str]] = defaultdict(set)
         self._merged_into: dict[str, str] = {}
         self._explanations = Explanations()
-        self._results: dict[str, list[str]] = defaultdict(list)  # jobs, by their own pile
         self._minimized_by: dict[str, str] = {}  # the job that has a result, by trace
         self._ended: dict[LookAlikes, list[str]] = defaultdict(list)  # results and duplicates
-        self._named: set[str] = set()  # the bugs about which something has been decided
         self._announced: set[str] = set()
         self._summaries: dict[str, _Summary] = {}
 
@@ -101,8 +97,7 @@ class Sorter:
             return
         self._explanations.take_job(job)
         self._minimized_by.setdefault(member.trace, job.job)
-        self._results[member.own_pile].append(job.job)
-        self._file_look_alikes_of([job.job, *self._results[member.own_pile][:2]])
+        self._file([job.job, *self._ended[member.look_alikes]])
 
     def take_entry(self, entry: Entry) -> None:
         self._summaries.clear()
@@ -110,12 +105,8 @@ class Sorter:
         match entry.decision:
             case records.Announced(bug, ""):
                 self._announced.add(bug)
-            case records.Edited(bug) | records.Checked(bug) if bug not in self._named:
-                self._named.add(bug)
-                self._file_look_alikes_of(self._results[bug][:1])
             case records.Merged(bug, into) if self.resolve(bug) != self.resolve(into):
                 self._merged_into[self.resolve(bug)] = self.resolve(into)
-                self._named |= {bug, into}
             case records.Unmerged(bug):
                 self._merged_into = {it: to for it, to in self._merged_into.items() if to != bug}
             case records.Split(bug, jobs, with_roads):
@@ -186,10 +177,6 @@ class Sorter:
             news += [] if summary.bug.muted else first + later
         return news
 
-    def _file_look_alikes_of(self, jobs: list[str]) -> None:
-        for key in {self._members[job].look_alikes for job in jobs}:
-            self._file(self._ended[key])
-
     def _file(self, jobs: Collection[str]) -> None:
         """Works out anew which bug each of these jobs' failures belongs to.
 
@@ -203,36 +190,18 @@ class Sorter:
             if member.failure.state == "duplicate":
                 pile = pile or self._pile_of.get(self._minimized_by.get(member.trace, ""))
                 pile = pile or explained_by(member.look_alikes, member.traits)
-            self._move(job, pile or self._plainer_pile(member) or member.own_pile)
+            self._move(job, pile or member.own_pile)
 
     def _pile_that_explains(self, look_alikes: LookAlikes, traits: Traits) -> str | None:
         """The bug under which to list a failure that was never minimized, or None if that is
         unsure.
 
         The minimized failures that account for it must all be of one bug. A diagnosis made before
-        minimizing may fit several bugs, so it takes two of them, or one for a crash.
+        minimizing may fit several bugs, so it takes two of them, or one that has the same stack.
         """
         jobs = self._explanations.of(look_alikes, traits)
-        is_enough = len(jobs) > 1 or any(self._members[it].invariant == "crash" for it in jobs)
+        is_enough = len(jobs) > 1 or any(self._members[it].has_stack for it in jobs)
         return self._common_pile(jobs) if is_enough else None
-
-    def _plainer_pile(self, odd: _Member) -> str | None:
-        """The known bug that a one-off minimized trace most likely shows, or None.
-
-        Minimizing sometimes keeps a needless input, which makes a known bug look like a new one. So
-        a trace that is the only one of its kind is listed with simpler, similar traces, if it needs
-        all that they need.
-        """
-        is_alone = self._results.get(odd.own_pile) == [odd.failure.job]
-        if not is_alone or odd.own_pile in self._named or odd.failure.is_in_doubt:
-            return None
-        like = map(self._members.__getitem__, self._explanations.of(odd.look_alikes, odd.traits))
-        return self._common_pile(
-            each.failure.job
-            for each in like
-            if self._results[each.own_pile][1:] and each.needs <= odd.needs
-            if (each.failure.inputs or 0) < (odd.failure.inputs or 0) or each.needs == odd.needs
-        )
 
     def _common_pile(self, jobs: Iterable[str]) -> str | None:
         """The id of the bug that all these jobs' failures belong to, or None if there is no one
@@ -252,8 +221,6 @@ class Sorter:
 
     def _summary(self, asked: str) -> _Summary:
         bug = self.resolve(asked)
-        if bug not in self._piles and self._results.get(bug):  # its one result has joined others
-            bug = self.resolve(self._pile_of[self._results[bug][0]])
         if bug not in self._summaries:
             merged = sorted(pile for pile in self._merged_into if self.resolve(pile) == bug)
             members = [self._members[job] for pile in (bug, *merged) for job in self.own_jobs(pile)]
@@ -287,6 +254,8 @@ class Sorter:
             inputs=best.failure.inputs,
             orderings=best.failure.orderings,
             merged=tuple(merged),
+            doubt=best.doubt,
+            listed_unix_s=min((each.ended_unix_s for each in failures if each.shape), default=None),
         )
         summary, news = self.states.complete(summary, failures)
         return _Summary(summary, failures, news)
@@ -314,14 +283,14 @@ def _member_of(job: Job) -> _Member:
         job.submitted_unix_s if job.recorded_unix_s is None else job.recorded_unix_s,
         is_in_doubt=bool(job.doubt),
         is_unexamined=job.state in ("duplicate", "not-certified") and not job.tenure,
+        ended_unix_s=job.ended_unix_s or job.submitted_unix_s,
     )
-    found = job.diagnosis
-    needs = found.traits | {found.harm, found.news_family} if found else frozenset()
-    needs |= {"timer"} if found and found.course == "undone" else set()
-    words = job.symptom, mistake, job.trace or "", pile, job.group, job.target, job.invariant or ""
-    return _Member(look_alikes_of(job), job.traits, needs, failure, *map(intern, words))
+    has_stack = bool(job.first_guess and job.first_guess.stack)
+    words = job.symptom, mistake, (road and job.doubt) or "", job.trace or "", pile, job.group
+    names = job.target, job.invariant or ""
+    return _Member(look_alikes_of(job), job.traits, has_stack, failure, *map(intern, words + names))
 
 
-def _size_of(failure: Failure) -> tuple[bool, float, int]:
+def _size_of(failure: Failure) -> tuple[bool, bool, float, int]:
     inputs = math.inf if failure.inputs is None else failure.inputs
-    return failure.shape is None, inputs, failure.orderings or 0
+    return failure.shape is None, failure.is_in_doubt, inputs, failure.orderings or 0

@@ -20,6 +20,7 @@ from collections import deque
 
 from msgspec.structs import replace
 
+from winnow.diagnosis.pattern import pattern_in_doubt, pattern_of_result
 from winnow.farm import messages
 from winnow.farm.coordinator.audits import Unchecked, without_answers
 from winnow.farm.coordinator.census import Census
@@ -338,6 +339,10 @@ class MinimizeRun(LoggedRun):
         state, reason = self._open_state(), ""
         if ledger.finished is not None and best is ledger.best:
             state, reason = "done" if best else "not-certified", ledger.finished.reason
+        pattern = None
+        if best and result and best.diagnosis:
+            pattern = pattern_of_result(best.diagnosis, result.shape)
+            pattern = pattern_in_doubt(pattern, self.job.first_guess) if best.doubt else pattern
         return JobProgress(
             state,
             reason,
@@ -345,7 +350,7 @@ class MinimizeRun(LoggedRun):
             orderings=best.orderings if best else None,
             result=result.blob if result else None,
             shape=result.shape if result else None,
-            pattern=best.pattern if best else None,
+            pattern=pattern,
             mistake=best.mistake if best else None,
             doubt=best.doubt if best else None,
             diagnosis=best.diagnosis if best else None,

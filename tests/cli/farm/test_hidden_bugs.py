@@ -1,0 +1,60 @@
+"""One bug must not hide another in a real farm's list."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.cli.test_commands import as_json
+from tests.night.toys import bug_of, farm, record_cuts, toy_target  # noqa: F401 (a fixture)
+from winnow.farm.client import Client
+from winnow.farm.rechecks.farm_replays import FarmReplays
+from winnow.farm.rechecks.leftovers import sort_leftovers
+from winnow.trace.targets.build import build_of
+from winnow.trace.targets.target_file import load_target
+
+RULES = """
+def healthy(network):
+    if len(network.switches) == 4 and (1, 2) not in network.links:
+        return "the uplink has no standby"
+    if len(network.switches) == 4 and (3, 4) not in network.links:
+        return "the storage traffic is not isolated"
+"""
+
+
+@pytest.fixture
+def two_complaints(tmp_path: Path) -> list[Path]:
+    """Two traces, in which one invariant is broken with different words."""
+    target = toy_target(tmp_path / "toy")
+    (target / "rules.py").write_text(RULES)
+    settings = (target / "target.toml").read_text().replace('"crash"]', '"rules.py:healthy"]')
+    (target / "target.toml").write_text(settings)
+    return [record_cuts(target, tmp_path / f"{a}.trace", (a, b)) for a, b in ((1, 2), (3, 4))]
+
+
+@pytest.mark.usefixtures("farm")
+def test_a_failure_with_another_complaint_is_no_duplicate(two_complaints: list[Path]) -> None:
+    bugs = {bug_of(trace, "--allow-duplicate") for trace in two_complaints}
+    assert len(bugs) == len({each["group"] for each in as_json("bugs")["bugs"]}) == 2
+
+
+def test_two_complaints_of_an_invariant_of_your_own_are_not_listed_as_one_bug(
+    two_complaints: list[Path],
+) -> None:
+    results = [as_json("minimize", it, "-o", it.with_suffix(".result")) for it in two_complaints]
+    assert len({each["pattern"] for each in results}) == 2
+
+
+@pytest.mark.usefixtures("farm")
+def test_a_failure_that_slipped_unnoticed_comes_to_light_when_the_other_bug_is_fixed(
+    tmp_path: Path,
+) -> None:
+    """One cut crashes the old build, so both searches end there. Two cuts crash the new one."""
+    old = toy_target(tmp_path / "old", "crash")
+    new = load_target(toy_target(tmp_path / "new", "second-link"))
+    bug = bug_of(record_cuts(old, tmp_path / "one.trace", (1, 2)))
+    assert bug_of(record_cuts(old, tmp_path / "two.trace", (1, 2), (3, 4))) == bug
+    client = Client.from_environment()
+    told = sort_leftovers(client, client.bug(bug).bug, new, FarmReplays(client))
+    (other,) = (each for each in client.bugs().bugs if each.bug != bug)
+    assert other.bug in told and other.last_build == build_of(new)
+    assert client.status(other.job).original_inputs == 2
