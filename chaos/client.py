@@ -40,10 +40,10 @@ from chaos.history import (
     Submitted,
 )
 from chaos.webhook import Webhook
-from winnow.minimize.certificate import log_name, read_certificate
+from winnow.minimize.certificate import attached_log, log_name, read_certificate
 from winnow.trace.errors import BadInputError
-from winnow.trace.events import Input
-from winnow.trace.file import Cover, parse_cover, parse_trace
+from winnow.trace.events import Input, Trace
+from winnow.trace.file import Cover, parse_cover
 from winnow.trace.sameness import same_violation
 
 WINNOW = (sys.executable, "-c", "from winnow.cli.main import main; main()")
@@ -307,13 +307,14 @@ def _status(fields: dict[str, Any]) -> Status:
 
 def _read_result(data: bytes, original: Cover) -> Result:
     try:
-        attachments = parse_cover(data).attachments
+        cover = parse_cover(data)
+        attachments = cover.attachments
         certificate = read_certificate(attachments)
         if certificate is None:
             return Result(sha256(data), flaw="it has no certificate")
         numbers = [each.number for each in certificate.attempts]
         logs = tuple(
-            _read_log(number, attachments[log_name(number)], original)
+            _read_log(number, attached_log(cover, log_name(number)), original)
             for number in numbers
             if log_name(number) in attachments
         )
@@ -322,8 +323,7 @@ def _read_result(data: bytes, original: Cover) -> Result:
     return Result(sha256(data), certificate.subsequence.inputs, logs, original.header.run_id)
 
 
-def _read_log(number: int, data: bytes, original: Cover) -> ReplayLog:
-    log = parse_trace(data)
+def _read_log(number: int, log: Trace, original: Cover) -> ReplayLog:
     recorded, seen = original.summary.violation, log.summary.violation
     is_same = recorded is not None and seen is not None and same_violation(recorded, seen)
     inputs = tuple(record.number for record in log.records if isinstance(record, Input))

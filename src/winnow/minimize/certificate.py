@@ -1,13 +1,16 @@
 """Builds the file that holds a minimized trace, and checks the proof in it (its certificate).
 
 A result is the log of one replay that reproduced the bug. Its attachments add the certificate, and
-the logs of all the five replays that it rests on, misses included.
+the logs of all the five replays that it rests on, misses included. Every log has a copy of the
+controller's files. If those are large, the attached logs go without, and `attached_log` puts the
+result's own copy back.
 
 Teams keep results for years, as regression tests. So the check rests on nothing that a later
 version of Winnow may lay out differently, such as the search's own notes on each attempt.
 """
 
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any, TypeVar
 
 from msgspec import DecodeError, Raw, Struct, ValidationError, msgpack
@@ -15,19 +18,22 @@ from msgspec.structs import replace
 
 from winnow.diagnosis.diagnose import diagnose
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
-from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence
-from winnow.replay.plan import whole_inputs
+from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence, for_a_batch
+from winnow.replay.plan import ReplayPlan, stored_plan, whole_inputs
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
 from winnow.trace.sameness import same_violation
-from winnow.trace.scenarios.lines import SETTLE
-from winnow.trace.targets.target import Target
+from winnow.trace.scenarios.lines import SETTLE, Line
+from winnow.trace.scenarios.selecting import renamed_line
+from winnow.trace.targets.target import Target, TargetFile
 from winnow.trace.violation import Violation
 
 CERTIFICATE = "certificate"
 # Version 0.1 kept a replay's plan under this name, and no later one does.
 _PLAN_OF_VERSION_0_1 = "plan"
+PASSING = "log/passing/"  # the logs of runs that were one input or ordering short of the result
+_MOST_REPEATED_FILES_BYTES = 2**20
 OLD_RESULT = (
     "it is a result of Winnow 0.1, whose certificates this version cannot check "
     "(it still replays, and `winnow minimize` certifies it anew)"
@@ -72,13 +78,38 @@ def assemble(certificate: Certificate, logs: Mapping[int, bytes]) -> Verified:
     number = max((each.number for each in hits), key=lambda at: _inputs_in(logs[at], at))
     shown = parse_trace(logs[number], f"the log of attempt {number}")
     attachments = {**shown.attachments, CERTIFICATE: msgpack.encode(certificate)}
-    attachments |= {log_name(each.number): logs[each.number] for each in certificate.attempts}
+    for each in certificate.attempts:
+        attachments[log_name(each.number)] = _to_attach(logs[each.number], shown)
+    # The other logs are no part of the proof, so a flaw in one must not cost the result.
     for each in certificate.replaced:
-        if each.number in logs:
-            attachments[log_name(each.number)] = logs[each.number]
-    passing = [logs[number] for number in certificate.passing if number in logs]
-    attachments |= {f"log/passing/{index}": log for index, log in enumerate(passing)}
+        with suppress(KeyError, BadInputError):
+            _check_replaced_log(parse_trace(logs[each.number]), each.number)
+            attachments[log_name(each.number)] = _to_attach(logs[each.number], shown)
+    for index, number in enumerate(each for each in certificate.passing if each in logs):
+        with suppress(BadInputError):
+            attachments[f"{PASSING}{index}"] = _to_attach(logs[number], shown)
     return verified(replace(shown, attachments=attachments))
+
+
+def _to_attach(log: bytes, shown: Trace) -> bytes:
+    files = shown.header.target.files
+    _require(
+        parse_cover(log).header.target.files == files, "one of its logs is of another controller"
+    )
+    if sum(len(each.content) for each in files) <= _MOST_REPEATED_FILES_BYTES:
+        return log
+    return encode_trace(_with_files(parse_trace(log), ()))
+
+
+def attached_log(result: Trace | Cover, name: str) -> Trace:
+    """Reads the log that is attached to a result under this name, with its controller's files."""
+    log = parse_trace(result.attachments[name])
+    return _with_files(log, log.header.target.files or result.header.target.files)
+
+
+def _with_files(log: Trace, files: tuple[TargetFile, ...]) -> Trace:
+    target = replace(log.header.target, files=files)
+    return replace(log, header=replace(log.header, target=target))
 
 
 def _inputs_in(log: bytes, number: int) -> int:
@@ -156,6 +187,11 @@ def verified(result: Trace) -> Verified:
         ),
         "the run that it shows is not one of those that reproduced",
     )
+    _check_same_scenario(logs)
+    _check_figures(certificate)
+    for each in certificate.replaced:
+        if log_name(each.number) in result.attachments:
+            _check_replaced_log(_attached(result, each.number), each.number)
     numbers = (each.number for each in attempts)
     return Verified(result, certificate, dict(zip(numbers, logs, strict=True)))
 
@@ -174,7 +210,11 @@ def audit_log(
     """
     violation = original.summary.violation
     assert violation is not None
-    log = _log_of(data, "its log", subsequence, attempt, violation)
+    try:
+        log = parse_trace(data)
+    except BadInputError as error:
+        raise CertificateError(f"its log is not a replay's log: {error}") from error
+    _check_log(log, "its log", subsequence, attempt, violation)
     target = build or original.header.target
     _require(log.header.target == target, "its log is of another controller")
     _require(log.header.run_id != original.header.run_id, "its log is not of a fresh run")
@@ -215,12 +255,10 @@ def _audit_diagnosis(attempt: Attempt, log: Trace) -> None:
 
 def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt) -> Trace:
     name, attempt = f"the log of attempt {claim.number}", claim.attempt
-    data = result.attachments.get(log_name(claim.number))
-    if data is None:
-        raise CertificateError(f"{name} is missing")
+    log = _attached(result, claim.number)
     stored = _as_stored(certificate.subsequence, result.attachments[CERTIFICATE])
     violation = certificate.original.violation
-    log = _log_of(data, name, certificate.subsequence, attempt, violation, stored)
+    _check_log(log, name, certificate.subsequence, attempt, violation, stored)
     _require(
         (log.header.target, log.header.topology) == (result.header.target, result.header.topology),
         f"{name} is of another controller or topology",
@@ -230,6 +268,94 @@ def _checked_log(result: Trace, certificate: Certificate, claim: NumberedAttempt
     if attempt.outcome == "reproduced":
         _require(attempt.orderings <= certificate.orderings, f"{name} needed more orderings")
     return log
+
+
+def _attached(result: Trace, number: int) -> Trace:
+    name = f"the log of attempt {number}"
+    _require(log_name(number) in result.attachments, f"{name} is missing")
+    try:
+        return attached_log(result, log_name(number))
+    except BadInputError as error:
+        raise CertificateError(f"{name} is not a replay's log: {error}") from error
+
+
+def _attempt_in(log: Trace, name: str) -> Attempt:
+    try:
+        return decode_any_version(log.attachments[ATTEMPT], Attempt)
+    except (DecodeError, KeyError, RecursionError) as error:
+        raise CertificateError(f"{name} is not a replay's log: {error}") from error
+
+
+def _check_replaced_log(log: Trace, number: int) -> None:
+    name = f"the log of attempt {number}"
+    logged = _attempt_in(log, name)
+    is_fair = not (logged.skipped_s or logged.was_starved)
+    _require(not (is_fair and logged.outcome == "missed"), f"{name} is a miss, and was replaced")
+
+
+def _check_figures(certificate: Certificate) -> None:
+    """Checks that what a certificate says beyond its five replays is at least possible."""
+    _require(
+        all(each.attempt.outcome == "inconclusive" for each in certificate.replaced),
+        "it has replaced a replay that was conclusive",
+    )
+    for rate in filter(None, (certificate.rate, certificate.skipping_rate)):
+        _require(0 <= rate.hits <= rate.replays, f"its rate is {rate.hits} of {rate.replays}")
+
+
+def _check_same_scenario(logs: list[Trace]) -> None:
+    """Checks that the five logs are of one scenario. An input's number does not say what it was."""
+    plans = [_essence_of(plan) if (plan := stored_plan(log)) else None for log in logs]
+    inputs = [_inputs_of(log) for log in logs]
+    longest = max(inputs, key=len)
+    _require(
+        all(each == plans[0] for each in plans)
+        and all(each == longest[: len(each)] for each in inputs),
+        "its logs are not all of the same inputs and orderings",
+    )
+
+
+def _essence_of(plan: ReplayPlan) -> object:
+    """All in a plan that steers a replay, and is the same in every replay that follows it."""
+    lines = [(replace(cue.line, orderings=()), set(cue.line.orderings)) for cue in plan.cues]
+    rest = [replace(cue, line=SETTLE) for cue in plan.cues]
+    return lines, rest, plan.habits, plan.seeds, plan.is_neighbour
+
+
+def _inputs_of(log: Trace) -> list[tuple[int, Line]]:
+    return [(each.number, _act_of(each.line)) for each in log.records if isinstance(each, Input)]
+
+
+def _act_of(line: Line) -> Line:
+    """What an input does, without when it goes in, or which replica has which role in one run."""
+    untimed = replace(line, wait_s=SETTLE.wait_s, after=None, within_s=None, orderings=())
+    return renamed_line(replace(untimed, replica=None, peer=None, alias=None, id=None), lambda _: 0)
+
+
+def _check_plan(log: Trace, name: str, subsequence: Subsequence) -> None:
+    """Checks a log's plan, which is what `winnow replay` and `winnow export` use, against the
+    inputs that went in, and against the shortened trace that it claims to be of.
+    """
+    try:
+        plan = stored_plan(log)
+    except BadInputError as error:
+        raise CertificateError(f"{name} is not a replay's log: {error}") from error
+    if plan is None:
+        return
+    planned = [(cue.number, _act_of(cue.line)) for cue in plan.cues if cue.number is not None]
+    went_in = _inputs_of(log)
+    _require(
+        went_in == planned[: len(went_in)]
+        and all(cue.line.do == "settle" for cue in plan.cues if cue.number is None)
+        and set(plan.seeds) <= set(log.header.seeds),
+        f"{name} has other inputs or seeds than its plan",
+    )
+    kept, rewrites = set(subsequence.inputs), dict(subsequence.rewrites)
+    _require(
+        len(dict(planned)) == len(planned)
+        and all(at in kept and act == _act_of(rewrites.get(at, act)) for at, act in planned),
+        f"{name} has the plan of another subsequence",
+    )
 
 
 def _as_stored(subsequence: Subsequence, certificate: bytes) -> dict[str, object]:
@@ -250,25 +376,22 @@ def _as_stored(subsequence: Subsequence, certificate: bytes) -> dict[str, object
     return {**fields, "rewrites": rewrites}
 
 
-def _log_of(
-    data: bytes,
+def _check_log(
+    log: Trace,
     name: str,
     subsequence: Subsequence,
     attempt: Attempt,
     recorded: Violation,
     stored: Mapping[str, object] | None = None,
-) -> Trace:
-    """Parses a replay's log, and checks that it shows the claimed outcome for the claimed inputs.
+) -> None:
+    """Checks that a replay's log shows the claimed outcome for the claimed inputs.
 
     Raises CertificateError if it does not.
     """
-    try:
-        log = parse_trace(data)
-        logged = decode_any_version(log.attachments[ATTEMPT], Attempt)
-    except (BadInputError, DecodeError, KeyError, RecursionError) as error:
-        raise CertificateError(f"{name} is not a replay's log: {error}") from error
+    logged = _attempt_in(log, name)
+    readings = (logged, for_a_batch(logged))
     _require(
-        attempt in (logged, replace(logged, history=None, diagnosis=None))
+        any(attempt in (it, replace(it, history=None, diagnosis=None)) for it in readings)
         and (log.header.run_id, log.summary.skipped_s) == (attempt.run_id, attempt.skipped_s),
         f"{name} tells of another run or outcome than the certificate does",
     )
@@ -280,13 +403,13 @@ def _log_of(
         and applied <= set(subsequence.inputs),
         f"{name} is of another subsequence",
     )
+    _check_plan(log, name, subsequence)
     if attempt.outcome == "reproduced":
         seen = log.summary.violation
         _require(
             seen is not None and same_violation(recorded, seen),
             f"{name} does not end in the recorded violation",
         )
-    return log
 
 
 def _require(holds: bool, complaint: str) -> None:

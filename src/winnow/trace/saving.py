@@ -59,7 +59,7 @@ def check_output(path: Path, may_be_stream: bool = True) -> None:
             raise CannotSaveError(f"{path} is read-only (name another file to write)")
         for used, is_input in _was_read_first.get({}).items():
             if is_input and used.is_file() and used.samefile(path):
-                remedy = "name another place to write"
+                remedy = "name another one to write"
                 raise CannotSaveError(f"{path} is an input, and would be overwritten ({remedy})")
 
 

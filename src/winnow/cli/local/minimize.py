@@ -16,7 +16,7 @@ from winnow.cli.output import CommandError, Status, example, finish, made_folder
 from winnow.cli.trace_argument import TraceArgument
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Trace
-from winnow.trace.file import read_trace
+from winnow.trace.file import encode_trace, read_trace
 from winnow.trace.sameness import causes_of
 from winnow.trace.saving import save
 from winnow.trace.words import counted, describe_speed, describe_violation
@@ -130,7 +130,7 @@ def verify(
     logs that were forged with care. To be sure of a result from someone else, run `winnow replay`
     on it.
     """
-    from winnow.minimize.certificate import CertificateError, log_name, verify_trace
+    from winnow.minimize.certificate import CertificateError, attached_log, log_name, verify_trace
 
     result = read_trace(path)
     try:
@@ -143,8 +143,8 @@ def verify(
         attempt = each.attempt
         reason = f" ({attempt.reason})" if attempt.reason else ""
         lines.append(f"  attempt {each.number}: {attempt.outcome}, {attempt.seconds:.1f} s{reason}")
-        log = result.attachments.get(log_name(each.number))
-        if logs is not None and log is not None:
+        if logs is not None and log_name(each.number) in result.attachments:
+            log = encode_trace(attached_log(result, log_name(each.number)))
             save(made_folder(logs) / f"attempt-{each.number}.trace", log)
     finish("\n".join(lines), {"ok": True, **_fields_of(certificate)})
 

@@ -16,7 +16,7 @@ from winnow.diagnosis.diagnose import diagnose
 from winnow.diagnosis.road import road_of
 from winnow.diagnosis.stack import crash_output_of
 from winnow.diagnosis.wording import sentence_of
-from winnow.minimize.certificate import Verified, read_certificate, verified
+from winnow.minimize.certificate import PASSING, Verified, attached_log, read_certificate, verified
 from winnow.minimize.entries import NumberedAttempt
 from winnow.replay.attempt import Attempt
 from winnow.report.listing import Filter, nodes_of, rows_of
@@ -32,7 +32,6 @@ from winnow.report.why.sources import SourceFile
 from winnow.report.why.wording import describe_input
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Settle, StateChange, Trace
-from winnow.trace.file import parse_trace
 from winnow.trace.violation import Violation
 from winnow.trace.words import describe_doubt
 
@@ -46,9 +45,6 @@ _LINES_BEFORE = 4  # a traceback
 _MOST_TRACEBACK_CHARS = 12_000
 _MOST_COMPARISONS = 4
 _MOST_COMPARED_CHARS = 80_000  # in the folds of each
-
-# The attachments of a result that hold logs of runs which were one input or ordering short of it.
-_PASSING = "log/passing/"
 
 
 class StoryStep(Struct, frozen=True):
@@ -145,9 +141,9 @@ def _passing_runs(result: Trace) -> Iterator[Trace]:
 
     They are no part of the result's proof, so one that is damaged is left out and is no error.
     """
-    for name in sorted(name for name in result.attachments if name.startswith(_PASSING)):
+    for name in sorted(name for name in result.attachments if name.startswith(PASSING)):
         with suppress(BadInputError):
-            log = parse_trace(result.attachments[name])
+            log = attached_log(result, name)
             if log.summary.violation is None and not log.summary.unjudged:
                 yield log
 
