@@ -8,6 +8,7 @@ never take one back. Start reading at `client.py`.
     client.py   saves on three stores, and reads from any
     server.py   one store's blob server
     folder.py   keeps its copies on its own disk
-    bucket.py   or in an S3 bucket
+    watching.py notices when someone else removes them
+    bucket.py   keeps them in an S3 bucket instead
     repair.py   makes up for lost copies, and finds damaged ones
 """

@@ -7,12 +7,16 @@
 
 A file gets its name only once it is whole and synced. So there is no index to rebuild and no log to
 replay, and a store that crashed serves again as soon as its program has started.
+
+A copy counts only while it can be read. File systems have many ways to say that it cannot (EIO,
+EBADMSG, EUCLEAN, EACCES), so every error counts against it unless it is known to be harmless.
 """
 
 import asyncio
 import contextlib
 import errno
 import logging
+import math
 import os
 import resource
 import secrets
@@ -31,6 +35,7 @@ from winnow.farm.blobs.sealed import (
     first_line,
     is_sound,
 )
+from winnow.farm.blobs.watching import WatchedFolder
 from winnow.farm.service import sync_folder
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError
 from winnow.trace.hashing import CHUNK_BYTES
@@ -49,6 +54,8 @@ FOLDERS = tuple(f"{number:02x}" for number in range(256))
 
 _DELETED = ".deleted"
 _DAMAGED = ".damaged"
+# These errors are about the process, and say nothing of the file that it was reading.
+_NOT_THE_FILES_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 logger = logging.getLogger(__name__)
 
@@ -63,8 +70,22 @@ class BlobFolder:
     def __init__(self, root: Path, reserve_bytes: int) -> None:
         self._root = root
         self._reserve_bytes = reserve_bytes
-        self.damage_found = 0  # by the scrub or by any other reader
+        self._folders = {name: WatchedFolder(root / name) for name in FOLDERS}
+        self._damage_found = 0  # by the scrub or by any other reader
+        # The error of each folder that could not be checked, and of each bad copy that could not
+        # be put aside, by its name. Threads read this, so it is replaced and never changed.
+        self.unusable: Mapping[str, str] = {}
         shutil.rmtree(root / "arriving", ignore_errors=True)
+
+    @property
+    def losses(self) -> int:
+        """A number that rises whenever it turns out that this store may have lost a copy."""
+        return self._damage_found + sum(each.outside_changes for each in self._folders.values())
+
+    def look_for_outside_changes(self) -> None:
+        """Adds to `losses` if anyone but this store has added or removed a file. It blocks."""
+        for folder in self._folders.values():
+            folder.look()
 
     async def save(self, key: Key, checked: AsyncIterable[bytes]) -> None:
         """Writes and syncs a copy. Any copy that was there is replaced, since it may be damaged."""
@@ -127,7 +148,7 @@ class BlobFolder:
 
     async def scrub(self, prefix: str) -> float:
         """Checks every stored file in one folder against its hash, and renames those that are
-        damaged.
+        damaged. If the check cannot be finished, the whole folder is unusable until one is.
 
         Returns the seconds that this cost, by which the caller paces itself. That is the time that
         passed if it had to read the disk, and otherwise only its CPU time. On a busy machine most
@@ -146,33 +167,69 @@ class BlobFolder:
                 return suspects, time.monotonic() - began_s
             return suspects, time.thread_time() - cpu_s
 
-        suspects, cost_s = await asyncio.to_thread(find_suspects)
-        for key in suspects:
-            with contextlib.suppress(StoreError):
-                await self.confirm(key)
+        began_s, doubted = time.monotonic(), {*self.unusable}
+        try:
+            suspects, cost_s = await asyncio.to_thread(find_suspects)
+            for key in suspects:
+                with contextlib.suppress(StoreError):
+                    await self.confirm(key)
+        except OSError as error:
+            self._distrust(prefix, error)
+            return time.monotonic() - began_s
+        self._trust(name for name in doubted - {*map(str, suspects)} if name.startswith(prefix))
         return cost_s
 
     async def delete(self, key: Key) -> None:
-        def bury() -> None:
-            _create(self._path(key, _DELETED)).close()
-            sync_folder(self._path(key).parent)
-            self.drop(key)
+        await asyncio.to_thread(self._bury, key, time.time())
 
-        await asyncio.to_thread(bury)
+    def tombstone_ages_s(self, keys: Iterable[Key]) -> list[tuple[Key, float]]:
+        """How long ago each of these files was deleted, of those that have a tombstone. It blocks.
+
+        A date in the future shows that the clock was set back, so that the age could be any.
+        """
+        ages_s = []
+        for key in keys:
+            with contextlib.suppress(FileNotFoundError):
+                age_s = _age_s(self._path(key, _DELETED))
+                ages_s.append((key, age_s if age_s >= 0 else math.inf))
+        return ages_s
+
+    def follow_deletion(self, key: Key, deleted_unix_s: float) -> None:
+        """Acts on another store's tombstone, which was made at that time. It blocks.
+
+        A copy that was saved since then is not the one that was deleted, and may have been
+        acknowledged: the three stores that took it had lost or missed the tombstone. It is kept as
+        the next generation, as it would have been if they had known.
+        """
+        path, later = self._path(key), self._path(Key(key.blob_id, key.generation + 1))
+        if path.exists() and path.stat().st_mtime > deleted_unix_s and not later.exists():
+            with self._changing(key):
+                path.rename(later)
+        self._bury(key, max(deleted_unix_s, 0.0))
 
     def drop(self, key: Key) -> None:
         """Removes this store's copy of a file, without marking the file as deleted from
         the farm.
         """
-        self._path(key).unlink(missing_ok=True)
-        self._path(key, _DAMAGED).unlink(missing_ok=True)
+        with self._changing(key):
+            self._path(key).unlink(missing_ok=True)
+            self._path(key, _DAMAGED).unlink(missing_ok=True)
 
     async def listing(self, prefix: str) -> Listing:
-        names = await asyncio.to_thread(self._names, prefix)
+        names = []
+        for folder in (name for name in FOLDERS if name.startswith(prefix)):
+            try:
+                names += await asyncio.to_thread(self._names, folder)
+            except OSError as error:
+                self._distrust(folder, error)
+        unusable = tuple(name for name in self.unusable if name.startswith(prefix))
+        copies = frozenset(name for name in names if Key.parse(name))
+        doubted = {name for name in copies if name.startswith(unusable)} if unusable else set()
         return Listing(
-            copies=frozenset(name for name in names if Key.parse(name)),
+            copies=copies - doubted,
             tombstones=_marked(names, _DELETED),
-            damaged=_marked(names, _DAMAGED),
+            damaged=_marked(names, _DAMAGED) | doubted,
+            unusable=unusable,
         )
 
     async def stock(self, revisions: bool) -> Stock:
@@ -180,35 +237,74 @@ class BlobFolder:
             self._root.mkdir(parents=True, exist_ok=True)
             free_bytes = shutil.disk_usage(self._root).free
             has_room = free_bytes >= self._reserve_bytes
-            return Stock(free_bytes, has_room, self._revisions() if revisions else {})
+            fault = min((f"{name} ({why})" for name, why in self.unusable.items()), default="")
+            return Stock(free_bytes, has_room, self._revisions() if revisions else {}, fault=fault)
 
         return await asyncio.to_thread(take_stock)
 
     def _revisions(self) -> dict[str, int]:
         found: dict[str, int] = {}
         for name in FOLDERS:
-            with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(OSError):
                 changed_ns, now_ns = (self._root / name).stat().st_ctime_ns, time.time_ns()
                 # Two changes within one tick of the disk's clock have the same time. So a folder
                 # that has just changed gets a new revision whenever it is asked about.
                 revision = now_ns if 0 <= now_ns - changed_ns < TICK_NS else changed_ns
                 found[name[0]] = hash((found.get(name[0], 0), name, revision))
+        for name in self.unusable:
+            found[name[0]] = hash((found.get(name[0], 0), name))
         return found
+
+    def _distrust(self, name: str, error: OSError) -> None:
+        """Takes a folder or a copy off this store's listing, until the scrub finds it sound."""
+        if name not in self.unusable:
+            logger.error("it cannot use %s in %s: %s", name, self._root, error)
+            self.unusable = {**self.unusable, name: error.strerror or str(error)}
+            self._damage_found += 1
+
+    def _trust(self, names: Iterable[str]) -> None:
+        sound = {*names}
+        self.unusable = {name: why for name, why in self.unusable.items() if name not in sound}
+
+    async def _put_aside(self, key: Key, damage: Exception) -> None:
+        def rename() -> None:
+            with self._changing(key), contextlib.suppress(FileNotFoundError):
+                self._path(key).rename(self._path(key, _DAMAGED))
+
+        try:
+            await asyncio.to_thread(rename)
+        except OSError as error:
+            self._distrust(str(key), error)
+        else:
+            logger.warning("its copy of %s is damaged, and is put aside: %s", key, damage)
+            self._damage_found += 1
+            self._trust([str(key)])
+
+    def _bury(self, key: Key, deleted_unix_s: float) -> None:
+        tombstone = self._path(key, _DELETED)
+        with self._changing(key):
+            _create(tombstone).close()
+        os.utime(tombstone, (deleted_unix_s, deleted_unix_s))
+        sync_folder(tombstone.parent)
+        self.drop(key)
 
     def _forget_old_tombstones(self, prefix: str) -> None:
         for tombstone in (self._root / prefix).glob(f"*{_DELETED}"):
-            if time.time() - tombstone.stat().st_mtime > TOMBSTONE_S:
-                tombstone.unlink()
+            if _age_s(tombstone) > TOMBSTONE_S:
+                with self._folders[prefix].changing():
+                    tombstone.unlink(missing_ok=True)
+
+    def _changing(self, key: Key) -> contextlib.AbstractContextManager[None]:
+        return self._folders[key.blob_id[:2]].changing()
 
     def _path(self, key: Key, suffix: str = "") -> Path:
         return self._root / key.blob_id[:2] / f"{key}{suffix}"
 
-    def _names(self, prefix: str) -> list[str]:
-        names = []
-        for folder in (name for name in FOLDERS if name.startswith(prefix)):
-            with contextlib.suppress(FileNotFoundError):
-                names += [entry.name for entry in os.scandir(self._root / folder)]
-        return names
+    def _names(self, folder: str) -> list[str]:
+        try:
+            return [entry.name for entry in os.scandir(self._root / folder)]
+        except FileNotFoundError:
+            return []
 
     def _locate(self, blob_id: str) -> tuple[Key, str]:
         """Finds a copy of the blob, a sound one if possible, and gives its key and file suffix.
@@ -216,7 +312,7 @@ class BlobFolder:
         A blob that was deleted and saved again has several keys. Any will do, since the bytes are
         the same.
         """
-        if self._path(Key(blob_id)).exists():
+        if os.path.lexists(self._path(Key(blob_id))):
             return Key(blob_id), ""
         names = [name for name in self._names(blob_id[:2]) if name.startswith(blob_id)]
         for suffix in ("", _DAMAGED):
@@ -234,16 +330,13 @@ class BlobFolder:
                 yield first_line(manifest)
                 async for chunk in reader.chunks(manifest, first):
                     yield chunk
-        except FileNotFoundError:
-            raise NoSuchBlobError("it has no copy") from None
         except (WrongBytesError, OSError) as error:
-            if isinstance(error, OSError) and error.errno != errno.EIO:
+            if isinstance(error, FileNotFoundError) and not self._path(key, suffix).is_symlink():
+                raise NoSuchBlobError("it has no copy") from None
+            if isinstance(error, OSError) and error.errno in _NOT_THE_FILES_FAULT:
                 raise
             if not suffix:
-                logger.warning("its copy of %s is damaged, and is put aside: %s", key, error)
-                with contextlib.suppress(FileNotFoundError):
-                    self._path(key).rename(self._path(key, _DAMAGED))
-                self.damage_found += 1
+                await self._put_aside(key, error)
             raise DamagedError("its copy is damaged") from error
 
     def _write(self, stream: BinaryIO, piece: bytes) -> None:
@@ -272,12 +365,19 @@ class BlobFolder:
         for stream in drafts.values():
             os.fsync(stream.fileno())
         for key, stream in drafts.items():
-            self._path(key).parent.mkdir(exist_ok=True)
-            Path(stream.name).rename(self._path(key))
-            self._path(key, _DAMAGED).unlink(missing_ok=True)
+            with self._changing(key):
+                self._path(key).parent.mkdir(exist_ok=True)
+                Path(stream.name).rename(self._path(key))
+                with contextlib.suppress(OSError):  # it does no harm beside a sound copy
+                    self._path(key, _DAMAGED).unlink()
         # Another put may have made the outer folders a moment ago, and not have synced them yet.
         for folder in {self._path(key).parent for key in drafts} | {self._root, self._root.parent}:
             sync_folder(folder)
+
+
+def _age_s(path: Path) -> float:
+    written_unix_s = path.stat().st_mtime
+    return time.time() - written_unix_s
 
 
 def _blocks_read() -> int:

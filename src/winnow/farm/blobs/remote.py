@@ -49,6 +49,8 @@ class Listing(Struct, frozen=True):
     damaged: frozenset[str] = frozenset()
     # As in Stock. A store that is not yet checked may have lost copies that no other store lists.
     is_checked: bool = False
+    # The store can neither read nor replace the copies whose names begin with one of these.
+    unusable: tuple[str, ...] = ()
 
 
 class Stock(Struct, frozen=True):
@@ -69,6 +71,7 @@ class Stock(Struct, frozen=True):
     is_checked: bool = False  # it has read all its copies since it started, and none is scarce
     is_jammed: bool = False  # a new trace would wait for a slot, and none has come free for long
     greedy: tuple[str, ...] = ()  # the workers' machines that have all but used up their quotas
+    fault: str = ""  # a folder or a file that it cannot use, and the error that says so
 
 
 class RemoteStore:
@@ -129,6 +132,12 @@ class RemoteStore:
     async def delete(self, key: Key) -> None:
         async with self._call("DELETE", f"copies/{key}"):
             pass
+
+    async def tombstone_ages_s(self, keys: Sequence[Key]) -> dict[Key, float]:
+        """How long ago each of these files was deleted, of those for which it has a tombstone."""
+        async with self._call("POST", "tombstones", data=msgspec.msgpack.encode(keys)) as response:
+            ages_s = msgspec.msgpack.decode(await response.read(), type=list[tuple[Key, float]])
+            return dict(ages_s)
 
     async def listing(self, prefix: str) -> Listing:
         async with self._call("GET", f"listings/{prefix}") as response:

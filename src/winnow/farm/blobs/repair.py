@@ -2,13 +2,14 @@
 
 A store compares its listing with the others', and then, for each blob:
 
-    any store has a tombstone for it                       it drops its copy
+    any store has a tombstone that is newer than its copy  it drops its copy
     it is one of the blob's first three, and has no copy   it fetches one
     three stores that come before it have good copies      it drops its copy
 
 Say a blob's order of stores is 4, 1, 5, 2, 3, and 1 loses its disk. While 1 is away, 2 is one of
 the first three, and fetches the blob. When 1 is back it fetches the blob too, and 2 drops it again.
-The same rules fill a new store.
+The same rules fill a new store. A store that cannot use one of its files or folders is passed over
+for the blobs that belong there, so that the next store makes the third copy.
 
 No copy is ever dropped on the word of a store that comes later in the order. So the first three
 copies of a blob always stay, however many stores act at once and whatever each of them believes.
@@ -37,6 +38,7 @@ from winnow.farm.blobs.remote import (
 from winnow.farm.blobs.sealed import Key, WrongBytesError, checked
 from winnow.farm.config import COPIES
 from winnow.farm.store.interface import DamagedError, StoreError
+from winnow.farm.tasks import keep_running
 
 # The copies of a silent store are made again elsewhere only after this long, so that a reboot does
 # not move its whole disk.
@@ -57,6 +59,9 @@ BATCH_SIZE = 64
 # over. That takes at most this share of its time, and one round lasts at least this long.
 SCRUB_SHARE = 0.05
 SCRUB_EVERY_S = 20.0
+WATCH_EVERY_S = 0.5
+# The most tombstones of one prefix that a pass acts on, since their names must fit in a request.
+DELETIONS_AT_ONCE = 5000
 
 logger = logging.getLogger(__name__)
 
@@ -64,12 +69,12 @@ logger = logging.getLogger(__name__)
 class RepairPlan(Struct):
     """The copies that one store should fetch or remove, of the files whose ids share a first digit.
 
-    It removes those in `deleted`. It fetches those in `lacking` from the stores that are listed
-    with each. It removes those in `surplus` once the stores that are listed with each have
-    confirmed their own copies.
+    It removes those in `deleted`, for which the stores that are listed with each have tombstones.
+    It fetches those in `lacking` from the stores that are listed with each. It removes those in
+    `surplus` once the stores that are listed with each have confirmed their own copies.
     """
 
-    deleted: list[Key] = []
+    deleted: dict[Key, list[str]] = {}
     lacking: dict[Key, list[str]] = {}
     surplus: dict[Key, list[str]] = {}
     scarce: set[Key] = set()  # it has no copy, and fewer than three others have
@@ -84,17 +89,19 @@ def plan_repair(own: str, listings: Mapping[str, Listing], takers: Sequence[str]
     """
     plan = RepairPlan()
     tombstones = set[str]().union(*(listing.tombstones for listing in listings.values()))
-    for name in set[str]().union(*(listing.copies for listing in listings.values())):
+    for name in (listings[own].copies | listings[own].damaged) & tombstones:
+        if key := Key.parse(name):
+            plan.deleted[key] = [at for at, each in listings.items() if name in each.tombstones]
+    ailing = {store: listing.unusable for store, listing in listings.items() if listing.unusable}
+    for name in set[str]().union(*(listing.copies for listing in listings.values())) - tombstones:
         if (key := Key.parse(name)) is None:
             continue
         holders = [store for store, listing in listings.items() if name in listing.copies]
-        if name in tombstones:
-            if own in holders:
-                plan.deleted.append(key)
-        elif own not in holders:
+        if own not in holders:
             if len(holders) < COPIES:
                 plan.scarce.add(key)
-            if own in by_preference({*takers, *holders}, key.blob_id)[:COPIES]:
+            unable = {store for store, starts in ailing.items() if name.startswith(starts)}
+            if own in by_preference({*takers, *holders} - unable, key.blob_id)[:COPIES]:
                 plan.lacking[key] = holders
         elif len(holders) > COPIES:
             first = by_preference(holders, key.blob_id)[:COPIES]
@@ -144,19 +151,24 @@ class Repairer:
         """Whether this store has checked all its files since it started, and any that it lost are
         restored.
         """
-        return self._has_scrubbed and not self._has_new_damage and self.scarce == set()
+        is_readable = self._has_scrubbed and not self._folder.unusable
+        return is_readable and not self._has_new_damage and self.scarce == set()
 
     @property
     def _has_new_damage(self) -> bool:
-        return self._damage_seen_to != self._folder.damage_found
+        return self._damage_seen_to != self._folder.losses
 
-    async def run(self) -> None:
+    async def keep_whole(self) -> None:
+        await keep_running(self._repair(), self.scrub(), self._watch(), self._retry_unusable())
+
+    async def _repair(self) -> None:
         while True:
             self._comparing_s = 0.0
             try:
                 await self.repair_once()
             except (OSError, CallFailedError) as error:
                 logger.warning("repair must wait: %s", error)
+                self._lacking = None  # what an earlier pass found shows nothing about now
             await self._rest(self._comparing_s / COMPARING_SHARE)
 
     async def _rest(self, rest_s: float) -> None:
@@ -175,17 +187,17 @@ class Repairer:
     async def repair_once(self) -> None:
         """Compares this store's blobs with the others', and fetches or drops copies to match."""
         if self._has_new_damage:
-            self.scarce, self._damage_seen_to = None, self._folder.damage_found
+            self.scarce, self._damage_seen_to = None, self._folder.losses
+            self._settled.clear()
         stocks = await self._ask_all()
-        if self._own not in stocks:
-            return
         plans = [plan for prefix in PREFIXES if (plan := await self._compare(prefix, stocks))]
+        self._heard_s |= dict.fromkeys(stocks, time.monotonic())
         if self._lacking == 0 and self.is_checked and not self.unheard:
             self._on_the_way_until_s = time.monotonic() + ON_THE_WAY_S
         # These are set together, and only after every prefix has been compared. Otherwise the store
         # could report that it lacks nothing too early.
         self.unheard = tuple(name for name in self._stores if name not in stocks)
-        self._lacking = lacked = sum(len(plan.lacking) for plan in plans)
+        self._lacking = lacked = sum(len(plan.lacking) + len(plan.broken) for plan in plans)
         if not self.unheard:
             scarce = set[Key]().union(*(plan.scarce for plan in plans))
             self.scarce = scarce if self.scarce is None else scarce & self.scarce
@@ -195,20 +207,33 @@ class Repairer:
         if lacked:
             logger.info("fetched %d of the %d blobs that it lacked", lacked - self._lacking, lacked)
 
-    async def _compare(self, prefix: str, stocks: Mapping[str, Stock]) -> RepairPlan | None:
+    async def _compare(self, prefix: str, stocks: dict[str, Stock]) -> RepairPlan | None:
         """Compares the stores' lists of the files whose ids begin with `prefix`.
 
-        Returns what this store should fetch or remove, or None if nothing needs doing.
+        Returns what this store should fetch or remove, or None if nothing needs doing. A store that
+        cannot give its list is taken out of `stocks`, and is as good as silent for this pass.
         """
+        if self._own not in stocks:
+            raise CallFailedError(self._own, "it does not answer its own calls")
         takers = [
             name
             for name, heard_s in self._heard_s.items()
             if (stocks[name].has_room if name in stocks else time.monotonic() - heard_s < ABSENCE_S)
         ]
         revisions = {name: stock.revisions.get(prefix) for name, stock in stocks.items()}
-        if not any(revisions.values()) or self._settled.get(prefix) == (revisions, takers):
+        if not any(revisions.values()):
+            self.lost.pop(prefix, None)
             return None
-        listings = {name: await self._stores[name].listing(prefix) for name in stocks}
+        if self._settled.get(prefix) == (revisions, takers):
+            return None
+        listings = {}
+        for name in stocks:
+            try:
+                listings[name] = await self._stores[name].listing(prefix)
+            except CallFailedError as error:
+                logger.warning("repair goes on without %s", error)
+                del stocks[name]
+                return await self._compare(prefix, stocks)
 
         def compare() -> RepairPlan:
             began_s = time.thread_time()
@@ -237,13 +262,24 @@ class Repairer:
         folders = random.sample(FOLDERS, len(FOLDERS))
         while True:
             for prefix in folders:
-                cost_s = 0.0
-                with contextlib.suppress(OSError):
-                    cost_s = await self._folder.scrub(prefix)
+                cost_s = await self._folder.scrub(prefix)
                 rest_s = max(SCRUB_EVERY_S / len(FOLDERS), cost_s / SCRUB_SHARE)
                 # The first round takes half of the time, since the store is not whole before it.
                 await asyncio.sleep(rest_s if self._has_scrubbed else cost_s)
             self._has_scrubbed = True
+
+    async def _retry_unusable(self) -> None:
+        """An error may pass, and the scrub's next round could be hours away."""
+        while True:
+            prefixes = {name[:2] for name in self._folder.unusable}
+            cost_s = sum([await self._folder.scrub(prefix) for prefix in prefixes])
+            await asyncio.sleep(max(PASS_EVERY_S, cost_s / SCRUB_SHARE))
+
+    async def _watch(self) -> None:
+        """Notices vanished files at once, since the rest between comparisons can be long."""
+        while True:
+            await asyncio.to_thread(self._folder.look_for_outside_changes)
+            await asyncio.sleep(WATCH_EVERY_S)
 
     async def _ask_all(self) -> dict[str, Stock]:
         stocks = {}
@@ -251,15 +287,13 @@ class Repairer:
         async def ask(store: RemoteStore) -> None:
             with contextlib.suppress(CallFailedError):
                 stocks[store.name] = await store.stock(revisions=True)
-                self._heard_s[store.name] = time.monotonic()
 
         await asyncio.gather(*map(ask, self._stores.values()))
         return stocks
 
     async def _carry_out(self, plan: RepairPlan) -> int:
         """Deletes, fetches and drops copies as planned. Gives the number that it fetched."""
-        for key in plan.deleted:
-            await self._folder.delete(key)
+        await self._follow_deletions(plan.deleted)
         fetched = await self._fetch_all(plan.lacking)
         if self.scarce:
             self.scarce -= fetched
@@ -267,11 +301,25 @@ class Repairer:
             await self._piece_together(key)
         for key, first in plan.surplus.items():
             # A listing shows that a file is there, but not that it is sound.
-            with contextlib.suppress(CallFailedError):
+            with contextlib.suppress(CallFailedError, OSError):
                 for name in first:
                     await self._stores[name].confirm(key)
                 await asyncio.to_thread(self._folder.drop, key)
         return len(fetched)
+
+    async def _follow_deletions(self, deleted: Mapping[Key, list[str]]) -> None:
+        """Removes the copies that are older than every tombstone that the stores have for them."""
+        keys = random.sample([*deleted], min(len(deleted), DELETIONS_AT_ONCE))
+        dates: dict[str, dict[Key, float]] = defaultdict(dict)  # by this store's own clock
+        for name in {name for key in keys for name in deleted[key]}:
+            with contextlib.suppress(CallFailedError):
+                ages_s = await self._stores[name].tombstone_ages_s(keys)
+                dates[name] = {key: time.time() - age_s for key, age_s in ages_s.items()}
+        for key in keys:
+            if all(key in dates[name] for name in deleted[key]):
+                first_unix_s = min(dates[name][key] for name in deleted[key])
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(self._folder.follow_deletion, key, first_unix_s)
 
     async def _piece_together(self, key: Key) -> None:
         """Mends a blob that is damaged on every store, by taking each chunk where it is good."""
@@ -281,7 +329,7 @@ class Repairer:
         except DamagedError:
             logger.error("%s is lost: a part of it is damaged in every copy", key)
             self._beyond_repair.add(key)
-        except (StoreError, WasDeletedError) as error:
+        except (StoreError, WasDeletedError, OSError) as error:
             logger.warning("%s cannot be pieced together yet: %s", key, error)
 
     async def _fetch_all(self, lacking: Mapping[Key, list[str]]) -> set[Key]:

@@ -82,6 +82,7 @@ class BlobServer:
                 web.put("/{store}/copies/{key}", self._save),
                 web.get("/{store}/blobs/{blob:[0-9a-f]{64}}", self._read),
                 web.post("/{store}/small", self._read_small),
+                web.post("/{store}/tombstones", self._date_tombstones),
                 web.post("/{store}/copies/{key}/confirm", self._confirm),
                 web.delete("/{store}/copies/{key}", self._delete),
                 web.get("/{store}/listings/{prefix:[0-9a-f]{1,2}}", self._list),
@@ -181,10 +182,13 @@ class BlobServer:
 
     async def _read_small(self, request: web.Request) -> web.Response:
         assert isinstance(self._copies, BlobFolder)  # only stores that keep copies ask for this
-        keys = msgspec.msgpack.decode(await request.read(), type=list[Key])
-        valid = filter(None, map(Key.parse, map(str, keys)))
-        found = await asyncio.to_thread(self._copies.read_small, valid)
+        found = await asyncio.to_thread(self._copies.read_small, await _keys_in(request))
         return web.Response(body=msgspec.msgpack.encode(found))
+
+    async def _date_tombstones(self, request: web.Request) -> web.Response:
+        assert isinstance(self._copies, BlobFolder)
+        ages_s = await asyncio.to_thread(self._copies.tombstone_ages_s, await _keys_in(request))
+        return web.Response(body=msgspec.msgpack.encode(ages_s))
 
     async def _confirm(self, request: web.Request) -> web.Response:
         await self._copies.confirm(_key_in(request))
@@ -222,6 +226,11 @@ def _key_in(request: web.Request) -> Key:
     if (key := Key.parse(request.match_info["key"])) is None:
         raise web.HTTPBadRequest(text="that is no blob's id and generation")
     return key
+
+
+async def _keys_in(request: web.Request) -> list[Key]:
+    keys = msgspec.msgpack.decode(await request.read(), type=list[Key])
+    return [*filter(None, map(Key.parse, map(str, keys)))]
 
 
 async def _body_of(request: web.Request) -> AsyncIterator[bytes]:
@@ -269,5 +278,5 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         except OSError as error:
             raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
         logger.info("%s serves blobs at %s:%d", name, host, port)
-        repairs = [server.repairer.run(), server.repairer.scrub()] if server.repairer else []
+        repairs = [server.repairer.keep_whole()] if server.repairer else []
         await keep_running(gatekeeper.run(), *repairs)

@@ -40,6 +40,10 @@ class BlobSupervisor:
             return "it can take no trace, since the uploads that it has begun do not end"
         if self._access.has_bucket:
             return ""
+        if self.stock.fault:
+            return f"it cannot use {self.stock.fault} in blobs/: check its file system"
+        if lost := self.stock.lost:
+            return f"LOST: every copy of {lost:,} of its blobs is damaged (its log names them)"
         if self.stock.lacking is None:
             return "it is comparing its blobs with the other stores'"
         if self.stock.lacking:
@@ -51,16 +55,10 @@ class BlobSupervisor:
         return "" if self.stock.is_checked else "it is reading its blobs back, to check them"
 
     def warning(self) -> str:
-        """A warning for the operator about lost files or a machine's used-up disk quota, or else
-        "".
-        """
-        if self.stock is not None and self.stock.greedy and not self.stock.lost:
-            return f"OVER QUOTA: the workers of {', '.join(self.stock.greedy)} write too much"
-        if self.stock is None or not self.stock.lost:
+        """A warning for the operator about a machine's used-up disk quota, or else ""."""
+        if self.stock is None or not self.stock.greedy:
             return ""
-        return (
-            f"LOST: every copy of {self.stock.lost:,} of its blobs is damaged (its log names them)"
-        )
+        return f"OVER QUOTA: the workers of {', '.join(self.stock.greedy)} write too much"
 
     async def keep_running(self) -> None:
         while True:
