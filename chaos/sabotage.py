@@ -101,7 +101,10 @@ SABOTAGES = {
     "a-backup-trusts-any-three": Sabotage(
         "backups-are-complete",
         _CALM * 2 + ("back-up-among-faults",) * 2,
-        (Edit("farm/blobs/client.py", "doubtful < COPIES", "len(listings) >= COPIES"),),
+        (
+            Edit("farm/blobs/client.py", "doubtful < COPIES", "len(listings) >= COPIES"),
+            Edit("farm/operate/backup.py", "missing=sorted(", "missing=[] and sorted("),
+        ),
     ),
     "an-edit-is-dropped": Sabotage(
         "edits-are-kept",

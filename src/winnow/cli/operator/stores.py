@@ -133,7 +133,8 @@ def backup(
     """Copy a running farm's jobs, bugs, traces and logs to a folder.
 
     The backup holds everything that the farm had acknowledged before the command began. If the
-    folder holds an earlier backup, only what is new is fetched.
+    folder holds an earlier backup, only what is new is fetched. It exits with 3 if any blob is
+    missing or damaged.
     """
     from winnow.farm.operate.backup import back_up
 
@@ -163,5 +164,8 @@ def _tell_of(done: str, transfer: "Transfer") -> NoReturn:
     ]
     if transfer.damaged:
         lines += ["These are damaged, and were left out:", *(f"  {n}" for n in transfer.damaged)]
-    status = Status.REFUSED if transfer.damaged else Status.DONE
+    if transfer.missing:
+        lines += ["The ledger names these, and no copy of them was found:"]
+        lines += [f"  {name}" for name in transfer.missing]
+    status = Status.REFUSED if transfer.damaged or transfer.missing else Status.DONE
     finish("\n".join(lines), transfer, status)

@@ -168,6 +168,10 @@ class StoredBlobs:
             for blob_id in await self._ids_under(prefix):
                 yield blob_id
 
+    async def is_listed(self, blob_id: str) -> bool:
+        """Whether `list` would give this blob. It needs no answer from every store either."""
+        return blob_id in await self._ids_under(blob_id[:2])
+
     async def require_room(self) -> None:
         """Raises UnavailableError unless enough stores answer and have room for new traces."""
 

@@ -6,18 +6,23 @@ A backup is a folder:
     blobs/ab/ab...  every trace, log and build, each under its hash
 
 The ledger is the farm's replicated log of jobs and bugs. Every file (blob) that it names was saved
-before it was named, so the ledger is copied first and the blobs afterwards. The ledger's copy is
-moved into the folder last, so a backup that is interrupted leaves the earlier one whole. A later
-backup to the same folder fetches only new blobs.
+before it was named, so the ledger is copied first and the blobs afterwards. The farm may delete a
+blob in between. So if one has gone, the ledger's copy is brought up to date, and the blob counts as
+missing only if that still names it.
+
+A backup never harms the one before it. No blob is ever removed from the folder. The ledger's copy
+is moved in last, once it has been read back, and only if it has every write of the one it replaces.
 """
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import shutil
+import sqlite3
 import tempfile
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -28,9 +33,11 @@ from winnow.farm.blobs.client import StoredBlobs, connect_blobs
 from winnow.farm.config import Access
 from winnow.farm.launcher import epochs
 from winnow.farm.launcher.copy import Copy, DamagedCopyError, send, verify
+from winnow.farm.operate.named_blobs import NamedBlobs
 from winnow.farm.service import sync_folder
 from winnow.farm.store.calls import Caller, Head, LedgerCall, Reply
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
+from winnow.farm.store.ledger import RECORD_FORMAT
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import digest, is_blob_id, manifest_of
 
@@ -39,6 +46,16 @@ BLOBS_AT_ONCE = 8
 # How long a failed call is repeated. It is longer than it takes a farm to get over the loss of two
 # machines.
 PATIENCE_S = 30.0
+# How often the ledger's copy is brought up to date, at most, because a blob has gone meanwhile.
+MOST_ROUNDS = 20
+
+# An append of the earlier backup that the new copy lacks, and that no later one has superseded.
+_LOST_WRITE = """
+SELECT 1 FROM earlier.appends AS old LEFT JOIN appends AS new USING (version)
+WHERE new.record IS NOT old.record AND (new.record IS NOT NULL OR NOT EXISTS (
+    SELECT 1 FROM appends WHERE log = old.log AND version > old.version AND keep_up_to < old.version
+)) LIMIT 1
+"""
 
 Item = TypeVar("Item")
 
@@ -50,61 +67,185 @@ class Transfer(Struct):
     blobs: int = 0
     copied_bytes: int = 0
     damaged: list[str] = []  # blobs of which there was no good copy to take
+    missing: list[str] = []  # blobs that the ledger names, and of which there was no copy at all
 
 
 async def back_up(access: Access, folder: Path) -> Transfer:
     (folder / "blobs").mkdir(mode=0o700, parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=folder, prefix=".draft-") as scratch:
-        draft = Copy(Path(scratch) / LEDGER_FILE)
-        async with contextlib.aclosing(Caller(access)) as caller:
-            await _patiently(partial(_fetch_ledger, caller, draft))
-        assert draft.head is not None
-        transfer = Transfer(draft.head.version)
-        draft.close()
-        async with connect_blobs(access) as blobs:
-            fetch = partial(_fetch_blob, blobs, folder, Path(scratch), transfer)
-            await _for_each(await _patiently(partial(_list_blobs, blobs)), fetch)
+    with _scratch_in(folder) as scratch, contextlib.closing(Copy(scratch / LEDGER_FILE)) as draft:
+        try:
+            await draft.open()
+            async with (
+                contextlib.aclosing(Caller(access)) as caller,
+                connect_blobs(access) as blobs,
+            ):
+                backup = _Backup(caller, blobs, draft, folder)
+                await _patiently(backup.fetch_ledger)
+                may_replace = _may_replace(draft.path, folder / LEDGER_FILE)
+                transfer = await backup.fetch_blobs()
+            _finish(draft)
+        except sqlite3.Error as error:
+            raise BadInputError(
+                f"{folder}: the ledger's copy cannot be written: {error} (it needs room for two"
+                " more ledgers; any earlier backup is as it was)"
+            ) from error
         for each in (*(folder / "blobs").iterdir(), folder / "blobs"):
             sync_folder(each)
+        if not may_replace:
+            (folder / LEDGER_FILE).rename(folder / f"damaged-{time.time_ns()}.sqlite")
         draft.path.replace(folder / LEDGER_FILE)
     sync_folder(folder)
+    sync_folder(folder.resolve().parent)
     return transfer
 
 
-async def _fetch_ledger(caller: Caller, draft: Copy) -> None:
-    """Copies the farm's replicated log from a store that is up to date, for a backup.
-
-    Such a store holds every write that has been acknowledged.
-    """
-    await draft.open()
-    reports = await caller.reports(caller.access.voters)
-    for store in caller.access.voters:
-        if store.name in reports and reports[store.name].is_confirmed:
-            fresh = await caller.ask(store, "call", LedgerCall(), Reply, within_s=5)
-            take = partial(draft.take, epoch=fresh.head.epoch)
-            return await send(partial(caller.snapshot, store), None, take)
-    raise UnavailableError("no storage quorum is running (`winnow stores` says why)")
-
-
-async def _list_blobs(blobs: StoredBlobs) -> list[str]:
-    return [blob_id async for blob_id in blobs.list()]
-
-
-async def _fetch_blob(
-    blobs: StoredBlobs, folder: Path, scratch: Path, transfer: Transfer, blob_id: str
-) -> None:
-    path, draft = folder / "blobs" / blob_id[:2] / blob_id, scratch / blob_id
-    if not await asyncio.to_thread(_is_sound, path):
+@contextlib.contextmanager
+def _scratch_in(folder: Path) -> Iterator[Path]:
+    """Keeps other backups out of the folder, since the slower one would replace the newer."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
         try:
-            await _save(blobs.stream(blob_id), draft)
-        except NoSuchBlobError:
-            return  # a retention has deleted it since it was listed
-        except DamagedError:
-            transfer.damaged.append(blob_id)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise UnavailableError(f"another backup to {folder} is under way") from None
+        except OSError:
+            pass  # some network file systems cannot lock a folder
+        else:
+            for abandoned in folder.glob(".draft-*"):
+                shutil.rmtree(abandoned)
+        with tempfile.TemporaryDirectory(dir=folder, prefix=".draft-") as scratch:
+            yield Path(scratch)
+    finally:
+        os.close(descriptor)
+
+
+class _Backup:
+    """Fetches the ledger into `draft`, and the blobs into the folder."""
+
+    def __init__(self, caller: Caller, blobs: StoredBlobs, draft: Copy, folder: Path) -> None:
+        self._caller = caller
+        self._blobs = blobs
+        self._draft = draft
+        self._folder = folder
+        self._named = NamedBlobs()
+        self._held: set[str] = set()
+        self._damaged: set[str] = set()
+        self._gone: set[str] = set()
+        self._archives_read: set[str] = set()
+        self._copied_bytes = 0
+
+    async def fetch_blobs(self) -> Transfer:
+        await self._fetch_named()
+        await self._fetch_all(await _patiently(self._list_blobs))
+        known_gone: set[str] = set()
+        for _ in range(MOST_ROUNDS):
+            if self._gone & self._named.all() <= known_gone:
+                break
+            # Those that the next copy still names get one more try, in case they were saved anew.
+            known_gone, self._gone = known_gone | self._gone, set()
+            await _patiently(self.fetch_ledger)
+            await self._fetch_named()
+        assert self._draft.head is not None
+        return Transfer(
+            self._draft.head.version,
+            len(self._held),
+            self._copied_bytes,
+            damaged=sorted(self._damaged),
+            missing=sorted(self._named.all() - self._held - self._damaged),
+        )
+
+    async def fetch_ledger(self) -> None:
+        """Brings the draft up to a store that has every write that has been acknowledged."""
+        caller, draft = self._caller, self._draft
+        reports = await caller.reports(caller.access.voters)
+        for store in caller.access.voters:
+            if store.name in reports and reports[store.name].is_confirmed:
+                fresh = await caller.ask(store, "call", LedgerCall(), Reply, within_s=5)
+                take = partial(draft.take, epoch=fresh.head.epoch)
+                draft.sequence = 0  # each epoch counts afresh
+                await send(partial(caller.snapshot, store), draft.head, take)
+                if draft.set_aside_names():
+                    raise BadInputError("the farm was taken back in time meanwhile: run this again")
+                return
+        raise UnavailableError("no storage quorum is running (`winnow stores` says why)")
+
+    async def _list_blobs(self) -> list[str]:
+        return [blob_id async for blob_id in self._blobs.list()]
+
+    async def _fetch_named(self) -> None:
+        await asyncio.to_thread(self._named.read_ledger, self._draft.path)
+        await self._fetch_all(self._named.fleeting())
+        await self._fetch_all(self._named.archives)
+        for archive in self._named.archives & self._held - self._archives_read:
+            await asyncio.to_thread(self._named.read_archive, _path_in(self._folder, archive))
+            self._archives_read.add(archive)
+        await self._fetch_all(self._named.all())
+
+    async def _fetch_all(self, blob_ids: Iterable[str]) -> None:
+        await _for_each({*blob_ids} - self._held - self._damaged - self._gone, self._fetch)
+
+    async def _fetch(self, blob_id: str) -> None:
+        path, draft = _path_in(self._folder, blob_id), self._draft.path.with_name(blob_id)
+        if not await asyncio.to_thread(_is_sound, path):
+            try:
+                await _save(self._blobs.stream(blob_id), draft)
+            except DamagedError:
+                self._damaged.add(blob_id)
+                return
+            except (NoSuchBlobError, UnavailableError) as error:
+                # While one store is silent, only a listing can show that a blob is not there.
+                if isinstance(error, UnavailableError) and await self._blobs.is_listed(blob_id):
+                    raise
+                self._gone.add(blob_id)
+                return
+            path.parent.mkdir(exist_ok=True)
+            self._copied_bytes += draft.replace(path).stat().st_size
+        self._held.add(blob_id)
+
+
+def _path_in(folder: Path, blob_id: str) -> Path:
+    return folder / "blobs" / blob_id[:2] / blob_id
+
+
+def _may_replace(draft: Path, earlier: Path) -> bool:
+    """Whether the new copy of the ledger has every write of the earlier backup's.
+
+    Returns False if the earlier one is damaged, and raises BadInputError if it is sound.
+    """
+    if not earlier.exists():
+        return True
+    with (
+        contextlib.suppress(sqlite3.DatabaseError),
+        contextlib.closing(sqlite3.connect(draft.resolve().as_uri(), uri=True)) as database,
+    ):
+        database.execute("ATTACH ? AS earlier", [f"{earlier.resolve().as_uri()}?immutable=1"])
+        if database.execute(_LOST_WRITE).fetchone() is None:
+            return True
+    with contextlib.suppress(DamagedCopyError):
+        if verify(earlier) is not None:
+            raise BadInputError(
+                f"{earlier.parent} holds a backup with writes that this farm lacks, so it is left"
+                " as it is: the farm is another one, or has gone back in time (`winnow restore`"
+                " takes the farm to that backup; to back it up as it is, choose another folder)"
+            )
+    return False
+
+
+def _finish(draft: Copy) -> None:
+    """Closes the ledger's copy, and proves that its main file alone holds all of it.
+
+    SQLite moves the rows there from its journal as it closes, and says nothing if the disk is full.
+    """
+    head = draft.head
+    draft.close()
+    if Path(f"{draft.path}-wal").exists():
+        raise sqlite3.OperationalError("its journal could not be emptied")
+    with draft.path.open("rb") as file:
+        os.fsync(file.fileno())
+    with contextlib.suppress(DamagedCopyError):
+        if verify(draft.path) == head:
             return
-        path.parent.mkdir(exist_ok=True)
-        transfer.copied_bytes += draft.replace(path).stat().st_size
-    transfer.blobs += 1
+    raise sqlite3.OperationalError("it does not read back as it was written")
 
 
 async def _save(chunks: AsyncIterator[bytes], path: Path) -> None:
@@ -124,27 +265,49 @@ async def restore(access: Access, source: Path, may_replace: bool) -> Transfer:
     with tempfile.TemporaryDirectory() as scratch:
         backup = Copy(Path(scratch) / LEDGER_FILE)
         transfer = Transfer(_copy_ledger(source, backup.path).version)
+        named = NamedBlobs()
+        await asyncio.to_thread(named.read_ledger, backup.path)
+        if named.newest_format > RECORD_FORMAT:
+            raise BadInputError(f"a newer Winnow wrote {source}: upgrade this farm first")
         if not may_replace:
             await _require_unused(access)
         async with connect_blobs(access) as blobs:
-
-            async def put(path: Path) -> None:
-                if not await asyncio.to_thread(_is_sound, path):
-                    transfer.damaged.append(path.name)
-                    return
-                await blobs.put(path)
-                transfer.blobs += 1
-                transfer.copied_bytes += path.stat().st_size
-
-            await _for_each(
-                (each for each in source.glob("blobs/*/*") if is_blob_id(each.name)), put
-            )
+            await _put_back(blobs, source, named, transfer)
         if not may_replace:
             await _require_unused(access)
         await backup.open()
         with contextlib.closing(backup):
             await epochs.decree(access, backup)
     return transfer
+
+
+async def _put_back(
+    blobs: StoredBlobs, source: Path, named: NamedBlobs, transfer: Transfer
+) -> None:
+    """Uploads a backup's blobs, and notes those that neither it nor the farm has a good copy of."""
+    restored: set[str] = set()
+    unsound: set[str] = set()
+
+    async def put(path: Path) -> None:
+        if not await asyncio.to_thread(_is_sound, path):
+            unsound.add(path.name)
+            return
+        await blobs.put(path, named.generations.get(path.name, 0))
+        restored.add(path.name)
+        transfer.copied_bytes += path.stat().st_size
+        if path.name in named.archives:
+            named.read_archive(path)
+
+    async def look_on_the_farm(blob_id: str) -> None:
+        try:
+            await blobs.size_bytes(blob_id)
+        except StoreError:
+            transfer.missing.append(blob_id)
+
+    await _for_each((each for each in source.glob("blobs/*/*") if is_blob_id(each.name)), put)
+    await _for_each(named.all() - restored - unsound, look_on_the_farm)
+    transfer.blobs, transfer.damaged = len(restored), sorted(unsound)
+    transfer.missing.sort()
 
 
 def _copy_ledger(source: Path, draft: Path) -> Head:
@@ -174,8 +337,10 @@ async def _require_unused(access: Access) -> None:
 
 
 def _is_sound(path: Path) -> bool:
-    """Whether the file exists, and its content has the hash that its name says."""
-    return path.exists() and digest(manifest_of(path).encode()) == path.name
+    """Whether the file can be read, and its content has the hash that its name says."""
+    with contextlib.suppress(OSError):
+        return digest(manifest_of(path).encode()) == path.name
+    return False
 
 
 async def _for_each(items: Iterable[Item], act: Callable[[Item], Awaitable[None]]) -> None:

@@ -1,0 +1,167 @@
+"""Works out which blobs a copy of the ledger names. A backup is complete only with all of them.
+
+The listings of the stores cannot show that: a blob that was lost is in none of them. Only the
+fields that name blobs are decoded here, so that the records of any release can be read. A new field
+that names a blob must be added to these shapes.
+"""
+
+import contextlib
+import sqlite3
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+import zstandard
+from msgspec import Struct
+
+from winnow.farm.jobs import OPEN_STATES
+from winnow.farm.store.calls import Write
+from winnow.trace.hashing import is_blob_id
+
+
+class _Mark(Struct):
+    type: str
+    generation: int = 0
+
+
+class _Campaign(Struct):
+    plan: str
+
+
+class _Replaying(Struct):
+    build: str | None = None
+
+
+class _Night(Struct):
+    plans: dict[str, str]
+    book: str
+    booked_up_to: int = 0
+
+
+class _Job(Struct):
+    job: str
+    state: str = "queued"
+    trace: str | None = None
+    result: str | None = None
+    explanation: str | None = None
+    uncertified: str | None = None
+    campaign: _Campaign | None = None
+    replaying: _Replaying | None = None
+    night: _Night | None = None
+    part_of: str | None = None
+    lesson: str | None = None
+
+
+class _HistoryEntry(Struct):
+    entry: str
+    blob: str | None = None
+    study: str | None = None
+    explanation: str | None = None
+
+
+class _Build(Struct):
+    blob: str
+
+
+class _Decision(Struct):
+    stored: _Build | None = None
+
+
+class _TriageEntry(Struct):
+    decision: _Decision
+
+
+class NamedBlobs:
+    """The blobs that a ledger names and that the farm has not deleted on purpose."""
+
+    def __init__(self) -> None:
+        self.newest_format = 0
+        self.generations: dict[str, int] = {}  # of the traces that are saved
+        self.archives: set[str] = set()  # the histories of ended jobs, which name more blobs
+        self._for_good: set[str] = set()
+        self._of_open_jobs: dict[str, str | None] = {}  # the trace of each
+        self._deleted: set[str] = set()
+        self._nights: dict[str, _Night] = {}
+        self._lessons: dict[str, dict[str, int]] = {}  # of open nights, with their versions
+        self._version = 0
+
+    def fleeting(self) -> set[str]:
+        """Those that a night deletes within seconds, once it has saved newer ones."""
+        blobs = {night.book for night in self._nights.values()}
+        for job, lessons in self._lessons.items():
+            booked_up_to = self._nights[job].booked_up_to
+            blobs |= {lesson for lesson, version in lessons.items() if version > booked_up_to}
+        return _ids_among(blobs)
+
+    def all(self) -> set[str]:
+        traces = {*self.generations, *self._of_open_jobs.values()} - self._deleted
+        return self._for_good | _ids_among(traces) | self.fleeting()
+
+    def read_ledger(self, path: Path) -> None:
+        """Takes in the rows that have been added since the last call. It blocks."""
+        query = "SELECT version, record FROM appends WHERE version > ? ORDER BY version"
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            for version, record in database.execute(query, [self._version]):
+                write, self._version = msgspec.msgpack.decode(record, type=Write), version
+                self.newest_format = max(self.newest_format, write.format)
+                for entry in write.entries:
+                    # The farm can make nothing of a record of another shape either.
+                    with contextlib.suppress(msgspec.DecodeError, RecursionError):
+                        self._take(write.log, entry)
+
+    def read_archive(self, path: Path) -> None:
+        """Takes in a history that was moved to a blob. It blocks."""
+        packed = zstandard.decompress(path.read_bytes())
+        for entry in msgspec.msgpack.decode(packed, type=list[bytes]):
+            with contextlib.suppress(msgspec.DecodeError, RecursionError):
+                self._take_history(entry)
+
+    def _take(self, log: str, entry: bytes) -> None:
+        kind, _, name = log.partition(".")
+        if kind == "trace":
+            self._take_mark(name, msgspec.json.decode(entry, type=_Mark))
+        elif kind == "bundle":
+            self._for_good |= _ids_among([name])
+        elif kind == "job":
+            self._take_job(msgspec.json.decode(entry, type=_Job))
+        elif kind == "search":
+            self._take_history(entry)
+        elif kind == "triage":
+            stored = msgspec.json.decode(entry, type=_TriageEntry).decision.stored
+            self._for_good |= _ids_among([stored.blob if stored else None])
+
+    def _take_mark(self, trace: str, mark: _Mark) -> None:
+        if mark.type == "Saved":
+            self.generations[trace] = mark.generation
+            self._deleted.discard(trace)
+        else:
+            self.generations.pop(trace, None)
+            self._deleted.add(trace)
+
+    def _take_job(self, job: _Job) -> None:
+        blobs = [job.result, job.explanation, job.uncertified]
+        blobs += [job.campaign.plan] if job.campaign else []
+        blobs += [job.replaying.build] if job.replaying else []
+        blobs += job.night.plans.values() if job.night else []
+        self._for_good |= _ids_among(blobs)
+        if job.night:
+            self._nights[job.job] = job.night
+        if job.state in OPEN_STATES:
+            self._of_open_jobs[job.job] = job.trace
+            if job.night:
+                self._lessons.setdefault(job.job, {})
+        else:
+            self._of_open_jobs.pop(job.job, None)
+            self._lessons.pop(job.job, None)
+        if job.lesson and job.part_of and job.part_of in self._lessons:
+            self._lessons[job.part_of][job.lesson] = self._version
+
+    def _take_history(self, stamped: bytes) -> None:
+        _, entry = msgspec.msgpack.decode(stamped, type=tuple[float, _HistoryEntry])
+        self._for_good |= _ids_among([entry.blob, entry.study, entry.explanation])
+        if entry.entry == "archived":
+            self.archives |= _ids_among([entry.blob])
+
+
+def _ids_among(names: Iterable[str | None]) -> set[str]:
+    return {name for name in names if name and is_blob_id(name)}

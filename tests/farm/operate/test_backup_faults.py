@@ -1,0 +1,286 @@
+"""A backup that says it is done must be one, and must not harm the backup before it.
+
+The stores are real. Traces are submitted through a coordinator's frontend in the test's process.
+"""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import subprocess
+import time
+from collections.abc import AsyncIterator, Iterator
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from bench.farm.rig import local_farm, wait_until
+from bench.farm.standin import TARGET, TOPOLOGY, Planted, standin_trace
+from bench.storage.rig import STORES, Rig, patiently, running_stores, until
+from tests.farm.operate.test_backup import WINNOW, jobs_of
+from tests.minimize.planted import Bug
+from winnow.farm.api.shapes import NightRequest
+from winnow.farm.blobs.client import StoredBlobs
+from winnow.farm.blobs.remote import by_preference
+from winnow.farm.frontend import Frontend
+from winnow.farm.jobs import Receipt
+from winnow.farm.launcher import copy
+from winnow.farm.operate import backup
+from winnow.farm.operate.backup import back_up, restore
+from winnow.farm.records.catalog import Catalog
+from winnow.farm.store.calls import Write
+from winnow.farm.store.interface import EMPTY, UnavailableError
+from winnow.trace.errors import BadInputError
+from winnow.trace.hashing import blob_id
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+async def rig(tmp_path: Path) -> AsyncIterator[Rig]:
+    async with running_stores(tmp_path / "farm") as running:
+        yield running
+
+
+async def winnow(rig: Rig, *arguments: object, status: int = 0) -> str:
+    command = [WINNOW, *map(str, arguments), "--dir", str(rig.farm.folder)]
+    done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+    assert done.returncode == status, done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+def a_trace(number: int) -> bytes:
+    filler = random.Random(number).randbytes(5_000)
+    return standin_trace(Planted(Bug(5, ()), 1.0), "look", f"run{number}", filler)
+
+
+async def submit(rig: Rig, data: bytes, key: str, minimize: bool = True) -> Receipt:
+    async with rig.client() as storage:
+        frontend = Frontend(storage, Catalog(storage.ledger))
+        return await patiently(lambda: frontend.submit(data, key, minimize, "alice"))
+
+
+async def lose_every_disk(rig: Rig) -> None:
+    await rig.kill(*STORES)
+    rig.wipe(*STORES)
+    await rig.up()
+
+
+def holders(rig: Rig, trace: str) -> set[str]:
+    return {path.parents[2].name for path in rig.farm.folder.glob(f"nodes/*/blobs/*/{trace}.?")}
+
+
+@contextlib.contextmanager
+def small_disk(folder: Path, size_bytes: int) -> Iterator[None]:
+    folder.mkdir()
+    mount = ["mount", "-t", "tmpfs", "-o", f"size={size_bytes}", "tmpfs", str(folder)]
+    if subprocess.run(mount, capture_output=True).returncode:
+        pytest.skip("it needs the right to mount a small file system")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", str(folder)], check=True)
+
+
+async def test_a_backup_of_an_empty_farm_does_not_destroy_the_backup_that_was_to_refill_it(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """All five disks are lost and replaced. The nightly backup runs before the restore does."""
+    saved = tmp_path / "saved"
+    for number in range(5):
+        await submit(rig, a_trace(number), f"key{number}")
+    await winnow(rig, "backup", saved)
+    before = (saved / "ledger.sqlite").read_bytes()
+    await lose_every_disk(rig)
+
+    assert "writes that this farm lacks" in await winnow(rig, "backup", saved, status=2)
+    assert (saved / "ledger.sqlite").read_bytes() == before
+    await winnow(rig, "restore", saved)
+    await winnow(rig, "backup", saved)
+
+
+async def test_a_backup_to_a_nearly_full_disk_leaves_a_ledger_that_can_be_restored(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """The disk has room for one more copy of the ledger, and not for two. No blob is new."""
+    await submit(rig, a_trace(0), "key")
+    async with rig.client() as storage:
+        for number in range(20):
+            entries = [random.Random(number).randbytes(100_000)]
+            log = f"search.job{number}"
+            await patiently(partial(storage.ledger.append, log, entries, EMPTY, log))
+    disk, saved = tmp_path / "disk", tmp_path / "disk" / "saved"
+    with small_disk(disk, 16 * 2**20):
+        await winnow(rig, "backup", saved)
+        before = (saved / "ledger.sqlite").read_bytes()
+        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - len(before) * 3 // 2))
+
+        assert "it needs room" in await winnow(rig, "backup", saved, status=2)
+        assert (saved / "ledger.sqlite").read_bytes() == before
+        await winnow(rig, "restore", saved, "--replace")
+
+
+async def test_only_a_ledger_that_follows_from_the_saved_one_replaces_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each write supersedes the one before, so a later ledger has none of an earlier one's rows."""
+    monkeypatch.setattr(copy, "COMPACTION_LAG", 1)
+
+    async def ledger(farm: str, writes: int) -> Path:
+        with contextlib.closing(copy.Copy(tmp_path / f"{farm}{writes}.sqlite")) as made:
+            await made.open()
+            made.apply([[Write("log", at, farm, (b"",), 1, EMPTY) for at in range(writes)]])
+            made.apply([[Write("name", EMPTY, farm, (b"",), 1)]] if farm == "other" else [])
+        return made.path
+
+    saved = await ledger("own", 5)
+    assert backup._may_replace(await ledger("own", 20), saved)
+    with pytest.raises(BadInputError):
+        backup._may_replace(await ledger("own", 4), saved)
+    with pytest.raises(BadInputError):
+        backup._may_replace(await ledger("own", 30), await ledger("other", 5))
+    saved.write_bytes(saved.read_bytes()[:5000])
+    assert not backup._may_replace(await ledger("own", 0), saved)
+
+
+async def test_a_restore_names_the_traces_that_its_backup_lacks(rig: Rig, tmp_path: Path) -> None:
+    """The backup's folder was copied to another place, and that copy was cut short."""
+    saved = tmp_path / "saved"
+    kept, *missing = [(await submit(rig, a_trace(at), f"key{at}")).trace for at in range(4)]
+    await winnow(rig, "backup", saved)
+    for trace in missing:
+        (saved / "blobs" / trace[:2] / trace).unlink()
+    await lose_every_disk(rig)
+
+    said = await winnow(rig, "restore", saved, status=3)
+    assert all(trace in said for trace in missing)
+    assert kept not in said
+
+
+async def test_a_backup_names_an_acknowledged_trace_of_which_no_store_has_a_copy(
+    rig: Rig, tmp_path: Path
+) -> None:
+    lost, kept = [(await submit(rig, a_trace(at), f"key{at}")).trace for at in range(2)]
+    await rig.kill(*STORES)
+    for path in rig.farm.folder.glob(f"nodes/*/blobs/*/{lost}*"):
+        path.unlink()
+    await rig.up()
+
+    assert lost in await winnow(rig, "backup", tmp_path / "saved", status=3)
+    assert (tmp_path / "saved" / "blobs" / kept[:2] / kept).exists()
+
+
+async def test_a_backup_is_not_called_complete_while_silent_stores_have_the_only_copies(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """One disk is wiped under its running store, and two other stores do not answer.
+
+    That is one bad disk. Nothing is lost, but the trace cannot be had just now.
+    """
+    trace = (await submit(rig, a_trace(0), "key")).trace
+    wiped, *silent = by_preference(STORES, trace)[:3]
+    await until(lambda: holders(rig, trace) == {wiped, *silent})
+    await rig.whole(*STORES)
+    await rig.kill(*silent)
+    shutil.rmtree(rig.farm.folder_of(wiped) / "blobs")
+    async with rig.client() as storage:
+        await patiently(lambda: storage.ledger.read("job.*"))
+
+    monkeypatch.setattr(backup, "PATIENCE_S", 5)
+    with contextlib.suppress(UnavailableError):
+        transfer = await back_up(rig.farm.config().coordinator.access, tmp_path / "saved")
+        assert transfer.missing == [trace]
+
+
+async def test_a_restored_trace_is_not_deleted_by_the_tombstone_of_its_earlier_life(
+    rig: Rig, tmp_path: Path
+) -> None:
+    """A retention deleted the trace while a store was rebooting, and it was submitted again.
+
+    Later three disks are lost, which is what backups are for.
+    """
+    data, saved = a_trace(0), tmp_path / "saved"
+    homes = by_preference(STORES, blob_id(data))[:3]
+    await submit(rig, data, "first", minimize=False)
+    await rig.kill(homes[0])
+    async with rig.client() as storage:
+        registry = Frontend(storage, Catalog(storage.ledger)).registry
+        await patiently(lambda: registry.sweep(time.time() + 60))
+    await rig.up()
+    trace = (await submit(rig, data, "second")).trace
+    await until(lambda: holders(rig, trace) == {*homes})
+    await winnow(rig, "backup", saved)
+
+    await rig.kill(*homes)
+    rig.wipe(*homes)
+    rig.start(*homes)
+    await rig.wait_for(lambda report: report.takes_blobs and report.head is not None, *STORES)
+    await winnow(rig, "restore", saved, "--replace")
+    await rig.whole(*STORES)
+
+    assert [*rig.farm.folder.glob(f"nodes/*/blobs/*/{trace}.0.deleted")]
+    await until(lambda: not [*rig.farm.folder.glob(f"nodes/*/blobs/*/{trace}.0")])
+    async with rig.client("reader") as storage:
+        assert await patiently(lambda: storage.blobs.get(trace)) == data
+
+
+async def test_a_backup_gets_through_with_one_store_down_though_a_blob_is_deleted_meanwhile(
+    rig: Rig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A night deletes the counts of each shift within seconds of their saving, all night long."""
+    stream = StoredBlobs.stream
+    trace = (await submit(rig, a_trace(0), "key")).trace
+    async with rig.client() as storage:
+        lesson = await patiently(lambda: storage.blobs.put(b"a lesson"))
+        await rig.whole(*STORES)
+        await rig.kill("store5")
+
+        async def stream_late(self: StoredBlobs, wanted: str) -> AsyncIterator[bytes]:
+            if wanted == lesson:
+                await storage.blobs.delete(lesson)
+            async for chunk in stream(self, wanted):
+                yield chunk
+
+        monkeypatch.setattr(StoredBlobs, "stream", stream_late)
+        transfer = await back_up(rig.farm.config().coordinator.access, tmp_path / "saved")
+    assert not transfer.missing
+    assert (tmp_path / "saved" / "blobs" / trace[:2] / trace).exists()
+
+
+def test_a_night_that_was_backed_up_as_it_ran_is_restored_with_the_runs_that_it_had_made(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The night saves its book twice while the backup is between the ledger and the blobs."""
+    saved, stream = tmp_path / "saved", StoredBlobs.stream
+    with local_farm(workers=0, coordinators=1) as rig, rig.standins(3):
+        job = rig.client.start_night(NightRequest(TARGET, {"only": TOPOLOGY}, 3600, seed=1)).job
+
+        def books() -> set[str | None]:
+            night = rig.client.status(job).night
+            assert night is not None
+            return {night.book, night.earlier_book}
+
+        wait_until(lambda: rig.client.night(job).coverage.runs, 120)
+        runs_before = rig.client.night(job).coverage.runs
+        books_then: set[str | None] = set()
+
+        def is_kept(book: str | None) -> bool:
+            return bool([*rig.farm.folder.glob(f"nodes/*/blobs/*/{book}.0")])
+
+        async def stream_late(self: StoredBlobs, wanted: str) -> AsyncIterator[bytes]:
+            if not books_then:
+                books_then.update(books())
+                wait_until(lambda: not any(map(is_kept, books_then)), 120)
+            async for chunk in stream(self, wanted):
+                yield chunk
+
+        with monkeypatch.context() as slow:
+            slow.setattr(StoredBlobs, "stream", stream_late)
+            assert not asyncio.run(back_up(rig.farm.config().coordinator.access, saved)).missing
+
+    with local_farm(workers=0, coordinators=1) as rig:
+        access = rig.farm.config().coordinator.access
+        assert not asyncio.run(restore(access, saved, may_replace=True)).missing
+        wait_until(lambda: job in jobs_of(rig), 120)
+        assert rig.client.night(job).coverage.runs >= runs_before
