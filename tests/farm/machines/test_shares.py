@@ -3,27 +3,34 @@
 import asyncio
 import contextlib
 import os
+import random
 import time
 from collections import namedtuple
 from collections.abc import AsyncIterator
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
 from bench.storage.blob_rig import stocks_of
+from bench.storage.rig import until
+from winnow.farm.blobs import server as blob_server
 from winnow.farm.blobs.client import StoredBlobs, connect_blobs
 from winnow.farm.blobs.folder import BlobFolder
 from winnow.farm.blobs.server import SAVES_AT_ONCE, BlobServer
-from winnow.farm.config import Access, StoreAddress
+from winnow.farm.config import Access, BucketConfig, StoreAddress
+from winnow.farm.jobs import Receipt
 from winnow.farm.launcher.blob_supervisor import BlobSupervisor
 from winnow.farm.machines import gatekeeper, shares
 from winnow.farm.machines.gatekeeper import Gatekeeper, NotAdmittedError
+from winnow.farm.messages import Taken
 from winnow.farm.operate.configure import Farm, new_farm
 from winnow.farm.operate.readiness import all_whole
 from winnow.farm.store.calls import Report
 from winnow.farm.store.interface import UnavailableError
+from winnow.farm.worker.disk import Outbox
 from winnow.trace.hashing import digest, manifest_of
 
 pytestmark = pytest.mark.anyio
@@ -123,12 +130,96 @@ async def test_an_upload_that_is_under_way_ends_when_its_machine_is_revoked(
 
 def test_a_quota_comes_back_within_a_day(monkeypatch: pytest.MonkeyPatch) -> None:
     quotas = shares.DiskQuotas()
-    quotas.charge("greedy", 150, room_bytes=1000)
+    with quotas.charging("greedy", 150, room_bytes=1000):
+        pass
     assert quotas.used_up() == ("greedy",)
     tomorrow_s = time.monotonic() + shares.DAY_S
     with monkeypatch.context() as later:
         later.setattr("time.monotonic", lambda: tomorrow_s)
         assert quotas.used_up() == ()
+
+
+async def use_up_the_quota(blobs: StoredBlobs) -> None:
+    with pytest.raises(UnavailableError, match="has filled"):
+        for number in range(1000):  # a busy night's logs
+            await blobs.put(random.Random(number).randbytes(100_000))
+
+
+async def test_a_failing_trace_gets_in_once_the_quota_has_had_time_to_come_back(
+    store: OneStore, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The outbox tries again and again, and a hundredth of a day passes between its tries."""
+    trace, tries = random.Random(1).randbytes(2**20 + 50_000), 0
+    put = StoredBlobs.put
+
+    async def put_later(self: StoredBlobs, source: bytes | Path) -> str:
+        nonlocal tries
+        tries += 1
+        return await put(self, source)
+
+    async def offer(campaign: str, saved: str) -> Taken:
+        return Taken(Receipt(saved, "its job"))
+
+    clock = SimpleNamespace(monotonic=lambda: tries * shares.DAY_S / 100)
+    monkeypatch.setattr(shares, "time", clock)
+    monkeypatch.setattr("winnow.farm.worker.disk.RETRY_S", 0.01)
+    async with store.client(store.new_machine()) as blobs:
+        await use_up_the_quota(blobs)
+        monkeypatch.setattr(StoredBlobs, "put", put_later)
+        outbox = Outbox(tmp_path / "outbox", blobs, offer)
+        delivering = asyncio.create_task(outbox.deliver())
+        sending = asyncio.create_task(outbox.send("campaign", trace))
+        try:
+            await until(lambda: sending.done() or tries > 27)
+            assert tries <= 27 and sending.result() is not None
+        finally:
+            for task in (delivering, sending):
+                task.cancel()
+            await asyncio.wait([delivering, sending])
+
+
+async def test_a_store_that_has_a_copy_confirms_it_though_the_quota_is_used_up(
+    store: OneStore,
+) -> None:
+    """So three stores whose quotas come back at different moments all confirm it in the end."""
+    async with store.client(store.new_machine()) as blobs:
+        await blobs.put(b"a trace")
+        await use_up_the_quota(blobs)
+        await blobs.put(b"a trace")
+
+
+def test_an_upload_that_fails_is_not_charged_and_a_huge_one_is_not_let_in() -> None:
+    quotas = shares.DiskQuotas()
+    with pytest.raises(TimeoutError), quotas.charging("slow", 150, room_bytes=1000):
+        raise TimeoutError
+    with pytest.raises(OSError, match="has filled"), quotas.charging("huge", 2**30, 2**33):
+        pass
+    assert quotas.used_up(0.01) == ()
+
+
+async def test_a_restart_does_not_forgive_a_machine_what_it_has_written(tmp_path: Path) -> None:
+    quotas = shares.DiskQuotas(tmp_path / "quotas")
+    saving = asyncio.create_task(quotas.keep_saving())
+    with quotas.charging("greedy", 150, room_bytes=1000):
+        pass
+    await until((tmp_path / "quotas").exists)
+    saving.cancel()
+    assert shares.DiskQuotas(tmp_path / "quotas").used_up() == ("greedy",)
+
+
+async def test_a_farm_with_a_bucket_has_a_quota_too(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(gatekeeper, "LIST_LASTS_S", float("inf"))
+    monkeypatch.setattr(blob_server, "BUCKET_ROOM_BYTES", 2**22)
+    farm = new_farm()
+    farm.use_bucket(BucketConfig("s3://winnow"))
+    judge = Gatekeeper(farm.store.access, farm.store.access.stores[0])
+    server = BlobServer(farm.store, "store1", BlobFolder(tmp_path, 0), judge)
+    async with TestServer(server.application()) as serving:
+        store = OneStore(farm, serving.port or 0)
+        async with store.client(store.new_machine()) as blobs:
+            await use_up_the_quota(blobs)
 
 
 async def test_a_store_whose_own_slots_are_stuck_is_not_whole(

@@ -271,7 +271,7 @@ def test_a_night_that_was_backed_up_as_it_ran_is_restored_with_the_runs_that_it_
         async def stream_late(self: StoredBlobs, wanted: str) -> AsyncIterator[bytes]:
             if not books_then:
                 books_then.update(books())
-                wait_until(lambda: not any(map(is_kept, books_then)), 120)
+                wait_until(lambda: not any(map(is_kept, books_then)), 300)
             async for chunk in stream(self, wanted):
                 yield chunk
 

@@ -13,7 +13,7 @@ from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from winnow.farm.blobs.remote import Listing, Stock
-from winnow.farm.blobs.sealed import Key, SealedReader, WrongBytesError, first_line
+from winnow.farm.blobs.sealed import Key, SealedReader, WrongBytesError, first_line, joined
 from winnow.farm.config import BucketConfig
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, UnavailableError
 from winnow.trace.hashing import CHUNK_BYTES
@@ -57,7 +57,7 @@ class BlobBucket:
             if len(start) < PART_BYTES:
                 await self._store.put_async(str(key), bytes(start), use_multipart=False)
             else:
-                whole = _joined(bytes(start), pieces)
+                whole = joined(bytes(start), pieces)
                 await self._store.put_async(
                     str(key), whole, chunk_size=PART_BYTES, max_concurrency=4
                 )
@@ -126,9 +126,3 @@ def _outages() -> Iterator[None]:
         yield
     except (BaseError, FileNotFoundError) as error:
         raise UnavailableError(f"the bucket fails: {str(error).splitlines()[0]}") from error
-
-
-async def _joined(start: bytes, rest: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
-    yield start
-    async for piece in rest:
-        yield piece

@@ -130,6 +130,13 @@ async def checked(blob_id: str, pieces: AsyncIterable[bytes]) -> AsyncIterator[b
         yield chunk
 
 
+async def joined(start: bytes, rest: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+    """Puts back what has been read of a stream."""
+    yield start
+    async for piece in rest:
+        yield piece
+
+
 def is_sound(blob_id: str, source: bytes | Path) -> bool:
     """Whether these bytes, or this file, are an undamaged stored copy of the blob with that id.
 

@@ -23,7 +23,7 @@ from aiohttp.typedefs import Handler
 from winnow.farm.blobs.folder import BlobFolder, WasDeletedError
 from winnow.farm.blobs.remote import READ_BUFFER_BYTES, SILENCE_S, remote_stores
 from winnow.farm.blobs.repair import Repairer
-from winnow.farm.blobs.sealed import Key, WrongBytesError, checked
+from winnow.farm.blobs.sealed import Key, WrongBytesError, checked, joined
 from winnow.farm.config import StoreConfig, load_config
 from winnow.farm.machines.gatekeeper import Gatekeeper, NotAdmittedError
 from winnow.farm.machines.shares import DiskQuotas, Slots
@@ -31,6 +31,7 @@ from winnow.farm.service import tls_context
 from winnow.farm.store.interface import DamagedError, NoSuchBlobError, StoreError, UnavailableError
 from winnow.farm.tasks import keep_running
 from winnow.trace.errors import BadInputError
+from winnow.trace.hashing import Manifest
 
 if TYPE_CHECKING:
     from winnow.farm.blobs.bucket import BlobBucket
@@ -43,6 +44,8 @@ READS_AT_ONCE = 256
 # Each upload counts against a machine's quota as at least this size. Even a tiny blob takes an
 # inode, and a file system has only one for about this many bytes.
 LEAST_CHARGE_BYTES = 2**14
+# A bucket does not say how much room it has, so quotas are worked out as if it had this much.
+BUCKET_ROOM_BYTES = 2**40
 
 _STATUS_OF = {
     WrongBytesError: HTTPStatus.BAD_REQUEST,
@@ -65,6 +68,7 @@ class BlobServer:
         name: str,
         copies: "BlobFolder | BlobBucket",
         gatekeeper: Gatekeeper,
+        quotas: DiskQuotas | None = None,
     ) -> None:
         self.repairer: Repairer | None = None
         self._config = config
@@ -73,7 +77,7 @@ class BlobServer:
         self._gatekeeper = gatekeeper
         self._saves = Slots(SAVES_AT_ONCE)
         self._reads = Slots(READS_AT_ONCE)
-        self._quotas = DiskQuotas()
+        self._quotas = quotas or DiskQuotas()
 
     def application(self) -> web.Application:
         application = web.Application(middlewares=[self._guard])
@@ -128,9 +132,10 @@ class BlobServer:
         key, machine = _key_in(request), self._machine_of(request)
         async with self._saves.taken_by(machine):
             pieces = checked(key.blob_id, self._while_admitted(request))
-            if machine is not None and self._config.bucket is None:
-                pieces = self._charged_to(machine, pieces)
-            await self._copies.save(key, pieces)
+            if machine is None:
+                await self._copies.save(key, pieces)
+            else:
+                await self._save_charged(machine, key, pieces)
         return web.Response()
 
     async def _while_admitted(self, request: web.Request) -> AsyncIterator[bytes]:
@@ -143,16 +148,25 @@ class BlobServer:
             self._machine_of(request)
             yield piece
 
-    async def _charged_to(self, machine: str, pieces: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
-        """Passes an upload on, and counts its bytes against the quota of the worker's machine."""
-        free_bytes = (await self._copies.stock(revisions=False)).free_bytes
-        # Open jobs must be able to end on a disk that is nearly full, so the quota is never a part
-        # of less than the reserve.
-        room_bytes = max(free_bytes - self._config.reserve_bytes, self._config.reserve_bytes)
-        self._quotas.charge(machine, LEAST_CHARGE_BYTES, room_bytes)
-        async for piece in pieces:
-            self._quotas.charge(machine, len(piece), room_bytes)
-            yield piece
+    async def _save_charged(self, machine: str, key: Key, pieces: AsyncIterator[bytes]) -> None:
+        """Saves a worker's upload, and counts its bytes against the quota of its machine."""
+        line = await anext(pieces)
+        room_bytes = BUCKET_ROOM_BYTES
+        if self._config.bucket is None:
+            # A copy that is here already costs nothing. Otherwise a put would need the quotas of
+            # three stores to have come back at the same moment, and each try would use one up.
+            with contextlib.suppress(StoreError):
+                await self._copies.confirm(key)
+                async for _ in pieces:
+                    pass
+                return
+            free_bytes = (await self._copies.stock(revisions=False)).free_bytes
+            # Open jobs must be able to end on a disk that is nearly full, so the quota is never a
+            # part of less than the reserve.
+            room_bytes = max(free_bytes - self._config.reserve_bytes, self._config.reserve_bytes)
+        size_bytes = max(Manifest.decode(line).size_bytes, LEAST_CHARGE_BYTES)
+        with self._quotas.charging(machine, size_bytes, room_bytes):
+            await self._copies.save(key, joined(line, pieces))
 
     async def _read(self, request: web.Request) -> web.StreamResponse:
         first = request.query.get("first", "0")
@@ -253,17 +267,17 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
     config = load_config(config_path, StoreConfig)
     (address,) = (store for store in config.access.stores if store.name == name)
     host, port = config.listen or address.host, address.blob_port
-    gatekeeper = Gatekeeper(config.access, address)
+    gatekeeper, quotas = Gatekeeper(config.access, address), DiskQuotas(folder / "quotas")
     async with contextlib.AsyncExitStack() as stack:
         if config.bucket is None:
             copies = BlobFolder(folder / "blobs", config.reserve_bytes)
-            server = BlobServer(config, name, copies, gatekeeper)
+            server = BlobServer(config, name, copies, gatekeeper, quotas)
             stores = await stack.enter_async_context(remote_stores(config.access))
             server.repairer = Repairer(name, copies, stores)
         else:
             from winnow.farm.blobs.bucket import BlobBucket  # its library takes 16 MB
 
-            server = BlobServer(config, name, BlobBucket(config.bucket), gatekeeper)
+            server = BlobServer(config, name, BlobBucket(config.bucket), gatekeeper, quotas)
         runner = web.AppRunner(
             server.application(),
             access_log=None,
@@ -279,4 +293,4 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
             raise BadInputError(f"cannot listen at {host}:{port}: {error.strerror}") from error
         logger.info("%s serves blobs at %s:%d", name, host, port)
         repairs = [server.repairer.keep_whole()] if server.repairer else []
-        await keep_running(gatekeeper.run(), *repairs)
+        await keep_running(gatekeeper.run(), quotas.keep_saving(), *repairs)

@@ -5,9 +5,15 @@ import contextlib
 import errno
 import time
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
 
+import msgspec
+
+from winnow.farm.service import write_private
 from winnow.farm.store.interface import UnavailableError
+from winnow.trace.blocks import MAX_FILE_BYTES
+from winnow.trace.hashing import digest
 
 # One machine may hold this part of the slots that are for workers. For each of those slots it may
 # have this many calls under way or waiting, and more are refused.
@@ -16,6 +22,9 @@ CALLS_FOR_A_SLOT = 16
 # One machine may fill this part of a store's free room in a day.
 SHARE_OF_ROOM = 0.1
 DAY_S = 86_400
+# Charges are written to the disk this often, while a machine has used this part of its quota.
+SAVE_EVERY_S = 2.0
+WORTH_SAVING = 0.01
 
 
 class Slots:
@@ -73,18 +82,58 @@ class DiskQuotas:
     counts for little. Charges fade over a day.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, path: Path | None = None) -> None:
+        """The charges are kept in the file `path`, so that a restart does not forgive them."""
+        self._path = path
         self._paid_off_at_s: dict[str, float] = {}  # when each machine's charges will have faded
+        self._has_changed = False
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            if path is not None:
+                self._load(path.read_bytes())
 
-    def charge(self, machine: str, size_bytes: int, room_bytes: int) -> None:
-        if machine in self.used_up():
+    @contextlib.contextmanager
+    def charging(self, machine: str, size_bytes: int, room_bytes: int) -> Iterator[None]:
+        """Lets a whole upload in or refuses it, and charges nothing unless it succeeds.
+
+        A machine that has any quota left may send a blob as large as a trace. If it had to save up
+        for one, its smaller uploads would use up the quota as it came back, and the trace would
+        never get in.
+        """
+        owed_s = min(DAY_S * size_bytes / max(room_bytes * SHARE_OF_ROOM, 1), 2 * DAY_S)
+        since_s = max(self._paid_off_at_s.get(machine, 0.0), time.monotonic())
+        needed_s = owed_s if size_bytes > MAX_FILE_BYTES else 0.0
+        if since_s + needed_s > time.monotonic() + DAY_S:
             reason = f"the machine {machine} has filled {SHARE_OF_ROOM:.0%} of its room in a day"
             raise OSError(errno.EDQUOT, reason)
-        owed_s = DAY_S * size_bytes / max(room_bytes * SHARE_OF_ROOM, 1)
-        since_s = max(self._paid_off_at_s.get(machine, 0.0), time.monotonic())
-        self._paid_off_at_s[machine] = since_s + min(owed_s, 2 * DAY_S)
+        self._paid_off_at_s[machine] = since_s + owed_s
+        try:
+            yield
+        except BaseException:
+            self._paid_off_at_s[machine] -= owed_s
+            raise
+        self._has_changed |= machine in self.used_up(WORTH_SAVING)
 
     def used_up(self, part: float = 1.0) -> tuple[str, ...]:
         """The machines that have used more than this part of their quotas."""
         limit_s = time.monotonic() + part * DAY_S
         return tuple(name for name, at_s in self._paid_off_at_s.items() if at_s > limit_s)
+
+    async def keep_saving(self) -> None:
+        while True:
+            await asyncio.sleep(SAVE_EVERY_S)
+            if self._has_changed and self._path is not None:
+                self._has_changed = False
+                with contextlib.suppress(OSError):  # a full disk takes no uploads either
+                    await asyncio.to_thread(write_private, self._path, self._encode())
+
+    def _encode(self) -> bytes:
+        owed_s = {name: at_s - time.monotonic() for name, at_s in self._paid_off_at_s.items()}
+        record = msgspec.json.encode((time.time(), owed_s))
+        return record + b"\n" + digest(record).encode()
+
+    def _load(self, saved: bytes) -> None:
+        record, _, checksum = saved.partition(b"\n")
+        if digest(record).encode() == checksum:
+            saved_unix_s, owed_s = msgspec.json.decode(record, type=tuple[float, dict[str, float]])
+            saved_s = time.monotonic() - max(time.time() - saved_unix_s, 0.0)
+            self._paid_off_at_s = {name: saved_s + each for name, each in owed_s.items()}
