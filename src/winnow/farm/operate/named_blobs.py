@@ -19,35 +19,35 @@ from winnow.farm.store.calls import Write
 from winnow.trace.hashing import is_blob_id
 
 
-class _Mark(Struct):
+class _TraceMark(Struct):
     type: str
     generation: int = 0
 
 
-class _Campaign(Struct):
+class _CampaignBlobs(Struct):
     plan: str
 
 
-class _Replaying(Struct):
+class _ReplayingBlobs(Struct):
     build: str | None = None
 
 
-class _Night(Struct):
+class _NightBlobs(Struct):
     plans: dict[str, str]
     book: str
     booked_up_to: int = 0
 
 
-class _Job(Struct):
+class _JobBlobs(Struct):
     job: str
     state: str = "queued"
     trace: str | None = None
     result: str | None = None
     explanation: str | None = None
     uncertified: str | None = None
-    campaign: _Campaign | None = None
-    replaying: _Replaying | None = None
-    night: _Night | None = None
+    campaign: _CampaignBlobs | None = None
+    replaying: _ReplayingBlobs | None = None
+    night: _NightBlobs | None = None
     part_of: str | None = None
     lesson: str | None = None
 
@@ -59,16 +59,16 @@ class _HistoryEntry(Struct):
     explanation: str | None = None
 
 
-class _Build(Struct):
+class _BuildBlob(Struct):
     blob: str
 
 
-class _Decision(Struct):
-    stored: _Build | None = None
+class _DecisionBlobs(Struct):
+    stored: _BuildBlob | None = None
 
 
 class _TriageEntry(Struct):
-    decision: _Decision
+    decision: _DecisionBlobs
 
 
 class NamedBlobs:
@@ -81,7 +81,7 @@ class NamedBlobs:
         self._for_good: set[str] = set()
         self._of_open_jobs: dict[str, str | None] = {}  # the trace of each
         self._deleted: set[str] = set()
-        self._nights: dict[str, _Night] = {}
+        self._nights: dict[str, _NightBlobs] = {}
         self._lessons: dict[str, dict[str, int]] = {}  # of open nights, with their versions
         self._version = 0
 
@@ -119,18 +119,18 @@ class NamedBlobs:
     def _take(self, log: str, entry: bytes) -> None:
         kind, _, name = log.partition(".")
         if kind == "trace":
-            self._take_mark(name, msgspec.json.decode(entry, type=_Mark))
+            self._take_mark(name, msgspec.json.decode(entry, type=_TraceMark))
         elif kind == "bundle":
             self._for_good |= _ids_among([name])
         elif kind == "job":
-            self._take_job(msgspec.json.decode(entry, type=_Job))
+            self._take_job(msgspec.json.decode(entry, type=_JobBlobs))
         elif kind == "search":
             self._take_history(entry)
         elif kind == "triage":
             stored = msgspec.json.decode(entry, type=_TriageEntry).decision.stored
             self._for_good |= _ids_among([stored.blob if stored else None])
 
-    def _take_mark(self, trace: str, mark: _Mark) -> None:
+    def _take_mark(self, trace: str, mark: _TraceMark) -> None:
         if mark.type == "Saved":
             self.generations[trace] = mark.generation
             self._deleted.discard(trace)
@@ -138,7 +138,7 @@ class NamedBlobs:
             self.generations.pop(trace, None)
             self._deleted.add(trace)
 
-    def _take_job(self, job: _Job) -> None:
+    def _take_job(self, job: _JobBlobs) -> None:
         blobs = [job.result, job.explanation, job.uncertified]
         blobs += [job.campaign.plan] if job.campaign else []
         blobs += [job.replaying.build] if job.replaying else []
