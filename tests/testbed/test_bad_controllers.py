@@ -7,11 +7,15 @@ from msgspec.structs import replace
 from tests.testbed.toys import LINK_DOWN, SETTLE, all_of, flow_mods, run, toy
 from winnow.replay.driver import Replayer
 from winnow.testbed.errors import FloodError, StartError
+from winnow.testbed.options import Options
 from winnow.testbed.processes.workspace import Workspace
 from winnow.testbed.settling.strain import Strain, Usage
-from winnow.trace.events import Connection, Settle
+from winnow.trace.events import Connection, Message, Settle
+from winnow.trace.scenarios.openflow_types import type_of
 from winnow.trace.targets.declarations import DeclaredInvariant
 from winnow.trace.targets.target import Check
+
+WATCHED = Options(watches_out_grace=True)
 
 
 def test_one_that_fails_to_start_is_shown_with_its_log(tmp_path: Path) -> None:
@@ -144,3 +148,29 @@ def test_an_invariant_that_judged_nothing_is_named_in_the_replays_outcome(tmp_pa
     target = replace(toy(), check=Check(("crash",), 0.3, declared=on_each_state))
     trace = run(tmp_path, target, LINK_DOWN)
     assert trace.summary.idle_invariants == Replayer(trace).attempt().idle_invariants == ("heard",)
+
+
+def test_one_that_is_deadlocked_at_the_end_gets_no_verdict(tmp_path: Path) -> None:
+    summary = run(tmp_path, toy(MODE="hang", grace_s=0.3), LINK_DOWN, options=WATCHED).summary
+    assert "replica 0 had stopped reading" in summary.unjudged
+
+
+def test_the_probe_for_a_deadlock_spares_a_paused_replica_and_leaves_no_record(
+    tmp_path: Path,
+) -> None:
+    pause = {"do": "controller-pause", "replica": 1}
+    trace = run(tmp_path, toy(3), pause, LINK_DOWN, options=WATCHED)
+    assert (trace.summary.violation, trace.summary.unjudged) == (None, "")
+    assert not any(type_of(each.data) == "ECHO_REQUEST" for each in all_of(trace, Message))
+
+
+def test_a_replica_that_never_listens_again_leaves_no_verdict(tmp_path: Path) -> None:
+    crash, start = ({"do": f"controller-{do}", "replica": 1} for do in ("crash", "start"))
+    summary = run(tmp_path, toy(3, MODE="once"), crash, SETTLE, start).summary
+    assert "replica 1 accepted no OpenFlow connection" in summary.unjudged
+
+
+def test_a_replica_that_is_paused_as_it_starts_still_gets_its_time(tmp_path: Path) -> None:
+    lines = [{"do": f"controller-{do}", "replica": 1} for do in ("crash", "start", "pause")]
+    resume = {"do": "controller-resume", "replica": 1, "wait": 31}
+    assert not run(tmp_path, toy(3), *lines, SETTLE, resume).summary.unjudged

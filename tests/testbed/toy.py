@@ -120,6 +120,10 @@ async def main() -> None:
             pids.write(f"{os.getpid()} {child.pid}\n")
     if mode == "broken":
         sys.exit("no such option: --frobnicate")
+    if mode == "once":  # it hangs when it is started for the second time
+        with Path(f"lives-{replica}").open("ab") as lives:
+            time.sleep(3600 * lives.tell())
+            lives.write(b".")
     if mode == "deaf":
         time.sleep(3600)
     await asyncio.start_server(serve_peer, "127.0.0.1", peer_port)

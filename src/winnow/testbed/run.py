@@ -178,6 +178,7 @@ class Run:
             patience_s=grace_s if self._unjudged else patience_s,
             awaits_warmup=is_last,
             awaits_takeover=self._master_was_cut_off,
+            probes=is_watched,
             least_s=self._grace_ends_s - testbed.now_s if is_watched else 0.0,
         )
         if is_last and not (settled.violation or settled.unjudged or is_judged(testbed)):
@@ -201,7 +202,7 @@ class Run:
         self._violation, self.violation_seen_s = settled.violation, settled.seen_s
         self._is_late = settled.is_late
         self._was_starved |= settled.was_starved
-        unjudged = settled.unjudged or testbed.spin_watch.doubt
+        unjudged = settled.unjudged or testbed.spin_watch.doubt or testbed.why_absent
         if unjudged and not (self._unjudged or settled.violation):
             when = f"after input {self._last_burst[-1][0]}" if self._last_burst else "at the start"
             self._unjudged = f"{when}, {unjudged}"

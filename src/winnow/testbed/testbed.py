@@ -16,6 +16,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.clock.speeds import speeds_for
 from winnow.testbed.deployment import Deployment
@@ -192,11 +193,14 @@ class Testbed(Deployment):
 
     def await_listening(self, number: int) -> bool:
         """Waits until a restarted replica accepts OpenFlow connections, and returns whether it
-        does. It gives up at the target's `startup` time limit.
+        does. It gets all of the target's `startup` time once, while no fault stands in its way.
         """
         controller, port = self.replicas[number].main, self.control_ports[number]
+        is_free = not self._is_hindered(number)
+        began_s = self.now_s if is_free and not port.is_overdue else controller.started_s
         while controller.is_running and not port.has_been_reached and not self.crash:
-            if self.now_s > controller.started_s + self.target.check.startup_s:
+            if self.now_s > began_s + self.target.check.startup_s:
+                port.is_overdue |= is_free
                 break
             self.run_once()
         return port.has_been_reached
@@ -224,6 +228,31 @@ class Testbed(Deployment):
             if not (self.target.processes and self._is_hindered(replica.number)):
                 self.await_listening(replica.number)
         return True
+
+    @property
+    def why_absent(self) -> str:
+        """Names a restarted process that has not come back although it has had the time, or returns
+        "". The other replicas may be a sound majority, but its return was never put to the test.
+        """
+        limit = f"within {self.target.check.startup_s:g} s"
+        for member in self.supervisor.unready():
+            if member.is_overdue:
+                return f"{member} was not ready {limit}: {member.why_unready}"
+        for port in self.control_ports:
+            if port.is_overdue and not port.has_been_reached:
+                return f"replica {port.replica} accepted no OpenFlow connection {limit}"
+        return ""
+
+    def probe_replicas(self) -> list[ControlPort]:
+        """Gives something to read to each replica that no fault hinders, and returns their ports."""
+        ports = [
+            port
+            for port in self.control_ports
+            if self.is_in_service(port.replica) and not self._is_hindered(port.replica)
+        ]
+        for port in ports:
+            port.probe()
+        return ports
 
     def run_command(
         self, number: int, command: tuple[str, ...], is_overdue: Callable[[], bool] | None = None

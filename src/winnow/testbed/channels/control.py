@@ -15,6 +15,8 @@ from winnow.trace.events import Connection
 _RETRY_S = 0.003
 _FLAPS, _FLAPS_WITHIN_S = 4, 1.0  # so many hang-ups for each switch, within so long
 _REDIAL_S = 0.05
+# The ECHO_REQUEST of `probe` and its reply are no part of the run, so neither is recorded.
+_PROBE, _PROBE_REPLY = (bytes((VERSION, kind, 0, 8)) + b"WNNW" for kind in (2, 3))
 
 
 @dataclass(eq=False)
@@ -37,6 +39,8 @@ class ControlPort:
         self._hang_ups_s: deque[float] = deque()  # the times of the latest ones
         self._wanted: set[int] = set()
         self._has_answered = False
+        self._probed: list[_Connection] = []  # those on which the probe may still be unread
+        self.is_overdue = False  # it has had all of `startup` to listen, and gets no more
         self.last_opened_s = 0.0
         self.has_spoken = False  # whether it has sent any OpenFlow 1.3 message in this run
 
@@ -72,7 +76,22 @@ class ControlPort:
             self.cut(switch, reset=True)
             self.poller.keep_up()
         self.listener.cancel()
-        self._has_answered = False
+        self._has_answered = self.is_overdue = False
+
+    def probe(self) -> None:
+        """Sends an ECHO_REQUEST on each connection that the replica has ever spoken on.
+
+        A replica that is deadlocked looks just like one that has finished its work, since both are
+        asleep. Only the one that has finished reads the request. It need not answer.
+        """
+        self._probed = [each for each in self._connections.values() if each.has_spoken]
+        for connection in self._probed:
+            connection.write_probe()
+
+    def has_read_probe(self) -> bool:
+        while self._probed and not self._probed[-1].is_unread:
+            self._probed.pop()
+        return not self._probed
 
     def is_connected(self, switch: int) -> bool:
         return switch in self._connections
@@ -129,17 +148,28 @@ class _Connection:
         self._port = port
         self._switch = switch
         self._unframed = b""
+        self._is_open = True
+        self.has_spoken = False
         self._wire = port.open_wire(connection, self._read, lambda: port.hang_up(switch))
         self._to_switch = Channel(~port.replica, switch, self._hand_to_switch)
         to_controller = Channel(switch, ~port.replica, self._wire.write)
         port.exchange.to_controller[switch, port.replica] = to_controller
 
+    def write_probe(self) -> None:
+        self._wire.write(_PROBE)
+
+    @property
+    def is_unread(self) -> bool:
+        return self._is_open and self._wire.is_unread
+
     def _read(self, data: bytes) -> None:
         port = self._port
+        self.has_spoken = True
         messages, rest = split_openflow(self._unframed + data)
         for message in messages:
             port.has_spoken |= message[0] == VERSION
-            port.exchange.send(self._to_switch, message)
+            if message != _PROBE_REPLY:
+                port.exchange.send(self._to_switch, message)
         if rest is None:
             port.exchange.recording.warn(
                 f"replica {port.replica} sent bytes that are no OpenFlow message (their length "
@@ -158,6 +188,7 @@ class _Connection:
         to_controller = exchange.to_controller.pop((self._switch, self._port.replica))
         exchange.close(self._to_switch)
         exchange.close(to_controller)
+        self._is_open = False
         self._wire.close(reset=reset)
         # These two refer back to this object, and only a full garbage collection would free such a
         # cycle. A run makes none, because it would hold the controller's heartbeats up.

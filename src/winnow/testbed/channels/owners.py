@@ -1,7 +1,8 @@
-"""Asks the kernel which process holds the other end of a loopback connection.
+"""Asks the kernel about the other end of a loopback connection: which process holds it, and whether
+that has read what it was sent.
 
 Winnow's proxy usually knows which process is calling it by the connection's source address, since
-each process is given its own. This is the fallback for a connection that was given none. It fails
+each process is given its own. Asking is the fallback for a connection that was given none. It fails
 if the caller has already sent its message and closed the socket, which is why it is not the first
 choice.
 """
@@ -16,13 +17,22 @@ from contextlib import suppress
 _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _REQUEST = 4, 20, 1
 _HEADER = struct.Struct("=IHH8x")
 _ANY_STATE, _ANY_COOKIE = b"\xff" * 4, b"\xff" * 8
-_INODE_AT = _HEADER.size + 68
+_UNREAD_AT, _INODE_AT = _HEADER.size + 56, _HEADER.size + 68
 
 
 def far_inode(connection: socket.socket) -> int:
     """The inode of the socket at the other end, or 0 if that is closed or the kernel will
     not say.
     """
+    return _far_number(connection, _INODE_AT)
+
+
+def far_unread_bytes(connection: socket.socket) -> int:
+    """How many bytes wait to be read at the other end, or 0 if the kernel will not say."""
+    return _far_number(connection, _UNREAD_AT)
+
+
+def _far_number(connection: socket.socket, offset: int) -> int:
     try:
         (far_host, far_port), (host, port) = connection.getpeername(), connection.getsockname()
         hosts = socket.inet_aton(far_host), socket.inet_aton(host)
@@ -35,7 +45,7 @@ def far_inode(connection: socket.socket) -> int:
     except OSError:
         return 0
     is_found = _HEADER.unpack_from(answer)[1] == _SOCK_DIAG_BY_FAMILY
-    return int(struct.unpack_from("=I", answer, _INODE_AT)[0]) if is_found else 0
+    return int(struct.unpack_from("=I", answer, offset)[0]) if is_found else 0
 
 
 def sockets_of(pid: int) -> Iterator[str]:

@@ -14,6 +14,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
+from winnow.testbed.channels.owners import far_unread_bytes
+
 _READ_BYTES = 1 << 16
 _SELECT_LIMIT = 1024
 _MAX_UNSENT_BYTES = 16 << 20
@@ -214,6 +216,11 @@ class Wire:
     @property
     def has_unsent(self) -> bool:
         return bool(self._unsent)
+
+    @property
+    def is_unread(self) -> bool:
+        """Whether the other end has yet to read some of what was written."""
+        return self.has_unsent or far_unread_bytes(self._socket) > 0
 
     def end_writing(self) -> None:
         with suppress(OSError):

@@ -17,6 +17,7 @@ from math import inf
 from typing import NoReturn
 
 from winnow.fabric.wiring import Place
+from winnow.testbed.channels.control import ControlPort
 from winnow.testbed.declared.commands import ask_for_voters, check_commands
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.idleness import cpu_waits_s
@@ -92,6 +93,7 @@ def settle(
     patience_s: float,
     awaits_takeover: bool = False,
     awaits_warmup: bool = False,
+    probes: bool = False,
     least_s: float = 0.0,
 ) -> Settled:
     """Keeps messages moving until the controller has finished its work, and returns whether the
@@ -101,7 +103,8 @@ def settle(
     violation, and `patience_s` if it is still at work. `awaits_takeover` says that the master has
     just been cut off, so an election is to come. With `awaits_warmup`, the controller gets the
     target's `warmup` time again to set up a switch that has reconnected. The network is not called
-    sound before `least_s`, however quiet it is.
+    sound before `least_s`, however quiet it is. With `probes`, the replicas must also show that
+    they are not deadlocked.
     """
     testbed.voters = ask_for_voters(testbed)
     has_waited_in_vain = not testbed.await_ready()
@@ -139,6 +142,7 @@ def settle(
                     return Settled(None, unjudged=unjudged)
                 unjudged = unjudged or work.why_unfinished(elapsed_s)
                 unjudged = unjudged or (_why_cold(testbed) if awaits_warmup else "")
+                unjudged = unjudged or (work.why_stuck() if probes else "")
                 if not unjudged and is_judged(testbed):
                     return _judge_by_commands(testbed, clock, grace_s)
                 if not unjudged or elapsed_s >= patience_s:
@@ -261,6 +265,7 @@ class _WorkWatch:
         self._window_s = testbed.target.check.grace_s / 2
         self._mark = (testbed.now_s, testbed.quiet.idle_clock_s)
         self._idle_share = 1.0  # how much of the latest window the controller was idle
+        self._probed: list[ControlPort] | None = None
 
     def look(self) -> None:
         now_s, idle_s = self._testbed.now_s, self._testbed.quiet.idle_clock_s
@@ -284,6 +289,15 @@ class _WorkWatch:
                 return ""
         remedy = "raise `startup` or `grace`"
         return f"the controller was still at work after {elapsed_s:.0f} s ({remedy})"
+
+    def why_stuck(self) -> str:
+        """Probes the replicas at the first call, and names one that has not read its probe yet."""
+        if self._probed is None:
+            self._probed = self._testbed.probe_replicas()
+        for port in self._probed:
+            if not port.has_read_probe():
+                return f"replica {port.replica} had stopped reading from its switches"
+        return ""
 
 
 class _GraceClock:
