@@ -20,6 +20,7 @@ from winnow.diagnosis.diagnose import diagnose
 from winnow.minimize.entries import BATCH_SIZE, HITS_TO_CERTIFY, Certificate, NumberedAttempt
 from winnow.replay.attempt import ATTEMPT, Attempt, Subsequence, for_a_batch
 from winnow.replay.plan import ReplayPlan, stored_plan, whole_inputs
+from winnow.trace.crashes import without_last_words
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Input, Trace
 from winnow.trace.file import Cover, encode_trace, parse_cover, parse_trace
@@ -236,9 +237,10 @@ def audit_result(original: Cover, certificate: Certificate | None, data: bytes) 
     checked = verified(parse_trace(data))
     _require(checked.certificate == certificate, "it holds another certificate")
     claimed, header = checked.certificate.original, original.header
+    violation = original.summary.violation
     _require(
-        (claimed.run_id, claimed.violation, checked.result.header.target)
-        == (header.run_id, original.summary.violation, header.target),
+        (claimed.run_id, without_last_words(claimed.violation), checked.result.header.target)
+        == (header.run_id, violation and without_last_words(violation), header.target),
         "it is the result of another trace",
     )
     for each in checked.certificate.attempts:

@@ -22,7 +22,7 @@ from winnow.testbed.exchange import Exchange
 from winnow.testbed.options import Options
 from winnow.testbed.policy import Policy
 from winnow.testbed.processes import diverting
-from winnow.testbed.processes.crash import crash_violation
+from winnow.testbed.processes.crash import crash_violation, tail_with_the_error
 from winnow.testbed.processes.machine import Machine
 from winnow.testbed.processes.member import Member, Surroundings
 from winnow.testbed.processes.supervisor import Supervisor
@@ -151,9 +151,11 @@ class Deployment:
         assert process and process.exit_status is not None
         self._cut_connections(member)
         name = member.id.name if self.target.processes else ""
-        violation = crash_violation(
-            member.id.machine, process.exit_status, list(process.tail), name
-        )
+        log, status = list(process.log), process.exit_status
+        stale_lines = len(log) - process.fresh_lines
+        violation = crash_violation(member.id.machine, status, log, name, stale_lines)
+        process.tail.clear()
+        process.tail.extend(tail_with_the_error(log, status))
         if "crash" in self.target.check.invariants:
             self.crash = self.crash or violation
             self._crashed.append(member.id)

@@ -25,6 +25,7 @@ from winnow.testbed.settling.settle import LONGEST_IN_GRACES, Settled, is_judged
 from winnow.testbed.settling.strain import Strain, Usage
 from winnow.testbed.testbed import Testbed
 from winnow.testbed.unheard import UnheardMoves
+from winnow.trace import crashes
 from winnow.trace.events import Header, Input, Settle, Summary
 from winnow.trace.file import TraceWriter, encode_trace, parse_trace
 from winnow.trace.output import OUTPUT, pack_output
@@ -126,6 +127,8 @@ class Run:
         testbed.poller.tick()
         time_us = testbed.exchange.now_us
         recording.begin_step()
+        if not self._burst:
+            testbed.supervisor.mark_logs()
         # The record must precede all that the input causes. It is completed once the input is done.
         position = recording.add(Input(time_us, number, line, master, changed=True))
         recording.events += 1
@@ -241,6 +244,7 @@ class Run:
             why_real_time=testbed.clock.obstacle,
             log_tails=tuple(machine.log_tail for machine in testbed.machines),
             idle_invariants=testbed.idle_invariants,
+            crash_rules=crashes.RULES,
         )
 
     def finish(self, attachments: dict[str, bytes] | None = None) -> Summary:

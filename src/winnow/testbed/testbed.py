@@ -244,7 +244,7 @@ class Testbed(Deployment):
         return ""
 
     def probe_replicas(self) -> list[ControlPort]:
-        """Gives something to read to each replica that no fault hinders, and returns their ports."""
+        """Gives each replica that no fault hinders something to read. Returns their ports."""
         ports = [
             port
             for port in self.control_ports

@@ -148,6 +148,7 @@ class Summary(Struct, frozen=True):
     # Whether `unjudged` is the controller's doing. If not, it is the machine's or Winnow's.
     is_controllers_doing: bool = False
     idle_invariants: tuple[str, ...] = ()  # the target's own that never had anything to judge
+    crash_rules: int = 0  # the version of the rules by which a crash was named (see crashes.py)
 
     @property
     def clock(self) -> Clock:

@@ -28,6 +28,7 @@ from winnow.trace.blocks import (
     corrupt,
     split_blocks,
 )
+from winnow.trace.crashes import with_crash_read_anew
 from winnow.trace.errors import BadInputError
 from winnow.trace.events import Header, Record, Summary, Trace
 from winnow.trace.flaws import FlawError
@@ -234,6 +235,7 @@ def _cover_of(blocks: list[Block]) -> Cover:
     if (speed := _old_speed(blocks)) != 1:
         summary = structs.replace(stretched(summary, speed), speed=speed)
     check_cover(header, summary)
+    summary = with_crash_read_anew(summary)
     attached = blocks[-2].unpack()
     if _declared_length(attached) > MAX_ATTACHMENTS:
         raise corrupt(f"it has more than {MAX_ATTACHMENTS} attachments")

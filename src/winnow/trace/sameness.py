@@ -23,6 +23,7 @@ from enum import IntEnum
 
 from msgspec.structs import replace
 
+from winnow.trace.crashes import is_same_crash
 from winnow.trace.violation import Violation, Witness
 
 # A route to a host's old port ends in one of these ways. Which one depends only on the path.
@@ -112,6 +113,8 @@ def _are_one_cause(one: Witness, other: Witness, violation: Violation) -> bool:
 def _likeness(one: Witness, recorded: Violation, other: Witness, seen: Violation) -> _Likeness:
     if manner_of(one) != manner_of(other) or _deafness(other) > _deafness(one):
         return _Likeness.NONE
+    if recorded.invariant == "crash":
+        return _Likeness.SAME_PLACE if is_same_crash(one, other) else _Likeness.NONE
     share_a_host = not _hosts_hurt(one).isdisjoint(_hosts_hurt(other))
     if one.kind in _SEEKS_A_HOST and other.kind in _SEEKS_A_HOST:
         # If a replay leaves out some of a host's moves, its frames go to a different wrong port.

@@ -10,6 +10,15 @@ class Hop(Struct, frozen=True, array_like=True):
     in_port: int
 
 
+class LastWords(Struct, frozen=True, omit_defaults=True):
+    """What a process died of, in the form in which crashes are compared (see crashes.py)."""
+
+    names: str  # its last errors, masked, each with the function that raised it
+    process: str = ""  # its name, if the target has several
+    is_stale: bool = False  # the process lived on after them for a while, so they may be harmless
+    is_cut: bool = False  # an older trace has kept so little of the log that there may be more
+
+
 class Witness(Struct, frozen=True, omit_defaults=True):
     """One way in which an invariant is broken, such as frames that are lost at one switch."""
 
@@ -28,6 +37,7 @@ class Witness(Struct, frozen=True, omit_defaults=True):
     # Winnow's own faults had kept the controller from hearing that the addressees had moved.
     is_unheard: bool = False
     is_heard_by_minority: bool = False  # only a replica that was cut off heard of the move
+    last_words: LastWords | None = None  # of a crash
 
 
 class Violation(Struct, frozen=True, omit_defaults=True):

@@ -1,4 +1,14 @@
+import subprocess
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
 from winnow.testbed.processes.crash import crash_violation
+from winnow.trace.crashes import TAIL_LINES, with_crash_read_anew
+from winnow.trace.events import Summary
+from winnow.trace.sameness import same_violation
+from winnow.trace.violation import Violation, Witness
 
 
 def place(*log: str) -> str:
@@ -11,9 +21,150 @@ def test_an_error_that_the_controller_lived_through_does_not_name_its_crash() ->
 
 def test_last_words_and_a_panic_tell_crashes_apart() -> None:
     assert place("leader is 2", "error: no route for 7", "  at route") == "error: no route for #"
-    assert place("panic: nil map", "", "goroutine 1 [running]:", "main.main()") == "panic: nil map"
+    panic = ("panic: nil map", "", "goroutine 1 [running]:", "main.main()")
+    assert place(*panic) == "panic: nil map in main.main"
 
 
 def test_a_line_that_only_repeats_the_signal_does_not_make_another_crash() -> None:
     last_words = "00004|fatal_signal|WARN|terminating with signal 11 (Segmentation fault)"
     assert crash_violation(0, -11, [last_words]) == crash_violation(0, -11, [])
+
+
+SOURCE = """
+#include <stdlib.h>
+void on_link(void) { volatile char *p = malloc(8); free((void *)p); p[1] = 1; }
+void on_host(void) { volatile char *p = malloc(8); p[9] = 1; }
+int main(int count, char **words) { if (count > 1) on_link(); else on_host(); }
+"""
+
+LIVED_THROUGH = [
+    "Task exception was never retrieved",
+    "Traceback (most recent call last):",
+    '  File "poller.py", line 3, in poll',
+    "    await switch.read_ports()",
+    "TimeoutError: no answer",
+    "leader is 2",
+]
+
+
+def test_a_use_after_free_and_an_overflow_in_another_function_are_two_crashes(
+    tmp_path: Path,
+) -> None:
+    (tmp_path / "toy.c").write_text(SOURCE)
+    subprocess.run(
+        ["gcc", "-g", "-fsanitize=address", "toy.c", "-o", "toy"], cwd=tmp_path, check=True
+    )
+    logs = [
+        subprocess.run(
+            [tmp_path / "toy", *words], capture_output=True, text=True, check=False
+        ).stderr
+        for words in (["link"], [])
+    ]
+    assert "heap-use-after-free" in logs[0] and "heap-buffer-overflow" in logs[1]
+    one, other = (crash_violation(0, 1, log.splitlines()[-TAIL_LINES:]) for log in logs)
+    assert not same_violation(one, other), f"both are known only as {one.witnesses[0].place!r}"
+
+
+def test_a_traceback_that_the_controller_lived_through_does_not_name_its_crash() -> None:
+    one, other = (
+        crash_violation(0, 1, [*LIVED_THROUGH, last_words])
+        for last_words in ("FATAL: the generation went backwards", "FATAL: the routes are corrupt")
+    )
+    assert not same_violation(one, other), f"both are known only as {one.witnesses[0].place!r}"
+
+
+def python(function: str, error: str) -> str:
+    frame = f'  File "a.py", line 3, in {function}\n    f()'
+    return f"Traceback (most recent call last):\n{frame}\n{error}"
+
+
+def java(function: str, depth: int = 1) -> str:
+    frames = ["java.base/java.util.ArrayDeque.pop", f"Main.{function}", *["Main.serve"] * depth]
+    return "\n\tat ".join(["java.util.NoSuchElementException", *(f"{f}(A.java:1)" for f in frames)])
+
+
+def go(function: str, others: int = 0) -> str:
+    stack = f"panic({{0x1}})\n\t/go/panic.go:1\nmain.(*Table).{function}(0x2)\n\t/src/main.go:12"
+    idle = "\n\ngoroutine 2 [select]:\nmain.idle()\n\t/src/main.go:40" * others
+    return f"panic: nil map\n\ngoroutine 1 [running]:\n{stack}{idle}"
+
+
+def crash(log: str) -> Violation:
+    return crash_violation(0, 1, log.splitlines())
+
+
+@pytest.mark.parametrize(
+    "log",
+    [
+        python("WORD", "KeyError: 3") + "\nFATAL: giving up",
+        python("WORD", "KeyError: 3") + "\nTask was destroyed but it is pending!" * 50,
+        python("WORD", "KeyError: 3") + "\nException ignored in: <f>\n" + python("g", "OSError"),
+        python("WORD", "KeyError: 3")
+        + "\n\nThe above exception was the direct cause of the following exception:\n\n"
+        + python("main", "Died: a task failed"),
+        python("WORD", '  File "/usr/lib/python3.11/queue.py", line 1, in get\n_queue.Empty'),
+        java("WORD", depth=1000),
+        "java.lang.RuntimeException\n\tat Main.main(A.java:1)\nCaused by: " + java("WORD"),
+        go("WORD", others=300),
+        "TypeError: no port\n    at WORD (/src/a.js:1:2)\n\nNode.js v20.1.0",
+        "toy: toy.c:12: WORD: Assertion `port' failed.\nAborted (core dumped)",
+        "terminate called after throwing an instance of 'std::out_of_range'\n  what():  WORD",
+        '{"level":"fatal","ts":"2027-01-05","msg":"WORD failed"}',
+        "F0105 12:00:01.5 routes.go:12] WORD failed",
+    ],
+)
+def test_crashes_that_differ_only_in_their_function_are_two(log: str) -> None:
+    one, other = (crash(log.replace("WORD", word)) for word in ("reroute", "rebalance"))
+    assert same_violation(one, one)
+    assert not same_violation(one, other)
+
+
+@pytest.mark.parametrize(
+    ("one", "other"),
+    [
+        ("FATAL pending: []", "FATAL pending: [Port(1), Port(2)]"),
+        ("FATAL pending: ", "FATAL pending: 1, 2"),
+        ("Sunday, May 31 11:59 PM FATAL no route", "Monday, June 1 12:01 AM FATAL no route"),
+        (java("reroute"), java("reroute", depth=100)),
+        (python("poll", "TimeoutError") + "\n" + go("reroute"), go("reroute", others=50)),
+    ],
+)
+def test_one_crash_is_known_in_other_words(one: str, other: str) -> None:
+    assert same_violation(crash(one), crash(other))
+    assert same_violation(crash(other), crash(one))
+
+
+def test_only_words_from_before_the_latest_inputs_may_fail_to_come_back() -> None:
+    log = ["FATAL: no route"]
+    silent, stale = crash(""), crash_violation(0, 1, log, stale_lines=1)
+    assert same_violation(stale, silent) and same_violation(stale, crash(*log))
+    assert not same_violation(crash(*log), silent)
+    assert not same_violation(stale, crash("FATAL: no leader"))
+
+
+def as_once_recorded(log: str, place: str, error: str) -> Violation:
+    text = "replica 0 exited with status 1" + (f": {error}" if error else "")
+    violation = Violation("crash", (Witness("status 1", place, text),))
+    tail = "\n".join(log.splitlines()[-TAIL_LINES:])
+    read = with_crash_read_anew(Summary(0, 0, 0, 0, 0, violation, log_tails=(tail,))).violation
+    assert read and replace(read.witnesses[0], last_words=None) == violation.witnesses[0]
+    assert same_violation(violation, read), "its certificate must still verify"
+    return read
+
+
+def test_the_crash_of_an_older_trace_is_read_anew_from_its_log() -> None:
+    in_python = python("f", "KeyError: 3")
+    old = as_once_recorded(in_python, "KeyError: # in f", "KeyError: 3")
+    assert same_violation(old, crash(in_python))
+    assert not same_violation(old, crash(python("g", "KeyError: 3")))
+    for old, log in (
+        (as_once_recorded(go("reroute"), "panic: nil map", "panic: nil map"), go),
+        (as_once_recorded(java("reroute", 20), "", ""), java),
+    ):
+        assert same_violation(old, crash(log("reroute")))
+        assert not same_violation(old, crash(log("rebalance")))
+
+
+def test_an_older_trace_that_kept_too_little_of_its_log_still_comes_back() -> None:
+    for log in (java("reroute", depth=100), go("reroute", others=50)):
+        assert same_violation(as_once_recorded(log, "", ""), crash(log))

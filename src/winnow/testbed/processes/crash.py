@@ -1,56 +1,43 @@
 """Describes the unexpected exit of a controller's process, so that different crashes can be told
-apart and the same crash can be recognised in a replay.
+apart and the same crash can be recognised in a replay (see trace/crashes.py).
 """
 
-import re
 from collections.abc import Sequence
 
-from winnow.trace.violation import Violation, Witness
+from msgspec.structs import replace
 
-_FATAL = re.compile(r"exception|panic|fatal|assert|abort|(?<!de)fault", re.IGNORECASE)
-_ERROR = re.compile(r"error", re.IGNORECASE)
-_PYTHON_FRAME = re.compile(r'\s*File ".*", line \d+, in (\S+)')
-_GO_PANIC = re.compile(r"panic: |fatal error: ")
-_VALUE = re.compile(r"""'[^']*'|"[^"]*"|[\w:./-]*\d[\w:./-]*""")
-_LINES_SEARCHED = 12
-_MAX_PLACE_CHARS = 200
+from winnow.trace.crashes import TAIL_LINES, read_crash
+from winnow.trace.violation import Violation, Witness
 
 
 def crash_violation(
-    replica: int, exit_status: int, log_tail: Sequence[str], process: str = ""
+    replica: int, exit_status: int, log: Sequence[str], process: str = "", stale_lines: int = 0
 ) -> Violation:
-    """Makes the `crash` violation for a process that exited, from its exit status and the last
-    error in its log. If the controller has several processes, `process` names the one that exited,
-    so that crashes of different ones are never taken for the same bug.
+    """Makes the `crash` violation for a process that exited, from its exit status and its log.
+
+    If the controller has several processes, `process` names the one that exited, so that crashes of
+    different ones are never taken for the same bug. The first `stale_lines` of the log were printed
+    before the latest group of inputs.
     """
-    kind = f"signal {-exit_status}" if exit_status < 0 else f"status {exit_status}"
-    # A signal handler's "terminating with signal 11" is ignored. It adds nothing, and the process
-    # sometimes dies before printing it, which would make one crash look like two.
-    repeats_it = re.compile(rf"\bsignal {-exit_status}\b")
-    error, function = _last_error([line for line in log_tail if not repeats_it.search(line)])
-    place = _VALUE.sub("#", error)[:_MAX_PLACE_CHARS] + (f" in {function}" if function else "")
-    who = f"replica {replica}"
+    kind = _kind_of(exit_status)
+    reading = read_crash(log, kind, stale_lines)
+    who, place = f"replica {replica}", reading.last_words.names
     if process:
         who, place = f"process {process} of {who}", f"{process}: {place}".rstrip(": ")
-    text = f"{who} exited with {kind}" + (f": {error}" if error else "")
-    return Violation("crash", (Witness(kind=kind, place=place, text=text),))
+    text = f"{who} exited with {kind}" + (f": {reading.error}" if reading.error else "")
+    last_words = replace(reading.last_words, process=process)
+    return Violation("crash", (Witness(kind, place, text, last_words=last_words),))
 
 
-def _last_error(lines: Sequence[str]) -> tuple[str, str]:
-    """Finds the last line of a log that reports an error, and the function that raised it if the
-    log shows that.
+def tail_with_the_error(log: Sequence[str], exit_status: int) -> list[str]:
+    """The end of a crashed process's log. If its stack is so long that the error would be missing,
+    the middle of the stack is left out instead.
     """
-    frames = [at for at, line in enumerate(lines) if _PYTHON_FRAME.match(line)]
-    if frames and len(lines) - frames[-1] <= _LINES_SEARCHED:
-        function = lines[frames[-1]].split()[-1]
-        for line in lines[frames[-1] + 1 :]:
-            if line and not line[0].isspace():
-                return line, function
-    if panics := [line for line in lines if _GO_PANIC.match(line)]:
-        return panics[0].strip(), ""  # Go prints it above a stack trace that may be long
-    # A controller survives many errors, so a mere error counts only if nothing was logged after it.
-    said = [line for line in lines[-_LINES_SEARCHED:] if line.strip()]
-    last_words = [line for line in said if not line[0].isspace()][-1:]
-    errors = [line for line in said if _FATAL.search(line)]
-    errors += [line for line in last_words if _ERROR.search(line)]
-    return (errors[-1].strip() if errors else ""), ""
+    at, half = read_crash(log, _kind_of(exit_status)).at, TAIL_LINES // 2
+    if at >= len(log) - TAIL_LINES:
+        return list(log[-TAIL_LINES:])
+    return [*log[at : at + half], "\t...", *log[1 - half :]]
+
+
+def _kind_of(exit_status: int) -> str:
+    return f"signal {-exit_status}" if exit_status < 0 else f"status {exit_status}"

@@ -167,7 +167,7 @@ class Member:
 
     def _read_logged_line(self, line: str) -> None:
         if self.process:
-            self.process.tail.append(line)
+            self.process.keep_line(line)
         self._read_line(line)
 
     def _read_line(self, line: str) -> None:

@@ -18,9 +18,10 @@ from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.processes import reaper
 from winnow.testbed.processes.idleness import IdleProbe, are_stopped
 from winnow.testbed.processes.log_files import LineReader
+from winnow.trace.crashes import TAIL_LINES
 
 _LONGEST_STOPPING_S = 0.1
-_TAIL_LINES = 40
+_LOG_LINES = 5000  # enough for the longest stack that a crash is likely to print
 _READ_BYTES = 1 << 16
 _REAPER_PATIENCE_S = 30.0
 
@@ -70,7 +71,9 @@ class Process:
         self._report = b""
         self._lines = LineReader(self._take_line)
         self._is_watched = True
-        self.tail: deque[str] = deque(maxlen=_TAIL_LINES)
+        self.tail: deque[str] = deque(maxlen=TAIL_LINES)
+        self.log: deque[str] = deque(maxlen=_LOG_LINES)
+        self.fresh_lines = 0  # how many have come since the latest group of inputs began
         self.exit_status: int | None = None  # negative for a signal
         poller.watch(self._output, self._serve_output)
         poller.watch(self._lifeline.fileno(), self._serve_lifeline)
@@ -150,6 +153,11 @@ class Process:
             self._poller.forget(self._output)
         self._lines.feed(data)
 
-    def _take_line(self, line: str) -> None:
+    def keep_line(self, line: str) -> None:
         self.tail.append(line)
+        self.log.append(line)
+        self.fresh_lines += 1
+
+    def _take_line(self, line: str) -> None:
+        self.keep_line(line)
         self._on_line(line)

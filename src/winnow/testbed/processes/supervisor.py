@@ -67,6 +67,12 @@ class Supervisor:
             elif member.is_due and self.machines[member.id.machine].may_start(member):
                 self._start(member)
 
+    def mark_logs(self) -> None:
+        """Notes that a group of inputs begins, which all that has been logged so far is before."""
+        for member in self.members:
+            if member.process:
+                member.process.fresh_lines = 0
+
     def unready(self) -> Iterator[Member]:
         """Yields the processes that are starting, or waiting to start, and are not ready yet."""
         for member in self.members:

@@ -1,0 +1,239 @@
+"""Reads from a process's log what it died of, and says whether two crashes are the same one.
+
+A log is a series of *entries*: a line, with any stack that belongs to it. An entry is a *report* if
+it has a stack, or speaks of something fatal. A crash is known by the reports that end its log, each
+as its error and the innermost function that is the program's own:
+
+    leader is 2                                            no report
+    Exception in thread "main" java.util.NoSuchElementException: port 7
+        at java.util.ArrayDeque.pop(ArrayDeque.java:594)   the library's
+        at Routes.withdraw(Routes.java:12)
+
+That is "Exception in thread # java.util.NoSuchElementException: port # in Routes.withdraw". What
+can differ between two runs of one bug is masked: numbers, dates, quoted values and lists. Lines of
+the source are left out too, since they move from one build to the next.
+"""
+
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from winnow.trace.events import Summary
+from winnow.trace.violation import LastWords, Violation, Witness
+
+TAIL_LINES = 40  # how much of each process's log a trace's summary has
+RULES = 1  # the version of these rules, which a summary states
+
+_ENTRIES_SEARCHED = 12
+_MOST_REPORTS = 3
+_LONGEST_LINE = 1000
+_LONGEST_ERROR = 200
+
+_FATAL = re.compile(
+    r"(?i:exception|panic|fatal|critical|assert|abort|(?<!de)fault)"
+    r"|^F\d{4} |^terminate called|^SUMMARY: \w+Sanitizer: "
+)
+_ERROR = re.compile(r"error", re.IGNORECASE)
+# Python's exception groups draw a box round their tracebacks.
+_BOX = re.compile(r"^ +(?:\| ?|\+[-+ \d]*$|\+ (?=Exception Group))")
+# The lines that are not indented, and still belong to the entry before them.
+_GOES_ON = re.compile(
+    r"(?:Exception Group )?Traceback \(most|During handling of|The above exception|\[signal SIG"
+    r"|stack backtrace:|note: |Node\.js v"
+)
+_GOROUTINE = re.compile(r"goroutine \d+ .*\]:$|runtime stack:$")
+_GO_PANIC = re.compile(r"panic: |fatal error: ")
+_PYTHON_FRAME = re.compile(r' +File "(?P<file>.*)", line \d+, in (?P<function>\S+)')
+_PYTHON_LIBRARY = re.compile(r"<frozen |(?!.*-packages/).*/lib(?:64)?/python3")
+_AT_FRAME = re.compile(r"\s+at (?:async |new )?(?:[\w.@-]*/+)*(?P<function>[^\s(/]+) ?\((?!node:)")
+_GO_FRAME = re.compile(r"(?P<function>\S+)\([^()]*\)$")
+_LIBRARY = re.compile(r"(?:java|javax|jdk|sun|scala|kotlin|runtime|log|sync|internal)[./]|panic$")
+_RUST_PANIC = re.compile(r"thread .* panicked at (?:.*, )?(?P<file>\S+):\d+:\d+(?P<goes_on>:?)$")
+_SANITIZER = re.compile(r"SUMMARY: \w+Sanitizer: ")
+_WHO = re.compile(r"(?:process (?P<process>\S+) of )?replica (?P<replica>\d{1,6}) exited")
+
+# In a log of JSON or of key=value pairs, the quoted message is all that there is to go by.
+_MESSAGE = re.compile(r'\b(?:msg|message|err|error)(?:": ?|=)"((?:[^"\\]|\\.)*)"')
+_VALUE = re.compile(
+    r"""'[^']*'|"[^"]*"|(?<![\w:./-])[\w:./-]*\d[\w:./-]*|\b(?:[AP]M|"""
+    r"(?:Mon|Tues?|Wed(?:nes)?|Thu(?:rs)?|Fri|Sat(?:ur)?|Sun)(?:day)?|Jan(?:uary)?|Feb(?:ruary)?|"
+    r"Mar(?:ch)?|Apr(?:il)?|May|June?|July?|Aug(?:ust)?|Sep(?:tember)?|Oct(?:ober)?|"
+    r"Nov(?:ember)?|Dec(?:ember)?)\b"
+)
+_LIST = re.compile(r"[\[{](?:[^\[\]{}#,]*[#,][^\[\]{}]*)?[\]}]|\bset\(\)|\([#, ]*\)|#(?:, ?#)+")
+
+
+@dataclass
+class _LogEntry:
+    at: int  # the index of its line in the log
+    line: str
+    function: str = ""  # the innermost one of its stack, if it has a stack
+    is_own: bool = False  # that function is the program's, and no library's
+    is_wrapper: bool = False  # its exception was raised because of the one before it
+
+    @property
+    def is_report(self) -> bool:
+        return bool(self.function or _FATAL.search(self.line))
+
+    @property
+    def name(self) -> str:
+        error = ": ".join(_MESSAGE.findall(self.line)) or self.line
+        error, count = _VALUE.sub("#", error), 1
+        while count:  # from the innermost list outwards
+            error, count = _LIST.subn("#", error)
+        return error.strip()[:_LONGEST_ERROR] + (f" in {self.function}" if self.function else "")
+
+
+@dataclass(frozen=True)
+class Reading:
+    last_words: LastWords
+    error: str  # the line that says what went wrong, as it was printed, or ""
+    at: int  # its index in the log
+
+
+def read_crash(log: Sequence[str], kind: str, stale_lines: int = 0) -> Reading:
+    """Finds what a process died of. `kind` is its ending, such as "signal 11". The first
+    `stale_lines` of the log were printed before the latest group of inputs.
+    """
+    # A signal handler's "terminating with signal 11" is ignored. It adds nothing, and the process
+    # sometimes dies before printing it, which would make one crash look like two.
+    repeats_it = re.compile(rf"\b{re.escape(kind)}\b" if kind.startswith("signal") else "(?!)")
+    entries = [each for each in _entries_of(log) if not repeats_it.search(each.line)]
+    reports = _last_reports(entries)
+    fresh = [each for each in reports if each.at >= stale_lines]
+    if not (reports or kind.startswith("signal")):
+        # A program may say much as it shuts down, as asyncio does of each task that it destroys.
+        reports = [each for each in entries if each.function and each.at >= stale_lines][-1:]
+    reports = fresh or reports
+    names = "; ".join(dict.fromkeys(each.name for each in reports))
+    last_words = LastWords(names, is_stale=bool(reports) and not fresh)
+    if not reports:
+        return Reading(last_words, "", len(log))
+    shown = next((each for each in reversed(reports) if each.function), reports[-1])
+    return Reading(last_words, shown.line.strip(), shown.at)
+
+
+def _entries_of(log: Sequence[str]) -> list[_LogEntry]:
+    entries: list[_LogEntry] = []
+    above = _LogEntry(0, "")  # Python prints its stack above the error, and the others below
+    lines = [_BOX.sub("", line[:_LONGEST_LINE]) for line in log]
+    for at, line in enumerate(lines):
+        last = entries[-1] if entries else _LogEntry(0, "")
+        if frame := _PYTHON_FRAME.match(line):
+            is_own = not _PYTHON_LIBRARY.match(frame["file"])
+            if is_own or not above.is_own:
+                above.function, above.is_own = frame["function"], is_own
+        elif frame := _AT_FRAME.match(line):
+            _note_frame_below(last, frame["function"])
+        elif _GOROUTINE.match(line) and (panic := _go_panic_among(entries)):
+            # Go is dying. It may print thousands of lines more, about its other goroutines.
+            for frame in filter(None, map(_GO_FRAME.match, lines[at:])):
+                _note_frame_below(panic, frame["function"])
+            return [panic]
+        elif _SANITIZER.match(line) and any(each.endswith("==ABORTING") for each in lines[-3:]):
+            return [_LogEntry(at, line)]  # it names the error and the function
+        elif line.startswith("  what(): "):
+            last.line += line  # of C++
+        elif _GOES_ON.match(line):
+            above.is_wrapper |= "exception" in line
+        elif (rust := _RUST_PANIC.match(last.line)) and rust["goes_on"] and at == last.at + 1:
+            last.line, last.at = line, at  # Rust's message is on a line of its own
+        elif line.strip() and not line[0].isspace():
+            above.at, above.line = at, line
+            above.is_wrapper |= line.startswith("Caused by: ")
+            if rust := _RUST_PANIC.match(line):
+                above.function, above.is_own = rust["file"], True
+            if above.function and last.line.startswith("Exception ignored"):
+                entries.pop()  # Python says so of errors in its own tidying up
+            else:
+                entries.append(above)
+            above = _LogEntry(0, "")
+    return entries
+
+
+def _note_frame_below(entry: _LogEntry, function: str) -> None:
+    is_own = not _LIBRARY.match(function)
+    if not entry.function or (is_own and not entry.is_own):
+        entry.function, entry.is_own = function, is_own
+
+
+def _go_panic_among(entries: Sequence[_LogEntry]) -> _LogEntry | None:
+    recent = entries[-_ENTRIES_SEARCHED:]
+    return next((each for each in recent if _GO_PANIC.match(each.line)), None)
+
+
+def _last_reports(entries: Sequence[_LogEntry]) -> list[_LogEntry]:
+    """The last report, and the reports that lead straight up to it, back to the first with a stack.
+
+    So "FATAL: giving up" does not hide the exception above it, and an exception that only wraps
+    another does not hide that one.
+    """
+    reports: list[_LogEntry] = []
+    for entry in reversed(entries[-_ENTRIES_SEARCHED:]):
+        # A controller survives many errors, so a mere error counts only if nothing came after it.
+        if entry.is_report or (entry is entries[-1] and _ERROR.search(entry.line)):
+            reports.insert(0, entry)
+            if len(reports) == _MOST_REPORTS or (entry.function and not entry.is_wrapper):
+                break
+        elif reports:
+            break
+    return reports
+
+
+def is_same_crash(one: Witness, other: Witness) -> bool:
+    if not (one.last_words and other.last_words) and one.place == other.place:
+        return True  # all that is known of a crash that an older Winnow named
+    less, more = sorted(map(_words_of, (one, other)), key=lambda each: len(_bare(each)))
+    if less.process != more.process:
+        return False
+    if _bare(less) == _bare(more) or (less.is_cut and _bare(more).endswith(_bare(less))):
+        return True
+    return more.is_stale and not _bare(less)
+
+
+def _words_of(witness: Witness) -> LastWords:
+    who = _WHO.match(witness.text)
+    process = (who and who["process"]) or ""
+    names = witness.place.removeprefix(process).lstrip(": ")
+    return witness.last_words or LastWords(names, process)
+
+
+def _bare(words: LastWords) -> str:
+    """Leaves out the masks, since a list of values may as well be empty."""
+    return re.sub(r"[#\s]", "", words.names)
+
+
+def with_crash_read_anew(summary: Summary) -> Summary:
+    """Reads the crash in an older trace's summary by today's rules, from the end of the log that it
+    has kept. All that the summary says stays as it is, since certificates and records repeat it.
+    """
+    violation = summary.violation
+    if summary.crash_rules >= RULES or violation is None or violation.invariant != "crash":
+        return summary
+    witness = violation.witnesses[0]
+    who = _WHO.match(witness.text)
+    if not who or int(who["replica"]) >= len(summary.log_tails):
+        return summary
+    process, tail = who["process"] or "", summary.log_tails[int(who["replica"])]
+    own = tail.rpartition(f"--- {process} ---\n")[2].partition("\n--- ")[0] if process else tail
+    log = own.rsplit("\n", TAIL_LINES)[-TAIL_LINES:]
+    reading = read_crash(log, witness.kind)
+    # If hardly anything stands above its last words, their beginning may be missing.
+    above = sum(each.at < reading.at for each in _entries_of(log))
+    is_cut = len(log) == TAIL_LINES and above < _MOST_REPORTS
+    words = replace(reading.last_words, process=process, is_cut=is_cut)
+    if any(map(_GOROUTINE.match, log)) and not _GO_PANIC.match(reading.error):
+        words = LastWords("", process, is_cut=True)  # only the end of Go's stacks was kept
+    is_its_log = bool(tail) and witness.text.partition(f"{witness.kind}: ")[2] in tail
+    if not is_its_log or words == _words_of(witness):
+        return summary
+    witnesses = (replace(witness, last_words=words), *violation.witnesses[1:])
+    return replace(summary, violation=replace(violation, witnesses=witnesses))
+
+
+def without_last_words(violation: Violation) -> Violation:
+    """The violation as any version of Winnow would read it from a trace."""
+    witnesses = tuple(replace(each, last_words=None) for each in violation.witnesses)
+    return replace(violation, witnesses=witnesses)

@@ -1,0 +1,119 @@
+"""A search and a replay keep to the crash that was recorded, and know it again in other words."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.minimize.toy import failure, make_target, winnow
+
+TWO_TASKS = """
+    import asyncio
+
+    async def reroute():
+        return {}[3]
+
+    async def rebalance():
+        return 1 / 0
+
+    async def supervise(job):
+        async with asyncio.TaskGroup() as group:
+            group.create_task(job())
+
+    def react(switch):
+        if switch == 7:
+            asyncio.run(supervise(reroute if 1 in down else rebalance))
+"""
+
+
+def test_a_result_has_the_recorded_exception_of_a_task_group(tmp_path: Path) -> None:
+    trace = failure(tmp_path, make_target(tmp_path / "toy", TWO_TASKS))
+    _, found, _ = winnow("minimize", trace, "-o", tmp_path / "minimal.trace", "--jobs", 2)
+    assert found["inputs"] == 2, (
+        "the recording died of a KeyError in reroute(), which takes two inputs. The certified "
+        f"result has {found['inputs']} and dies of a ZeroDivisionError in rebalance(). "
+        f"Its doubt is {found['doubt']!r}"
+    )
+
+
+# What Go, Java and Rust print when they die, for a fault in the function FUNCTION at line LINE.
+LAST_WORDS = {
+    "go": "panic: runtime error: invalid memory address or nil pointer dereference\n"
+    "[signal SIGSEGV: segmentation violation code=0x1 addr=0x0 pc=0x47e1a2]\n\n"
+    "goroutine 1 [running]:\nmain.FUNCTION(...)\n\t/src/main.go:LINE\n"
+    "main.main()\n\t/src/main.go:90 +0x12",
+    "java": 'Exception in thread "main" java.util.NoSuchElementException\n'
+    "\tat Main.FUNCTION(Main.java:LINE)\n\tat Main.main(Main.java:90)",
+    "rust": "thread 'main' panicked at src/FUNCTION.rs:LINE:5:\nFUNCTION has failed\n"
+    "note: run with `RUST_BACKTRACE=1` environment variable to display a backtrace",
+}
+
+
+@pytest.mark.parametrize("language", LAST_WORDS)
+def test_a_crash_in_another_function_is_not_reproduced(language: str, tmp_path: Path) -> None:
+    def build(function: str, line: str) -> Path:
+        words = LAST_WORDS[language].replace("FUNCTION", function).replace("LINE", line)
+        code = f"def react(switch):\n    if switch == 7:\n        sys.exit({words!r})"
+        return make_target(tmp_path / function, code)
+
+    trace = failure(tmp_path, build("reroute", "12"))
+    other = build("rebalance", "47")
+    _, replayed, _ = winnow("replay", trace, "--target", other, "--times", 3)
+    assert replayed["reproduced"] == 0, (
+        "a crash in rebalance() was called a reproduction of a crash in reroute()"
+    )
+
+
+def test_a_crash_that_logs_the_date_comes_back_on_the_next_day(tmp_path: Path) -> None:
+    code = """
+        def react(switch):
+            if switch == 7:
+                sys.exit(f"{time.ctime()} FATAL no route")
+    """
+    # These two time zones are 24 hours apart.
+    trace = failure(tmp_path, make_target(tmp_path / "toy", code), TZ="WEST+12")
+    _, replayed, _ = winnow("replay", trace, "--times", 3, TZ="EAST-12")
+    assert replayed["reproduced"] and not replayed["missed"], (
+        f"the very same crash, a day later, is a miss: {replayed['attempts'][0]['reason']}"
+    )
+
+
+LISTS_ITS_STATE = """
+    def react(switch):
+        assert switch != 7, f"still pending: {sorted(down - {7, 8})}"
+"""
+WARNS_AND_LATER_DIES = """
+    def react(switch):
+        if switch == 1:
+            print("warning: link fault on an uplink")
+        if switch == 7:
+            os.kill(os.getpid(), 11)
+"""
+
+
+@pytest.mark.parametrize("code", [LISTS_ITS_STATE, WARNS_AND_LATER_DIES], ids=["list", "warning"])
+def test_inputs_that_only_change_the_words_of_a_crash_are_left_out(
+    code: str, tmp_path: Path
+) -> None:
+    trace = failure(tmp_path, make_target(tmp_path / "toy", code))
+    _, found, _ = winnow("minimize", trace, "-o", tmp_path / "minimal.trace", "--jobs", 2)
+    assert found["inputs"] == 1, (
+        f"the last input alone brings the same crash, but the result has {found['inputs']}. "
+        f"The same crash was filed as another violation: {found['findings']}"
+    )
+
+
+def test_a_search_keeps_to_the_recorded_stack_when_that_comes_back_every_time(
+    tmp_path: Path,
+) -> None:
+    code = f"""
+        def react(switch):
+            function, line = ("reroute", "12") if 21 in down else ("rebalance", "47")
+            if switch == 119:
+                sys.exit({LAST_WORDS["go"]!r}.replace("FUNCTION", function).replace("LINE", line))
+    """
+    trace = failure(tmp_path, make_target(tmp_path / "toy", code), 60, "ring:128")
+    _, found, _ = winnow("minimize", trace, "-o", tmp_path / "minimal.trace", "--jobs", 2)
+    assert found["inputs"] == 2, (
+        "two inputs always bring the recorded crash at main.go:12, but the result is another bug: "
+        f"{found['mistake']} {found['doubt']}"
+    )
