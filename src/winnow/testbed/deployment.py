@@ -16,6 +16,7 @@ from winnow.testbed.channels.dialing import Dial
 from winnow.testbed.channels.poller import Poller
 from winnow.testbed.channels.ports import Ports
 from winnow.testbed.channels.proxy import Proxy, wire_opener
+from winnow.testbed.channels.stand_in import StandIn
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.declared.states import Groups, StateInvariant
 from winnow.testbed.exchange import Exchange
@@ -69,6 +70,7 @@ class Deployment:
         self._state_invariants = [StateInvariant(one) for one in target.check.declared if one.state]
         self.commands_tried: set[str] = set()  # the names of the invariants whose command has run
         self._build_machines(workspace)
+        self.stand_in = resources.enter_context(closing(StandIn(self.poller)))
 
         self.cut_channels: set[tuple[int, int]] = set()  # each is a switch and a replica
         self.leaders: dict[str, int] = {}  # for each role, the replica that last logged its state

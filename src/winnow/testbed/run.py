@@ -245,6 +245,7 @@ class Run:
             log_tails=tuple(machine.log_tail for machine in testbed.machines),
             idle_invariants=testbed.idle_invariants,
             crash_rules=crashes.RULES,
+            frozen_s=(self._strain.stalls if self._strain else testbed.upsetting_stalls).frozen_s,
         )
 
     def finish(self, attachments: dict[str, bytes] | None = None) -> Summary:

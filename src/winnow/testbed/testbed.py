@@ -1,6 +1,6 @@
 """The loop that moves messages between a controller and the emulated network.
 
-There is one thread, and nothing happens unless the caller calls `run_once`. Say that a link fails:
+One thread does the work, and only when the caller calls `run_once`. Say that a link fails:
 
 1. `inputs.act` takes the link down, and the two switches each have a PORT_STATUS to send.
 2. The exchange records those messages, and the gate lets them through to the replicas' sockets.
@@ -318,9 +318,11 @@ class Testbed(Deployment):
 
         Invariants that are checked by running a command take time, and are left out.
         """
+        with self.stand_in.on_duty():
+            found = self.checker.check()
         judged = (each for each in self._state_invariants if self.may_judge(each.declared))
         of_states = filter(None, (each.check(self.is_in_service) for each in judged))
-        found = self.checker.check() or next(of_states, None)
+        found = found or next(of_states, None)
         if not self._overlooked:
             return found
         witnesses = found.witnesses if found else ()

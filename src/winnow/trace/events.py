@@ -149,6 +149,7 @@ class Summary(Struct, frozen=True):
     is_controllers_doing: bool = False
     idle_invariants: tuple[str, ...] = ()  # the target's own that never had anything to judge
     crash_rules: int = 0  # the version of the rules by which a crash was named (see crashes.py)
+    frozen_s: float = 0.0  # for how long Winnow had no core, and passed no heartbeat on
 
     @property
     def clock(self) -> Clock:

@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from winnow.testbed.channels.poller import Poller, Wire
+from winnow.testbed.channels.poller import Poller, Stalls, Wire
 
 
 class Bench:
@@ -78,4 +78,4 @@ def test_a_pause_that_even_heartbeats_sat_out_is_a_freeze(bench: Bench) -> None:
 
 def test_a_short_iteration_keeps_its_order_and_is_no_stall(bench: Bench) -> None:
     bench.run_once(switches=10, each_s=0.001)
-    assert (bench.heard_at_s, bench.poller.stalls) == ([], (0.0, 0.0))
+    assert (bench.heard_at_s, bench.poller.stalls) == ([], Stalls())

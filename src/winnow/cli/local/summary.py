@@ -26,6 +26,7 @@ def summary_fields(summary: Summary) -> dict[str, object]:
             "doubt": summary.doubt or None,
         },
         "unjudged": summary.unjudged or None,
+        "frozen_seconds": round(summary.frozen_s, 3),
         "warnings": summary.warnings,
     }
 
@@ -50,7 +51,11 @@ def doubt_lines(summary: Summary) -> list[str]:
 
 
 def warning_lines(summary: Summary) -> list[str]:
-    return _at_most(_WARNINGS_SHOWN, [f"Warning: {warning}" for warning in summary.warnings])
+    warnings = list(summary.warnings)
+    if summary.frozen_s and not summary.violation:
+        frozen = f"Winnow was frozen for {summary.frozen_s:.1f} s"
+        warnings.insert(0, f"{frozen}, which may have hidden a bug that depends on timing")
+    return _at_most(_WARNINGS_SHOWN, [f"Warning: {warning}" for warning in warnings])
 
 
 def _at_most(count: int, lines: list[str]) -> list[str]:

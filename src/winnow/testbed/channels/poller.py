@@ -6,6 +6,7 @@ all that. So their connections are marked *urgent*, and are served in the middle
 too.
 """
 
+import operator
 import select
 import socket
 import struct
@@ -32,9 +33,10 @@ class Stalls(NamedTuple):
 
     lagged_s: float = 0.0  # a single iteration of the loop took that long
     frozen_s: float = 0.0  # not even the urgent connections were served for that long
+    checked_s: float = 0.0  # one check of the invariants took that long, which is not a lag
 
     def since(self, earlier: "Stalls") -> "Stalls":
-        return Stalls(self.lagged_s - earlier.lagged_s, self.frozen_s - earlier.frozen_s)
+        return Stalls(*map(operator.sub, self, earlier))
 
 
 class Poller:
@@ -102,6 +104,12 @@ class Poller:
         for wire in wires:
             if wire.has_unsent:
                 wire.flush()
+
+    def note_check(self, took_s: float) -> None:
+        if took_s > _STALL_S:
+            self.stalls = self.stalls._replace(checked_s=self.stalls.checked_s + took_s)
+            self._waited_at_s += took_s
+            self.tick()
 
     def _note_keeping_up(self) -> None:
         real_s = self.tick() - self.skipped_s

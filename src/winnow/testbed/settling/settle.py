@@ -18,6 +18,7 @@ from typing import NoReturn
 
 from winnow.fabric.wiring import Place
 from winnow.testbed.channels.control import ControlPort
+from winnow.testbed.channels.poller import Stalls
 from winnow.testbed.declared.commands import ask_for_voters, check_commands
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.idleness import cpu_waits_s
@@ -28,6 +29,7 @@ from winnow.trace.violation import Violation
 LONGEST_IN_GRACES = 4
 # A controller that is idle for more of its time than this has no backlog of work.
 _KEEPS_UP_IDLE_SHARE = 0.2
+_LONGEST_LAG = 8  # times the longest that a settle may take otherwise
 _STARVED = "the controller was starved of CPU"
 
 
@@ -113,8 +115,10 @@ def settle(
     violation: Violation | None = None
     newcomers = _Newcomers(testbed)
     looked_at, has_seemed_sound = None, False
-    violated_since_s = sound_since_s = seen_s = 0.0
+    violated_since_s = sound_since_s = seen_s = next_check_s = 0.0
     while not testbed.crash:
+        if clock.is_exhausted():
+            return Settled(violation, was_starved=True, unjudged=_STARVED)
         testbed.run_once()
         elapsed_s = clock.elapsed_s()
         work.look()
@@ -125,8 +129,14 @@ def settle(
         if newcomers.announce(elapsed_s, is_violated=violation is not None):
             continue
         if looked_at != (testbed.network.changes, testbed.recording.next_position):
+            if elapsed_s < next_check_s:
+                continue
             looked_at = (testbed.network.changes, testbed.recording.next_position)
+            checked_s = testbed.poller.stalls.checked_s
             found = testbed.find_violation() if is_judged(testbed) else None
+            # A slow check uses up none of `grace`, so the controller must get time between two.
+            took_s = testbed.poller.stalls.checked_s - checked_s
+            next_check_s = elapsed_s + min(took_s, testbed.target.check.grace_s / 2)
             testbed.poller.keep_up()
             if found != violation:
                 violation, seen_s = found, testbed.now_s
@@ -152,8 +162,6 @@ def settle(
             fair_s = testbed.target.check.grace_s / 2
             if elapsed_s >= max(grace_s, violated_since_s + fair_s):
                 return Settled(violation, seen_s=seen_s, is_late=has_seemed_sound)
-        if clock.is_exhausted():
-            return Settled(violation, was_starved=True, unjudged=_STARVED)
     return Settled(testbed.crash)
 
 
@@ -304,8 +312,8 @@ class _GraceClock:
     """Measures how much the controller has used of its `grace`, the time that it gets to mend a
     broken invariant.
 
-    It leaves out the time in which Winnow was stalled, a thread waited for a core, or a replica's
-    clock was slowed to decide an election.
+    It leaves out the time in which Winnow was stalled or checking, a thread waited for a core, or a
+    replica's clock was slowed to decide an election.
     """
 
     def __init__(self, testbed: Testbed, longest_s: float) -> None:
@@ -327,12 +335,16 @@ class _GraceClock:
         return self._unfrozen_s() - self._starved_s
 
     def is_exhausted(self) -> bool:
-        return self._unfrozen_s() > self._longest_s
+        """Whether the settle must end, as it must even if every iteration of the loop lags."""
+        has_lagged_on = self._stalls().lagged_s > _LONGEST_LAG * self._longest_s
+        return has_lagged_on or self._unfrozen_s() > self._longest_s
+
+    def _stalls(self) -> Stalls:
+        return self._testbed.poller.stalls.since(self._stalls_before)
 
     def _unfrozen_s(self) -> float:
-        stalled_s = self._testbed.poller.stalls.since(self._stalls_before).lagged_s
-        slowed_s = self._testbed.slowed_s - self._slowed_before_s
-        return self._testbed.now_s - self._began_s - stalled_s - slowed_s
+        stalls, slowed_s = self._stalls(), self._testbed.slowed_s - self._slowed_before_s
+        return self._testbed.now_s - self._began_s - stalls.lagged_s - stalls.checked_s - slowed_s
 
     def _add_starvation(self) -> None:
         pids = [os.getpid(), *self._testbed.clock.pids]

@@ -86,8 +86,8 @@ class Strain:
         """
         if self._upset or not was_odd:
             return self._upset
-        lag = f"Winnow lagged for {self.stalls.lagged_s:.1f} s" if self.stalls.lagged_s else ""
-        return self.trouble or lag
+        late_s = self.stalls.lagged_s + self.stalls.checked_s
+        return self.trouble or (f"Winnow lagged for {late_s:.1f} s" if late_s else "")
 
     @property
     def is_by_others(self) -> bool:
