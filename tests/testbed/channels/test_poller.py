@@ -68,12 +68,12 @@ def bench(monkeypatch: pytest.MonkeyPatch) -> Iterator[Bench]:
 def test_heartbeats_pass_in_the_middle_of_a_long_iteration(bench: Bench) -> None:
     bench.run_once(switches=100, each_s=0.01)
     assert len(bench.heard_at_s) >= 10
-    assert bench.poller.stalls == pytest.approx((1.0, 0.0))
+    assert bench.poller.stalls == pytest.approx((1.0, 0.0, 0.0))
 
 
 def test_a_pause_that_even_heartbeats_sat_out_is_a_freeze(bench: Bench) -> None:
     bench.run_once(switches=1, each_s=0.3)
-    assert bench.poller.stalls == pytest.approx((0.3, 0.3))
+    assert bench.poller.stalls == pytest.approx((0.3, 0.3, 0.0))
 
 
 def test_a_short_iteration_keeps_its_order_and_is_no_stall(bench: Bench) -> None:
