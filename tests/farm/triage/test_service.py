@@ -21,6 +21,7 @@ from winnow.farm.triage.records import LOG, FixCheck
 from winnow.farm.triage.service import Triage
 from winnow.farm.triage.webhook import keep_announcing
 from winnow.trace.errors import BadInputError
+from winnow.trace.targets.build import Build
 
 SHAPES = [f"shape {number}" for number in range(6)]
 BUGS = [digest("dead-link", shape) for shape in SHAPES]
@@ -198,5 +199,46 @@ def test_no_announcement_is_lost_when_coordinators_crash(
         assert heard.keys() == set(BUGS)
         await asyncio.sleep(300)
         assert receiver.bugs == heard
+
+    world.run(story())
+
+
+def test_a_return_is_told_though_an_earlier_false_one_was_split_off(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, receiver = World(1), Receiver(monkeypatch)
+
+    def events() -> list[str]:
+        return [json.loads(request.content)["event"] for request in receiver.heard]
+
+    async def story() -> None:
+        await world.start(coordinators=3, workers=0)
+        for node in world.coordinators:
+            announcing(node)
+        ledger, triage = MemoryStorage(world.contents).ledger, new_triage(world.contents)
+
+        async def fail_in(version: str, at_s: float) -> str:
+            build = Build(version, f"v{version}")
+            await save(ledger, failure(f"job{version}", "shape", at_s, build=build))
+            await asyncio.sleep(30)
+            await triage.refresh()
+            return triage.bug("job1").state
+
+        await fail_in("1", ledger.unix_s() - 1000)
+        await triage.note_check("job1", FixCheck("fixed", "v2", "", "2"), "check", "test")
+        await asyncio.sleep(30)
+        assert await fail_in("3", ledger.unix_s() + 1) == "came-back"
+        assert events() == ["new-bug", "fixed", "came-back"]
+        await triage.split("job1", ("job3",), "it is another bug", "test")
+        assert triage.bug("job1").state == "fixed"
+        await asyncio.sleep(300)
+        before = len(events())
+        assert await fail_in("4", ledger.unix_s() + 1) == "came-back"
+        await asyncio.sleep(300)
+        assert "came-back" in events()[before:], (
+            f"the bug went from fixed to came-back in v4, but the webhook has heard only {events()}"
+        )
+        keys = [request.headers["Idempotency-Key"] for request in receiver.heard]
+        assert keys[-1] not in keys[:before], "the receiver would take it for a copy"
 
     world.run(story())

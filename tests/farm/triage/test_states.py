@@ -6,6 +6,7 @@ import pytest
 
 from tests.farm.triage.failures import failure
 from tests.farm.triage.test_sorting import FLAP
+from winnow.diagnosis.record import digest
 from winnow.farm.jobs import Job
 from winnow.farm.triage.records import (
     Announced,
@@ -16,8 +17,10 @@ from winnow.farm.triage.records import (
     Entry,
     FixCheck,
     FixVerdict,
+    Merged,
     Stored,
     StoredBuild,
+    Unmerged,
 )
 from winnow.farm.triage.sorting import Sorter
 from winnow.trace.targets.build import Build
@@ -111,3 +114,37 @@ def test_a_muted_bug_makes_no_news_until_it_is_unmuted() -> None:
     assert (sorter.bug(FLAP, 0).state, sorter.news()) == ("muted", [])
     sorter.take_entry(at(700, Edited(FLAP, BugEdit(muted=""))))
     assert (sorter.bug(FLAP, 0).state, sorter.news()[-1].event) == ("came-back", "came-back")
+
+
+REBOOT = digest("dead-link", "reboot")
+REBOOT_SEEN = failure("reboot", "reboot", 100, build=V1)
+REBOOT_FIXED = at(700, Checked(REBOOT, FixCheck("fixed", V4.label, "", V4.digest)))
+
+
+@pytest.mark.parametrize(
+    ("steps", "fixed_in", "alone"),
+    [
+        ([REBOOT_FIXED], V4, "fixed"),
+        ([], None, "fixed"),
+        ([seen(V3, 600), REBOOT_FIXED], None, "came-back"),
+    ],
+)
+def test_a_merged_bug_is_fixed_only_if_each_part_was_and_undoing_that_restores_each(
+    steps: list[Job | Entry], fixed_in: Build | None, alone: str
+) -> None:
+    sorter = after(REBOOT_SEEN, *steps, at(800, Merged(REBOOT, FLAP)))
+    merged = sorter.bug(FLAP, 0)
+    assert (merged.state == "fixed", merged.fixed_build) == (fixed_in is not None, fixed_in)
+    sorter.take_entry(at(900, Unmerged(FLAP)))
+    assert (sorter.bug(FLAP, 0).state, sorter.bug(FLAP, 0).fixed_build) == (alone, V2)
+
+
+def test_an_old_build_fixes_a_bug_once_a_night_has_gone_back_to_it() -> None:
+    sorter = Sorter()
+    sorter.take_entry(begun(V1, 50, is_night=True))
+    sorter.take_job(seen(V2, 100))
+    sorter.take_entry(checked("fixed", V1, 200))
+    assert sorter.bug(FLAP, 0).fixed_build is None
+    sorter.take_entry(begun(V1, 300, is_night=True))
+    sorter.take_entry(checked("fixed", V1, 400))
+    assert sorter.bug(FLAP, 0).state == "fixed"

@@ -143,12 +143,14 @@ class News(Struct, frozen=True):
     bug: str
     event: Literal["new-bug", "fixed", "came-back"]
     build: Build | None = None
-    fixed_unix_s: float = 0.0  # tells one fix of a bug from the next
+    # The time of the fix, which tells one fix of a bug from the next. For a return it is that of
+    # any later split, since the return that was told before may have gone with that.
+    since_unix_s: float = 0.0
 
     @property
     def key(self) -> str:
         is_first = self.event == "new-bug"
-        return self.bug if is_first else f"{self.bug}-{self.event}-{self.fixed_unix_s * 1000:.0f}"
+        return self.bug if is_first else f"{self.bug}-{self.event}-{self.since_unix_s * 1000:.0f}"
 
 
 class BugListing(Struct, frozen=True):
@@ -201,6 +203,7 @@ class Split(Struct, frozen=True, tag=True):
     bug: str  # the id of the new bug
     jobs: tuple[str, ...]
     with_roads: bool = False
+    out_of: str = ""  # the bug that they were in; an earlier version did not note it
 
 
 class Checked(Struct, frozen=True, tag=True):

@@ -53,6 +53,7 @@ class _Member(NamedTuple):
     group: str
     target: str
     invariant: str
+    duplicate_of: str = ""  # only if it has no first guess, by which it could be filed
 
     @property
     def road(self) -> tuple[str, str | None]:
@@ -88,7 +89,8 @@ class Sorter:
         if job.kind != "minimize" or self._members.get(job.job) == (member := _member_of(job)):
             return
         if job.duplicate_of in self._members and not job.first_guess:  # by an earlier version
-            member = member._replace(own_pile=self._members[job.duplicate_of].own_pile)
+            own_pile = self._members[job.duplicate_of].own_pile
+            member = member._replace(own_pile=own_pile, duplicate_of=job.duplicate_of)
         self._members[job.job] = member
         if job.state in ("done", "duplicate"):
             self._ended[member.look_alikes].append(job.job)
@@ -189,6 +191,7 @@ class Sorter:
             pile = self._split_to.get(job) or self._roads_split_to.get(member.road)
             if member.failure.state == "duplicate":
                 pile = pile or self._pile_of.get(self._minimized_by.get(member.trace, ""))
+                pile = pile or self._pile_of.get(member.duplicate_of)
                 pile = pile or explained_by(member.look_alikes, member.traits)
             self._move(job, pile or member.own_pile)
 
@@ -257,7 +260,7 @@ class Sorter:
             doubt=best.doubt,
             listed_unix_s=min((each.ended_unix_s for each in failures if each.shape), default=None),
         )
-        summary, news = self.states.complete(summary, failures)
+        summary, news = self.states.complete(summary, failures, self._pile_of)
         return _Summary(summary, failures, news)
 
 

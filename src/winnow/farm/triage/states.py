@@ -8,6 +8,9 @@ Say that a bug is seen in v1, and that a check on Tuesday finds v2 clean. It is 
     v3 appears on Wednesday, and fails                 came back
     a night is begun on v1 again, and it fails         came back: the fix was taken out
 
+A clean check fixes nothing if the bug has been seen in that very build, or if the build is older
+than every build that has shown the bug.
+
 So the farm needs no history from git. It orders builds by when it first has evidence of them, and
 takes the build that a night is fuzzing to be the current one. All times are by the farm's own clock
 (`store/clock.py`), except the date of a trace that a user has submitted. If that date lies in the
@@ -15,7 +18,7 @@ future, it is ignored.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -40,6 +43,15 @@ class _Fix(NamedTuple):
     build: Build
 
 
+class _Regrouping(NamedTuple):
+    """Some failures were taken out of the bug, by a split or by undoing a merge."""
+
+    unix_s: float
+
+
+_Checks = list[tuple[FixCheck, float]]  # each with its time, the oldest first
+
+
 @dataclass
 class _Notes:
     """What has been recorded about one bug: users' edits, checks of fixes, and suspect builds."""
@@ -47,7 +59,13 @@ class _Notes:
     edits: dict[str, str] = field(default_factory=dict)  # by the name of a field of BugEdit
     inherited_ticket: str = ""  # it came with a merge, and goes again if that is undone
     brought_in: tuple[Build, ...] = ()
-    checks: list[tuple[FixCheck, float]] = field(default_factory=list)
+    checks: _Checks = field(default_factory=list)  # since its last merge
+    regroupings: list[_Regrouping] = field(default_factory=list)
+    # If others have been merged into it: when that was last done, the checks that each of its piles
+    # had had by then, and its own from before its first merge.
+    merged_unix_s: float = 0.0
+    checks_of_piles: dict[str, _Checks] = field(default_factory=dict)
+    checks_when_alone: _Checks = field(default_factory=list)
 
 
 class BugStates:
@@ -88,32 +106,34 @@ class BugStates:
                     dest.inherited_ticket = source.edits.get("ticket", "")
                 for name in ("title", "ticket", "owner"):
                     dest.edits[name] = dest.edits.get(name) or source.edits.get(name, "")
-                dest.checks.clear()  # they were of one of the two, and say nothing of the other
+                if not dest.checks_of_piles:
+                    dest.checks_when_alone = dest.checks
+                dest.checks_of_piles = self._checks_by_pile(into) | self._checks_by_pile(bug)
+                dest.checks, dest.merged_unix_s = [], entry.unix_s
+            case records.Split(out_of=bug):
+                self._notes[bug].regroupings.append(_Regrouping(entry.unix_s))
             case records.Unmerged(bug):
                 notes = self._notes[bug]
-                notes.checks.clear()
+                # A check of the merged bug may have replayed only the other's traces.
+                notes.checks, notes.checks_of_piles = notes.checks_when_alone, {}
+                notes.regroupings.append(_Regrouping(entry.unix_s))
                 if notes.edits.get("ticket") == notes.inherited_ticket:
                     notes.edits["ticket"] = notes.inherited_ticket = ""
 
-    def complete(self, bug: Bug, failures: Sequence[Failure]) -> tuple[Bug, list[News]]:
+    def complete(
+        self, bug: Bug, failures: Sequence[Failure], pile_of: Mapping[str, str]
+    ) -> tuple[Bug, list[News]]:
         """Fills in the bug's state, its builds and what users have said of it.
 
-        Also returns one piece of news for each time that it was fixed or came back.
+        Also returns one piece of news for each time that it was fixed or came back. `pile_of` has
+        the pile of each failure's job.
         """
         notes = self._notes.get(bug.bug) or _Notes()
-        seen = [
-            _Sighting(each.submitted_unix_s, each.recorded_unix_s, each.build) for each in failures
-        ]
-        failed_in = {each.build.digest for each in seen if each.build}
-        fixes = []
-        for check, unix_s in notes.checks:
-            if check.verdict == "fixed":
-                fixes.append(_Fix(unix_s, check.checked_build))
-            elif check.verdict == "still-there":
-                seen.append(_Sighting(unix_s, unix_s, check.checked_build))
-        news, fix = self._follow(bug.bug, [*fixes, *seen], failed_in)
+        checks = [*self._fix_from_before_the_merge(notes, failures, pile_of), *notes.checks]
+        seen = _sightings(failures, checks)
+        news, fix = self._follow(bug.bug, seen, checks, notes.regroupings)
         builds = sorted({each.build for each in seen if each.build}, key=self._age)
-        latest, checked_unix_s = notes.checks[-1] if notes.checks else (None, None)
+        latest, checked_unix_s = checks[-1] if checks else (None, None)
         is_back = bool(news) and news[-1].event == "came-back"
         state: BugState = (
             "muted" if notes.edits.get("muted") else "came-back" if is_back else bug.state
@@ -132,26 +152,66 @@ class BugStates:
         )
         return completed, news
 
+    def _checks_by_pile(self, bug: str) -> dict[str, _Checks]:
+        notes = self._notes[bug]
+        earlier = notes.checks_of_piles or {bug: []}
+        return {pile: [*checks, *notes.checks] for pile, checks in earlier.items()}
+
+    def _fix_from_before_the_merge(
+        self, notes: _Notes, failures: Sequence[Failure], pile_of: Mapping[str, str]
+    ) -> _Checks:
+        """The check that fixed the last part of a merged bug, if each part was fixed by then.
+
+        Otherwise there is none, since a check of one part says nothing of another.
+        """
+        fixed_by: _Checks = []
+        earlier = [each for each in failures if each.submitted_unix_s <= notes.merged_unix_s]
+        for pile, checks in notes.checks_of_piles.items():
+            own = [each for each in earlier if pile_of[each.job] == pile]
+            news, fix = self._follow(pile, _sightings(own, checks), checks)
+            if fix is None or news[-1].event == "came-back":
+                return []
+            fixed_by += [each for each in checks if each[1] == fix.unix_s]
+        return sorted(fixed_by, key=lambda each: each[1])[-1:]
+
     def _follow(
-        self, bug: str, events: Iterable[_Fix | _Sighting], failed_in: set[str]
+        self, bug: str, seen: list[_Sighting], checks: _Checks, others: Iterable[_Regrouping] = ()
     ) -> tuple[list[News], _Fix | None]:
         """Goes through a bug's fixes and failures in the order of time.
 
         Returns the news of each change of state, and the latest fix, whether or not that has held.
-        `failed_in` has the digests of the builds in which the bug has ever failed.
         """
+        builds = {each.build for each in seen}
+        failed_in = {build.digest for build in builds if build and build.digest}
+        first_unix_s = min((self._age(build)[0] if build else 0.0 for build in builds), default=0.0)
+        fixes = [
+            _Fix(unix_s, check.checked_build)
+            for check, unix_s in checks
+            if check.verdict == "fixed"
+            if self._current_unix_s(check.checked_build) >= first_unix_s
+            or check.digest in failed_in
+        ]
+        events: list[_Fix | _Sighting | _Regrouping] = [*fixes, *seen, *others]
         news: list[News] = []
-        fix, is_fixed = None, False
+        fix, is_fixed, since_unix_s = None, False, 0.0
         for event in sorted(events, key=lambda each: each.unix_s):
             if isinstance(event, _Sighting):
                 if fix and is_fixed and self._reopens(event, fix):
-                    news.append(News(bug, "came-back", event.build, fix.unix_s))
+                    news.append(News(bug, "came-back", event.build, since_unix_s))
                     is_fixed = False
+            elif isinstance(event, _Regrouping):
+                since_unix_s = event.unix_s
+                if fix and not is_fixed:
+                    news[-1] = replace(news[-1], since_unix_s=since_unix_s)
             elif not is_fixed:  # later clean checks do not move the build that fixed it
-                fix, is_fixed = event, event.build.digest not in failed_in
-                news.append(News(bug, "fixed", fix.build, fix.unix_s))
+                fix, is_fixed, since_unix_s = (
+                    event,
+                    event.build.digest not in failed_in,
+                    event.unix_s,
+                )
+                news.append(News(bug, "fixed", fix.build, since_unix_s))
                 if not is_fixed:
-                    news.append(News(bug, "came-back", fix.build, fix.unix_s))
+                    news.append(News(bug, "came-back", fix.build, since_unix_s))
         return news, fix
 
     def _reopens(self, seen: _Sighting, fix: _Fix) -> bool:
@@ -163,8 +223,11 @@ class BugStates:
         """
         if seen.build is None or seen.build.digest == fix.build.digest:
             return True
-        current_unix_s = max(self._age(seen.build)[0], self._last_night_unix_s.get(seen.build, 0))
-        return min(seen.recorded_unix_s, current_unix_s) > fix.unix_s
+        return min(seen.recorded_unix_s, self._current_unix_s(seen.build)) > fix.unix_s
+
+    def _current_unix_s(self, build: Build) -> float:
+        """When a build last became the current one: by appearing, or by being a night's."""
+        return max(self._age(build)[0], self._last_night_unix_s.get(build, 0))
 
     def _age(self, build: Build) -> tuple[float, str, str]:
         return self._appeared_unix_s[build], build.digest, build.label
@@ -174,3 +237,9 @@ class BugStates:
         if is_earlier:
             self._appeared_unix_s[build] = unix_s
         return is_earlier
+
+
+def _sightings(failures: Iterable[Failure], checks: _Checks) -> list[_Sighting]:
+    seen = [_Sighting(each.submitted_unix_s, each.recorded_unix_s, each.build) for each in failures]
+    still_there = ((check, unix_s) for check, unix_s in checks if check.verdict == "still-there")
+    return seen + [_Sighting(unix_s, unix_s, check.checked_build) for check, unix_s in still_there]
