@@ -294,7 +294,13 @@ SABOTAGES = {
     "a-restart-forgets-a-revoked-token": Sabotage(
         "revoked-stays-revoked",
         ("revoke-and-restart",),
-        (Edit("farm/api/common.py", "if not tokens.was_ever_read or (", "if ("),),
+        (
+            Edit(
+                "farm/api/common.py",
+                "holder is not None or not tokens.was_read_within(math.inf)",
+                "holder is not None and to_change",
+            ),
+        ),
     ),
     "a-restart-forgets-a-revoked-key": Sabotage(
         "revoked-stays-revoked",

@@ -23,6 +23,7 @@ from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.records.trace_registry import Saved, TraceRegistry
 from winnow.farm.store import interface as store
 from winnow.farm.triage.records import ReplayRequest, StoredBuild
+from winnow.farm.vetting import vet
 from winnow.minimize.entries import Ended
 from winnow.replay.attempt import Attempt
 from winnow.trace import hashing
@@ -50,7 +51,9 @@ class Frontend:
         self._storage = storage
         self._catalog = catalog
         self._farm_time = storage.ledger.unix_s
-        self._examining = asyncio.Semaphore(EXAMINE_AT_ONCE)
+        # What workers send has a slot of its own, so that it cannot keep users' traces out.
+        self._users_slots = asyncio.Semaphore(EXAMINE_AT_ONCE)
+        self._workers_slot = asyncio.Semaphore(1)
 
     async def submit(
         self,
@@ -65,7 +68,7 @@ class Frontend:
 
         `label`, if given, replaces the name that the trace has for its controller's build.
         """
-        cover, trace, build = await self._examine(data)
+        cover, trace, build = await _examine(data, self._users_slots)
         await self.require_bundle(cover.header.target)
         build = replace(build, label=label or build.label)
         job = None
@@ -87,7 +90,7 @@ class Frontend:
         if await self._storage.blobs.size_bytes(trace) > MAX_FILE_BYTES:
             raise BadInputError("it is larger than any trace")
         data = await self._storage.blobs.get(trace)
-        cover, _, build = await self._examine(data)
+        cover, _, build = await _examine(data, self._workers_slot)
         # No client's key holds a line break, so no client can take this job's id.
         job_id, by = job_id_for(f"found\n{trace}"), f"campaign {campaign}"
         job = _minimization(cover, trace, build, job_id, by, self._farm_time())
@@ -216,10 +219,6 @@ class Frontend:
         log = await read_history(self._storage, job.job)
         return await asyncio.to_thread(history.history_of, job.job, log)
 
-    async def _examine(self, data: bytes) -> tuple[Cover, str, Build]:
-        async with self._examining:
-            return await asyncio.to_thread(_examine, data)
-
     async def _acknowledge(
         self, data: bytes, cover: Cover, trace: str, job: Job | None, by: str
     ) -> Receipt:
@@ -247,9 +246,13 @@ class Frontend:
         _require_same(await self._catalog.create(job), job)
 
 
-def _examine(data: bytes) -> tuple[Cover, str, Build]:
+async def _examine(data: bytes, slots: asyncio.Semaphore) -> tuple[Cover, str, Build]:
     """Checks a trace file, and gives its header and summary, its id, and its build."""
-    cover = parse_cover(data)
+    async with slots:
+        return await asyncio.to_thread(_identify, data, await vet(parse_cover, data))
+
+
+def _identify(data: bytes, cover: Cover) -> tuple[Cover, str, Build]:
     # The controller's files are dropped at once, since unpacked they may take much memory.
     header = replace(cover.header, target=replace(cover.header.target, files=()))
     guess = {FIRST_GUESS: cover.attachments.get(FIRST_GUESS, b"")}

@@ -17,6 +17,7 @@ from typing import Annotated, Literal
 import msgspec
 import zstandard
 from msgspec import Meta, Struct
+from msgspec.structs import force_setattr
 
 from winnow.farm.jobs import Campaign, Receipt
 from winnow.minimize.entries import Certificate
@@ -26,6 +27,7 @@ from winnow.replay.attempt import Attempt, Subsequence
 CALL_EVERY_S = 1.0
 PERMIT_S = 4.0
 WRITE_OFF_S = 6.0
+MAX_COMPLAINT_LENGTH = 4000
 
 # The subjects on the bus that all coordinators publish to.
 ROLL = "winnow.roll"  # the coordinator's session, so that workers can find it
@@ -60,6 +62,16 @@ def coordinator_subject(session: str) -> str:
 
 def worker_subject(worker: str) -> str:
     return f"winnow.worker.{worker}"
+
+
+def shortened(complaint: str) -> str:
+    """Makes an error's text fit to be sent. It may quote a hostile file at any length, and with
+    characters that cannot be encoded.
+    """
+    if len(complaint) > MAX_COMPLAINT_LENGTH:
+        kept = (MAX_COMPLAINT_LENGTH - len("...")) // 2
+        complaint = f"{complaint[:kept]}...{complaint[-kept:]}"
+    return complaint.encode(errors="replace").decode()
 
 
 def pack_outline(outline: Outline) -> bytes:
@@ -220,6 +232,9 @@ class Failed(_Tagged, frozen=True):
     # has a good copy of a file that the task needs.
     blame: Literal["task", "worker", "blob"]
 
+    def __post_init__(self) -> None:
+        force_setattr(self, "reason", shortened(self.reason))
+
 
 Outcome = Surveyed | Assembled | Audited | Replayed | Fuzzed | Failed
 
@@ -288,6 +303,9 @@ class Taken(_Tagged, frozen=True):
 
     receipt: Receipt
     complaint: str = ""
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "complaint", shortened(self.complaint))
 
 
 ToCoordinator = Call | Found

@@ -11,6 +11,7 @@ import uvicorn
 
 from tests.farm.store.memory import Contents, MemoryStorage
 from winnow.farm.api.app import make_app
+from winnow.farm.api.connections import GuardedProtocol
 from winnow.farm.config import Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.minimize.search import Limits
@@ -38,7 +39,8 @@ def served(contents: Contents | None = None) -> Iterator[Served]:
 
     async def serve() -> None:
         app = make_app(Coordinator("test", storage, 0.1, Limits()), TOKENS, MAX_TRACE_BYTES)
-        server = uvicorn.Server(uvicorn.Config(app, lifespan="off", log_config=None))
+        settings = uvicorn.Config(app, http=GuardedProtocol, lifespan="off", log_config=None)
+        server = uvicorn.Server(settings)
         serving = asyncio.create_task(server.serve([listener]))
         await asyncio.to_thread(is_over.wait)
         server.should_exit = server.force_exit = True

@@ -2,8 +2,10 @@
 
 import asyncio
 import math
+import os
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -25,6 +27,13 @@ from winnow.trace.targets.target import Target
 from winnow.trace.topologies.topology_file import load_topology
 
 _GIVE_UP = "echo it ran; exit 2"
+_MEASURE = """
+import os, pathlib
+from winnow.farm.config import JobLimits
+from winnow.farm.worker.limits import exceeded_limit
+for name in ("small", "large"):
+    print(bool(exceeded_limit(JobLimits(disk_bytes=2**20), os.getpid(), pathlib.Path(name), False)))
+"""
 
 
 def _fuzz_each(commands: list[str], sandbox: Sandbox) -> list[Outcome | OSError]:
@@ -108,3 +117,26 @@ def test_a_controller_can_write_nowhere_that_is_not_measured(kind: str, tmp_path
     attack = "for place in /dev /dev/shm /usr/share/doc; do touch $place/new && echo $place; done"
     ran = subprocess.run(sandbox.command(scratch, ["sh", "-c", attack]), capture_output=True)
     assert (ran.stdout, (scratch / "new").exists()) == (b"/dev/shm\n", True)
+
+
+def test_a_folder_that_the_controller_has_made_unreadable_is_measured(tmp_path: Path) -> None:
+    """The measuring process has none of root's rights, as a real worker has none."""
+    for name, size_bytes in (("small", 10), ("large", 2**21)):
+        (tmp_path / name / "shut").mkdir(parents=True)
+        (tmp_path / name / "shut" / "hoard").write_bytes(b"x" * size_bytes)
+        (tmp_path / name / "shut").chmod(0)
+    rights = "--bounding-set=-dac_override,-dac_read_search"
+    command = ["setpriv", rights] * (os.getuid() == 0) + [sys.executable, "-c", _MEASURE]
+    measured = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert measured.stdout.split() == ["False", "True"], measured.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="all jobs share such a folder, so none is charged for it")
+def test_what_a_controller_writes_in_a_shared_folder_counts_too(tmp_path: Path) -> None:
+    shared, own = tmp_path / "shared", tmp_path / "worker"
+    shared.mkdir()
+    own.mkdir()
+    sandbox = Sandbox("bubblewrap", (), own, writable=(shared,), limits=JobLimits(disk_bytes=2**20))
+    hoard = f"head -c 4000000 /dev/zero > {shared}/hoard; timeout 3 sh -c '{STAY_AWAKE}'"
+    (greedy,) = _fuzz_each([hoard], sandbox)
+    assert _blames_the_job(greedy, "`disk_bytes`")

@@ -7,7 +7,7 @@ import pytest
 from winnow.farm.worker.mounts import python_paths
 
 
-@pytest.mark.parametrize("relative", [".", "", "usr/.."])
+@pytest.mark.parametrize("relative", [".", "", "usr/..", "/"])
 def test_a_relative_pythonpath_does_not_show_the_folder_that_the_worker_runs_in(
     relative: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -1,5 +1,6 @@
 import io
 import os
+import subprocess
 import tarfile
 import time
 from contextlib import ExitStack
@@ -64,6 +65,12 @@ def test_a_change_that_keeps_a_files_size_and_time_makes_another_bundle(tmp_path
         [("link", tarfile.SYMTYPE, "{outside}/escaped"), ("link", tarfile.REGTYPE, "")],
         [("link", tarfile.SYMTYPE, "{outside}"), ("link", tarfile.DIRTYPE, "")],
         [("link", tarfile.LNKTYPE, "{outside}/archive")],
+        [("link", tarfile.SYMTYPE, "{outside}/archive"), ("hard", tarfile.LNKTYPE, "link")],
+        [("link", tarfile.SYMTYPE, "{outside}"), ("hard", tarfile.LNKTYPE, "link/archive")],
+        [("folder", tarfile.DIRTYPE, ""), ("folder/../../escaped", tarfile.REGTYPE, "")],
+        [("loop", tarfile.SYMTYPE, "loop"), ("loop/file", tarfile.REGTYPE, "")],
+        [("link", tarfile.SYMTYPE, "")],
+        [("a" * 300, tarfile.REGTYPE, "")],
         [("device", tarfile.CHRTYPE, "")],
         [(f"file{number}", tarfile.REGTYPE, "") for number in range(1000)],
     ],
@@ -93,3 +100,12 @@ def test_an_idle_bundle_makes_way_but_not_one_that_a_run_holds(tmp_path: Path) -
     hold.close()
     assert [bundles.is_unpacked(each) for each in (idle, held, fresh)] == [False, True, True]
     assert bundles.archive_of(idle).exists()
+
+
+def test_a_bundle_of_deeply_nested_folders_can_be_cleared_away(tmp_path: Path) -> None:
+    (tmp_path / "old").mkdir()
+    deep = bundles.unpacked_folder(_unpacked(tmp_path / "old", b"old"))
+    subprocess.run(["mkdir", "-p", deep / ("d/" * 1500)], check=True)
+    os.utime(deep, (1, 1))
+    _unpacked(tmp_path / "new", b"new")
+    assert not list(deep.parent.glob(f"{deep.name}.gone")) and not deep.exists()

@@ -1,6 +1,7 @@
 """The dependencies that API routes can ask for, such as the caller's token or the named job."""
 
 import asyncio
+import math
 import uuid
 from collections.abc import Awaitable, Callable, Hashable, Iterable
 from functools import partial
@@ -10,12 +11,12 @@ from fastapi import Depends, Path, Query, Request
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 from markupsafe import Markup
 
-from winnow.farm.api.intake import Intake
+from winnow.farm.api.intake import Intake, check_again_after_the_body
 from winnow.farm.api.shapes import ApiError
 from winnow.farm.config import Right, Token
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.jobs import Job
-from winnow.farm.records.tokens import TokenBook, TokenHolder
+from winnow.farm.records.tokens import FRESH_S, RECENT_S, TokenBook, TokenHolder
 from winnow.farm.store.interface import StoreError
 from winnow.farm.triage.service import Triage
 from winnow.trace.blocks import MAX_FILE_BYTES
@@ -27,6 +28,9 @@ DOUBTFUL_PROOF_PATIENCE_S = 1.0
 BUNDLES_AT_ONCE = 2
 # Those who read pages must not crowd out the coordinator's real work.
 DRAWINGS_AT_ONCE = 4
+
+# These tell how the nodes are, and show nothing of any controller's files or traces.
+_PATHS_OF_THE_STATE = ("/v1/farm", "/v1/workers", "/v1/ready", "/metrics", "/farm", "/login")
 
 Result = TypeVar("Result")
 
@@ -49,22 +53,24 @@ class Context:
         self.drawing_slots = asyncio.Semaphore(DRAWINGS_AT_ONCE)
 
     async def identify(
-        self, look_up: Callable[[], TokenHolder | None], to_change: bool
+        self, look_up: Callable[[], TokenHolder | None], request: Request, to_change: bool
     ) -> TokenHolder | None:
         """Finds who holds the caller's token, and first rereads the list of tokens if that is
         needed.
 
-        A known token may be used for reading without that, so that an operator can see the farm's
-        state while the stores have no quorum. But a coordinator that has never read the list cannot
-        tell which tokens in its configuration have been revoked, so it lets nobody in.
+        An operator must be able to see the farm's state while the stores have no quorum, so for
+        that a list of any age will do. But a coordinator that has never read the list cannot tell
+        which tokens in its configuration have been revoked, so it lets nobody in.
         """
         tokens, holder = self.tokens, look_up()
-        if holder is not None and (tokens.is_fresh or (tokens.was_ever_read and not to_change)):
+        is_of_state = request.scope["path"] in _PATHS_OF_THE_STATE
+        oldest_s = FRESH_S if to_change else math.inf if is_of_state else RECENT_S
+        if holder is not None and tokens.was_read_within(oldest_s):
             return holder
         try:
             await self.prove(tokens.refresh())
         except ApiError:
-            if not tokens.was_ever_read or (holder is not None and to_change):
+            if holder is not None or not tokens.was_read_within(math.inf):
                 raise
         return look_up()
 
@@ -104,11 +110,12 @@ def _holder_of(right: Right) -> Callable[..., Awaitable[TokenHolder]]:
     """A dependency that gives the caller's token, and turns away a caller without this right."""
     rights = get_args(Right)
 
-    async def check(farm: Farm, credentials: _Credentials) -> TokenHolder:
+    async def check(request: Request, farm: Farm, credentials: _Credentials) -> TokenHolder:
+        check_again_after_the_body(request, partial(check, request, farm, credentials))
         token = None
         if credentials is not None:
             look_up = partial(farm.tokens.by_secret, credentials.credentials)
-            token = await farm.identify(look_up, to_change=right != "read")
+            token = await farm.identify(look_up, request, to_change=right != "read")
         if token is None:
             raise ApiError("no-token", "the token is missing or wrong (set WINNOW_TOKEN)")
         if rights.index(token.right) < rights.index(right):

@@ -1,7 +1,7 @@
 """Receives the bodies of requests, and bounds the memory that they take together."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 
 from fastapi import Request
@@ -62,6 +62,14 @@ def _too_large(limit_bytes: int) -> ApiError:
     return ApiError("too-large", f"this farm takes at most {limit_bytes:,} bytes in one request")
 
 
+def check_again_after_the_body(request: Request, check: Callable[[], Awaitable[object]]) -> None:
+    """Has `receive` repeat the check of the sender's token, which raises if that is not in force.
+
+    An upload may last for most of an hour, and the token may be revoked meanwhile.
+    """
+    request.state.check_token = check
+
+
 async def receive(request: Request, most_bytes: int) -> AsyncIterator[bytes]:
     """Gives a body piece by piece, and gives up on a sender that is too slow or sends too much."""
     loop = asyncio.get_running_loop()
@@ -72,7 +80,7 @@ async def receive(request: Request, most_bytes: int) -> AsyncIterator[bytes]:
             async with asyncio.timeout_at(min(earned_s, loop.time()) + STALL_S):
                 piece = await anext(pieces, None)
             if piece is None:
-                return
+                break
             size_bytes += len(piece)
             if size_bytes > most_bytes:
                 raise _too_large(most_bytes)
@@ -82,3 +90,5 @@ async def receive(request: Request, most_bytes: int) -> AsyncIterator[bytes]:
     except TimeoutError:
         # It may be this coordinator that was paused, so the sender is asked to try again.
         raise ApiError("busy", f"the upload stalled after {size_bytes:,} bytes") from None
+    if check_token := getattr(request.state, "check_token", None):
+        await check_token()

@@ -8,10 +8,9 @@ as JSON. Both types go into /openapi.json. FastAPI does the same for pydantic's 
 Every route needs a token: one that may read for a GET, and one that may submit for anything else.
 """
 
-import asyncio
 import inspect
 from collections.abc import AsyncIterator, Callable
-from functools import wraps
+from functools import partial, wraps
 from typing import Annotated, Any
 
 import msgspec
@@ -20,6 +19,7 @@ from fastapi.responses import PlainTextResponse, StreamingResponse
 
 from winnow.farm.api.common import MAY_READ, MAY_SUBMIT, Farm
 from winnow.farm.api.shapes import CampaignRequest, NightRequest, Problem
+from winnow.farm.vetting import vet
 from winnow.trace.errors import BadInputError
 from winnow.trace.flaws import FlawError
 from winnow.trace.targets.target import Target
@@ -65,7 +65,7 @@ def _body(shape: type) -> Any:
         async with farm.intake.body(
             request, farm.max_trace_bytes if shape is bytes else limit
         ) as data:
-            yield data if shape is bytes else await asyncio.to_thread(_parse, data, shape)
+            yield data if shape is bytes else await vet(partial(_parse, shape=shape), data)
 
     return Depends(read)
 

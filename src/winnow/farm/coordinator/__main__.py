@@ -14,6 +14,7 @@ import uvicorn
 
 from winnow.farm import service
 from winnow.farm.api.app import make_app
+from winnow.farm.api.connections import GuardedProtocol
 from winnow.farm.config import CoordinatorConfig, Identity, load_config
 from winnow.farm.coordinator.node import Coordinator
 from winnow.farm.messages import new_session
@@ -57,6 +58,7 @@ async def serve(config_path: Path, name: str, folder: Path) -> None:
         app = make_app(coordinator, config.tokens, config.max_trace_bytes)
         settings = uvicorn.Config(
             app,
+            http=GuardedProtocol,
             lifespan="off",
             ws="none",
             log_config=None,
@@ -132,6 +134,8 @@ async def _keep_archiving(coordinator: Coordinator) -> None:
                 await archive_ended_jobs(coordinator.storage)
             except StoreError as error:
                 logger.warning("the histories of ended jobs must wait: %s", error)
+            except Exception:
+                logger.exception("the histories of ended jobs could not be archived")
 
 
 async def _keep_sweeping(coordinator: Coordinator, retention_days: float) -> None:
@@ -145,6 +149,8 @@ async def _keep_sweeping(coordinator: Coordinator, retention_days: float) -> Non
                 logger.info("deleted %d traces that were past the retention", deleted)
         except StoreError as error:
             logger.warning("old traces must wait: %s", error)
+        except Exception:
+            logger.exception("old traces could not be deleted")
         await asyncio.sleep(SWEEP_EVERY_S)
 
 

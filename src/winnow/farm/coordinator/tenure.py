@@ -36,6 +36,7 @@ from winnow.farm.records.catalog import Catalog
 from winnow.farm.store.interface import EMPTY, MAX_APPEND_BYTES, ConflictError, Ledger, StoreError
 from winnow.farm.store.lease import Lease
 from winnow.minimize.search import Limits
+from winnow.trace.errors import BadInputError
 
 logger = logging.getLogger(__name__)
 
@@ -239,7 +240,12 @@ class Tenure:
             return replace(job, owner=None) if is_over else job
 
         job_id = self._job.job
-        await _insist(partial(self._catalog.update, job_id, change), f"the status of job {job_id}")
+        update = partial(self._catalog.update, job_id, change)
+        try:
+            await _insist(update, f"the status of job {job_id}")
+        except BadInputError as error:  # the same status would be refused at every try
+            await self._show(JobProgress("failed", str(error)), 0.0, True)
+            raise ConflictError(f"job {job_id} has failed") from error
 
 
 async def _insist(request: Callable[[], Awaitable[Result]], what: str) -> Result:

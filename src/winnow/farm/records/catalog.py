@@ -7,6 +7,7 @@ coordinator. Every change of a job is a compare-and-set on that job's log in the
 """
 
 import asyncio
+import logging
 import sqlite3
 import uuid
 from collections.abc import Callable, Iterator
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from winnow.farm import ids
 from winnow.farm.jobs import NIGHTS, Job
+from winnow.farm.records.readable import UNREADABLE, encode_readable, salvage_job
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.store.interface import (
     EMPTY,
@@ -25,6 +27,8 @@ from winnow.farm.store.interface import (
     StoreError,
     UnknownOutcomeError,
 )
+
+logger = logging.getLogger(__name__)
 
 SETTLE_TRIES = 3
 PAGE = 2000
@@ -79,11 +83,21 @@ async def append_settled(
 
 def _rewritten(record: bytes, old: Job, new: Job) -> bytes:
     """Encodes `new`, keeping any fields of the old record that only a newer Winnow knows."""
+    encoded = encode_readable(new)
     if record == msgspec.json.encode(old):
-        return msgspec.json.encode(new)
+        return encoded
     before, after = msgspec.to_builtins(old), msgspec.to_builtins(new)
     changes = {name: value for name, value in after.items() if before.get(name) != value}
     return msgspec.json.encode(after | msgspec.json.decode(record) | changes)
+
+
+def _tell(listeners: list[Callable[[Job], None]], job: Job) -> None:
+    """Passes a job's record to each listener. An error in one costs only that job."""
+    for take in listeners:
+        try:
+            take(job)
+        except Exception:
+            logger.exception("the record of job %s could not be taken in", job.job)
 
 
 class Catalog:
@@ -192,7 +206,7 @@ class Catalog:
     async def create(self, job: Job) -> Job:
         """Saves a new job and gives it back. If its id is taken, gives the existing job instead."""
         while (existing := self.get(job.job)) is None:
-            if await self._write(job.job, msgspec.json.encode(job), EMPTY):
+            if await self._write(job.job, encode_readable(job), EMPTY):
                 return job
         return existing
 
@@ -242,13 +256,21 @@ class Catalog:
         while True:
             page = await self._ledger.read("job.*", self.read_up_to, PAGE)
             for append in page.appends:
-                job = _decoder.decode(append.entries[-1])
-                self._take(job, append.entries[-1], append.version)
-                for take in self.on_read:
-                    take(job)
+                job, record = self._decode(append.log.removeprefix("job."), append.entries[-1])
+                self._take(job, record, append.version)
+                _tell(self.on_read, job)
             self.read_up_to = page.version
             if len(page.appends) < PAGE:
                 return
+
+    def _decode(self, job_id: str, record: bytes) -> tuple[Job, bytes]:
+        """Gives a job and a readable record of it. One bad record must not stop the whole farm."""
+        try:
+            return _decoder.decode(record), record
+        except UNREADABLE as error:
+            logger.error("a record of job %s cannot be read: %s", job_id, error)
+            job = salvage_job(job_id, record, self.get(job_id), str(error))
+            return job, msgspec.json.encode(job)
 
     def _look_up(self, job_id: str) -> tuple[bytes | None, int]:
         query = "SELECT record, last FROM jobs WHERE job = ?"
@@ -261,8 +283,7 @@ class Catalog:
         row = [job.job, version, version, *columns, record]
         if not self._database.execute(_UPSERT, row).rowcount:
             return
-        for take in self.on_change:
-            take(job)
+        _tell(self.on_change, job)
         before = self.held.pop(job.job, None)
         if job.owner is not None:
             self.held[job.job] = job

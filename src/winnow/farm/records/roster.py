@@ -26,6 +26,7 @@ SAY_EVERY_S = 5.0
 MISSING_S = 20.0
 # Ten times the largest farm. A faulty worker could otherwise fill the ledger with names.
 MOST_WORKERS = 10_000
+_MOST_IN_ONE_CHANGE = 1000  # so many of the longest names still fit in one append
 
 State = Literal["present", "missing", "unknown", "revoked"]
 _Word = Annotated[str, Meta(max_length=64)]
@@ -113,14 +114,15 @@ class Roster:
         await self._reads.join()
         # A worker is saved once. So the ledger has the version that it ran when it was first heard.
         new = [presence for name, (presence, _) in self._heard.items() if name not in self._saved]
-        if new := new[: min(MOST_WORKERS - len(self._saved), 1000)]:
+        if new := new[: min(MOST_WORKERS - len(self._saved), _MOST_IN_ONE_CHANGE)]:
             await self._write(_Change(seen=tuple(new)))
 
     async def forget_the_gone(self) -> None:
         """Takes missing and revoked workers off the list. One that speaks again is listed again."""
         await self._reads.join()
-        if gone := [each for each in self.workers() if each.state in ("missing", "revoked")]:
-            await self._write(_Change(forgotten=tuple(map(_key_of, gone))))
+        gone = [_key_of(each) for each in self.workers() if each.state in ("missing", "revoked")]
+        for start in range(0, len(gone), _MOST_IN_ONE_CHANGE):
+            await self._write(_Change(forgotten=tuple(gone[start : start + _MOST_IN_ONE_CHANGE])))
 
     async def revoke(self, name: str) -> None:
         """Revokes a worker machine's key for good, so that its workers can no longer connect.

@@ -2,7 +2,8 @@
 
 The stores hold only hashes of the secrets, so a stolen backup lets nobody in. Every coordinator
 reads the changes every second or two. One that is cut off from the stores accepts no request that
-changes anything, so a token that was revoked meanwhile can at most read from it.
+changes anything, and after 30 s it hands out no data. So a token that was revoked meanwhile can
+then see only the state of the farm's nodes, which an operator needs most during an outage.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ from msgspec import Struct
 from winnow.farm.config import Right, Token
 from winnow.farm.jobs import NotFoundError
 from winnow.farm.records.catalog import append_settled
+from winnow.farm.records.readable import encode_readable
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.store.interface import EMPTY, ConflictError, Ledger, StoreError
 from winnow.trace.errors import BadInputError
@@ -27,6 +29,8 @@ LOG = "tokens"
 READ_EVERY_S = 1.5
 # A request that changes something needs the list of tokens to have been read this recently.
 FRESH_S = 3.0
+# One that only reads should ride out an election, so for that this is recent enough.
+RECENT_S = 30.0
 
 
 class TokenHolder(Struct, frozen=True, tag="made"):
@@ -76,13 +80,9 @@ class TokenBook:
         self._read_s = -math.inf
         self._reads = SharedRead(self._read)
 
-    @property
-    def is_fresh(self) -> bool:
-        return time.monotonic() - self._read_s < FRESH_S
-
-    @property
-    def was_ever_read(self) -> bool:
-        return self._read_s > -math.inf
+    def was_read_within(self, seconds: float) -> bool:
+        """Whether the list is as fresh as that. With infinity, whether it has ever been read."""
+        return time.monotonic() - self._read_s < seconds
 
     def holders(self) -> list[TokenHolder]:
         return list(self._holders.values())
@@ -129,7 +129,7 @@ class TokenBook:
 
     async def _try_to_write(self, entry: TokenHolder | _Revoked) -> None:
         with contextlib.suppress(ConflictError):
-            await append_settled(self._ledger, LOG, msgspec.json.encode(entry), self._version)
+            await append_settled(self._ledger, LOG, encode_readable(entry), self._version)
 
     async def _read(self) -> None:
         began_s = time.monotonic()

@@ -5,6 +5,7 @@ that clash, such as merging A into B and B into A, are judged one after the othe
 """
 
 import asyncio
+import logging
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -14,6 +15,7 @@ from winnow.diagnosis.record import digest
 from winnow.farm import ids
 from winnow.farm.jobs import NotFoundError
 from winnow.farm.records.catalog import Catalog, append_settled
+from winnow.farm.records.readable import UNREADABLE, encode_readable
 from winnow.farm.records.shared_read import SharedRead
 from winnow.farm.store.interface import EMPTY, ConflictError, Ledger
 from winnow.farm.triage import records
@@ -21,6 +23,8 @@ from winnow.farm.triage.records import Bug, BugEdit, BugFilter, Decision, Entry
 from winnow.farm.triage.sorting import Sorter
 from winnow.trace.errors import BadInputError
 from winnow.trace.targets.build import Build
+
+logger = logging.getLogger(__name__)
 
 # Unless a client says otherwise, what was first seen in this time is new.
 RECENT_S = 86_400
@@ -76,7 +80,7 @@ class Triage:
             if jobs and found.state != "unsorted" and self.sorter.own_jobs(found.bug) <= set(whole):
                 raise BadInputError(f"bug {bug} would have no failure of its own (leave it one)")
             return (
-                records.Split(digest(key), whole, with_roads)
+                records.Split(digest(key), whole, with_roads, found.bug)
                 if jobs
                 else records.Unmerged(found.bug)
             )
@@ -179,7 +183,7 @@ class Triage:
             entry = Entry(key, by, self._ledger.unix_s(), decision)
             try:
                 version = await append_settled(
-                    self._ledger, records.LOG, msgspec.json.encode(entry), after
+                    self._ledger, records.LOG, encode_readable(entry), after
                 )
             except ConflictError:
                 await self.refresh()
@@ -193,7 +197,11 @@ class Triage:
             if page.appends:
                 await self._catalog.refresh()  # an entry may name any job that its writer had seen
             for append in page.appends:
-                self._take(_decoder.decode(append.entries[0]), append.version)
+                try:
+                    self._take(_decoder.decode(append.entries[0]), append.version)
+                except UNREADABLE as error:
+                    logger.error("the decision at %d cannot be read: %s", append.version, error)
+                    self._version = max(self._version, append.version)
             if len(page.appends) < _PAGE:
                 return
 

@@ -12,6 +12,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from functools import partial
 from html import escape
+from http.cookiejar import DefaultCookiePolicy
 
 import httpx
 import msgspec
@@ -34,6 +35,8 @@ async def keep_announcing(coordinator: Coordinator, webhook: Webhook, address: s
     pause_s = LOOK_EVERY_S
     accepted: set[str] = set()  # the keys of what was sent, even if the ledger does not say so yet
     async with httpx.AsyncClient() as http:
+        # A cookie that cannot be sent back would stop every later post.
+        http.cookies.jar.set_policy(DefaultCookiePolicy(allowed_domains=[]))
         while True:
             await asyncio.sleep(pause_s)
             try:
@@ -41,6 +44,9 @@ async def keep_announcing(coordinator: Coordinator, webhook: Webhook, address: s
                 went_well = await _announce(coordinator, post, accepted)
             except StoreError as error:
                 logger.warning("the webhook must wait: %s", error)
+                went_well = False
+            except Exception:
+                logger.exception("the webhook's news could not be worked out")
                 went_well = False
             pause_s = LOOK_EVERY_S if went_well else min(2 * pause_s, LONGEST_PAUSE_S)
 
@@ -90,10 +96,10 @@ async def _post(
     try:
         async with (
             asyncio.timeout(POST_WITHIN_S),
-            http.stream("POST", webhook.url, content=body, headers=headers) as reply,
+            http.stream("POST", webhook.url, content=body, headers=headers, timeout=None) as reply,
         ):
             complaint = "" if reply.is_success else f"status {reply.status_code}"
-    except (httpx.HTTPError, httpx.InvalidURL, TimeoutError) as error:
+    except Exception as error:  # httpx lets errors of TLS and of encodings through as they are
         complaint = type(error).__name__  # the URL may be a secret, so it is not logged
     if complaint:
         logger.warning("the webhook did not take bug %s: %s", bug.bug, complaint)

@@ -14,6 +14,7 @@ from typing import Annotated
 from fastapi import APIRouter, Depends, Request, Response
 
 from winnow.farm.api.common import Farm
+from winnow.farm.api.intake import check_again_after_the_body
 from winnow.farm.api.shapes import ApiError
 from winnow.farm.records.tokens import derived
 from winnow.farm.web.html import HEADERS, form_of, page, see
@@ -47,10 +48,12 @@ class Visitor:
 
 
 async def _visitor(request: Request, farm: Farm) -> Visitor:
+    check_again_after_the_body(request, partial(_visitor, request, farm))
     secret = request.headers.get("authorization", "").partition(" ")[2]
     cookie = derived(secret, "cookie") if secret else request.cookies.get(COOKIE, "")
     look_up = partial(farm.tokens.by_cookie, cookie)
-    holder = await farm.identify(look_up, to_change=request.method != "GET") if cookie else None
+    to_change = request.method != "GET"
+    holder = await farm.identify(look_up, request, to_change) if cookie else None
     if holder is None:
         raise ApiError("no-token", "sign in first")
     return Visitor(holder.name, holder.right != "read", derived(cookie, "form"))
@@ -69,7 +72,8 @@ async def login(request: Request, farm: Farm) -> Response:
     form = await form_of(request, farm)
     then = form.get("then", ["/"])[0]
     secret = form.get("token", [""])[0].strip()
-    if await farm.identify(partial(farm.tokens.by_secret, secret), to_change=False) is None:
+    look_up = partial(farm.tokens.by_secret, secret)
+    if await farm.identify(look_up, request, to_change=False) is None:
         return page("login.html", 401, then=then, is_wrong=True, visitor=None)
     response = see(then if _OWN_PATH.fullmatch(then) else "/")
     response.set_cookie(

@@ -15,7 +15,8 @@ from winnow.farm.tasks import start_watched
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_requests import LENGTH, MAX_ANSWER_BYTES, ChildAnswer, ChildRequest
 from winnow.farm.worker.limits import exceeded_limit
-from winnow.farm.worker.sandbox import Sandbox
+from winnow.farm.worker.sandbox import TIGHT, Sandbox
+from winnow.testbed.processes.reaper import descendants
 from winnow.trace.removal import remove_folder
 
 ABORT_PATIENCE_S = 1.0
@@ -24,6 +25,7 @@ MEASURE_EVERY_S = 0.25
 # for thousands of them.
 THOROUGH_EVERY = 8
 _TAIL_BYTES = 1500
+_LOOK_FOR_FIRST_PROCESS_S = 0.005
 
 CHILD = (sys.executable, "-P", "-m", "winnow.farm.worker.child")
 
@@ -46,6 +48,7 @@ class ChildHandle:
         self._stopped_for: Exception | None = None
         self._sandbox = sandbox
         self._watcher: asyncio.Task[None] | None = None
+        self._first_process: int | None = None  # a pidfd; see _find_first_process
 
     @classmethod
     async def open(cls, sandbox: Sandbox, child: Sequence[str] = CHILD) -> "ChildHandle":
@@ -131,8 +134,26 @@ class ChildHandle:
                 break
         await self._kill_and_clear_up()
 
+    async def _find_first_process(self) -> None:
+        """Takes hold of the first process of the sandbox's namespace, before any job's code runs.
+
+        That code could take the process out of our process group, and even away from its parent.
+        But when it is killed, the kernel kills all the others in its namespace.
+        """
+        has_namespace = self._sandbox.kind in TIGHT
+        while has_namespace and self._first_process is None and self.is_alive and self.pid:
+            with suppress(IndexError, ProcessLookupError):
+                self._first_process = os.pidfd_open(descendants(self.pid)[0])
+                return
+            await asyncio.sleep(_LOOK_FOR_FIRST_PROCESS_S)
+
     async def _kill_and_clear_up(self) -> None:
         self.is_alive = False
+        first_process, self._first_process = self._first_process, None
+        if first_process is not None:
+            with suppress(ProcessLookupError):
+                signal.pidfd_send_signal(first_process, signal.SIGKILL)
+            os.close(first_process)
         if self._process.returncode is None:
             with suppress(ProcessLookupError):
                 os.killpg(self._process.pid, signal.SIGKILL)
@@ -153,6 +174,7 @@ class ChildHandle:
 
     async def _exchange(self, request: ChildRequest) -> ChildAnswer:
         assert self._process.stdout is not None
+        await self._find_first_process()
         self._write(request)
         (size_bytes,) = LENGTH.unpack(await self._process.stdout.readexactly(LENGTH.size))
         if size_bytes > MAX_ANSWER_BYTES:

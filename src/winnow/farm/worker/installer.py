@@ -14,7 +14,6 @@ from winnow.testbed.errors import StartError
 from winnow.testbed.processes.installs import install, is_installed
 from winnow.trace.removal import remove_folder
 from winnow.trace.targets import bundles
-from winnow.trace.targets.bundles import installs_folder
 from winnow.trace.targets.target import Bundle, Target
 
 # How package managers find a mirror, a proxy and the certificates for them.
@@ -27,10 +26,10 @@ class Installer:
         self._fetches: dict[Bundle, asyncio.Task[None]] = {}
         self._sandbox = sandbox
         self._may_install = may_install
-        # The sandbox makes this folder read-only only if it exists. Otherwise a controller could
-        # create it, if it lies under /tmp.
+        # A sandbox protects the folder of installs, and hides the locks in it, only if those exist
+        # when it starts.
         with suppress(OSError):
-            installs_folder().mkdir(parents=True, exist_ok=True)
+            bundles.locks_folder().mkdir(parents=True, exist_ok=True)
 
     async def provide(self, target: Target) -> None:
         """Fetches the target's build and runs its `install` command, unless that has been done.

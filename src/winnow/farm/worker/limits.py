@@ -7,10 +7,12 @@ kernel refuse memory or disk: the controller would then crash, and that would pa
 import errno
 import os
 import stat
+import subprocess
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
+from subprocess import DEVNULL, PIPE
 
 from winnow.farm.config import JobLimits
 from winnow.testbed.processes.reaper import descendants
@@ -51,19 +53,42 @@ def _processes(pid: int) -> Iterator[tuple[str, int]]:
 def _files(scratch: Path, limits: JobLimits) -> Iterator[tuple[str, int]]:
     folders = [str(scratch)]
     while folders:
-        with suppress(OSError), os.scandir(folders.pop()) as entries:
-            for entry in entries:
-                try:
-                    details = entry.stat(follow_symlinks=False)
-                except OSError as error:  # mostly, it has been removed
-                    # Nothing below this path can be measured, so it counts as too much.
-                    if error.errno == errno.ENAMETOOLONG:
-                        yield "disk_bytes", limits.disk_bytes + 1
-                    continue
-                yield "files", 1
-                yield "disk_bytes", details.st_blocks * _STAT_BLOCK_BYTES
-                if stat.S_ISDIR(details.st_mode):
-                    folders.append(entry.path)
+        folder = folders.pop()
+        try:
+            with os.scandir(folder) as entries:
+                for entry in entries:
+                    with suppress(FileNotFoundError):  # it has been removed
+                        details = entry.stat(follow_symlinks=False)
+                        yield "files", 1
+                        yield "disk_bytes", details.st_blocks * _STAT_BLOCK_BYTES
+                        if stat.S_ISDIR(details.st_mode):
+                            folders.append(entry.path)
+        except PermissionError:
+            yield from _files_behind_permissions(folder, limits)
+        except OSError as error:  # mostly, the folder has been removed
+            # Nothing below such a long path can be measured, so it counts as too much.
+            if error.errno == errno.ENAMETOOLONG:
+                yield "disk_bytes", limits.disk_bytes + 1
+
+
+def _files_behind_permissions(folder: str, limits: JobLimits) -> Iterator[tuple[str, int]]:
+    """Measures a folder that the controller has made unreadable, without changing it.
+
+    In a user namespace of its own, the worker's user may read all that it owns. Where there are no
+    such namespaces the folder could hold anything, so it counts as too much.
+    """
+    as_owner = ["unshare", "--user", "--map-root-user"]
+    find, is_measured = ["find", folder, "-printf", r"%b\n"], False
+    with (
+        suppress(OSError),
+        subprocess.Popen([*as_owner, *find], stdout=PIPE, stderr=DEVNULL) as listing,
+    ):
+        for blocks in listing.stdout or ():
+            is_measured = True
+            yield "files", 1
+            yield "disk_bytes", int(blocks) * _STAT_BLOCK_BYTES
+    if not is_measured and os.path.lexists(folder):
+        yield "disk_bytes", limits.disk_bytes + 1
 
 
 def _nameless_files(pid: int) -> Iterator[tuple[str, int]]:

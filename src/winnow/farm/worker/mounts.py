@@ -97,7 +97,7 @@ def python_paths() -> tuple[Path, ...]:
     asked = [sys.executable, "-P", "-s", "-c", "import sys; print(*sys.path, sep='\\n')"]
     searched = subprocess.run(asked, capture_output=True, text=True, env=env).stdout.splitlines()
     own = (sys.base_prefix, sys.prefix, *searched, *winnow.__path__, sys.executable)
-    return tuple(map(Path, own))
+    return tuple(path for path in map(Path, own) if path.resolve() != Path("/"))
 
 
 def _links_on_the_way(path: Path) -> Iterable[Path]:

@@ -38,6 +38,7 @@ from winnow.farm.store.interface import (
     NoSuchBlobError,
     StoreError,
 )
+from winnow.farm.vetting import vet
 from winnow.farm.worker import child_requests
 from winnow.farm.worker.child_handle import ChildFailedError, ChildHandle
 from winnow.farm.worker.child_requests import ChildAnswer, ChildRequest
@@ -289,7 +290,7 @@ class SandboxedPerformer:
     async def _hand_in(self, task: Task, trace: bytes | None, events: int, unjudged: str) -> Fuzzed:
         if trace is None:
             return Fuzzed(events, unjudged=unjudged[:MAX_REASON_LENGTH])
-        violation = (await asyncio.to_thread(parse_cover, trace)).summary.violation
+        violation = (await vet(parse_cover, trace)).summary.violation
         if violation is None:
             raise ChildFailedError("its failing trace has no violation")
         receipt = await self._outbox.send(task.job, trace)

@@ -17,7 +17,7 @@ from winnow.farm.config import JobLimits, WorkerConfig
 from winnow.farm.worker import confine
 from winnow.farm.worker.mounts import SCRATCH_INSIDE, Mounts, python_paths, system_paths
 from winnow.trace.errors import BadInputError
-from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder
+from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder, locks_folder
 
 LEAST_FREE_BYTES = 16 * 2**20
 
@@ -121,7 +121,7 @@ class Sandbox:
             mounts.show(path)
         for path in (*self.writable, *filter(None, [filling])):
             mounts.show(path, is_writable=True)
-        for secret in (self.folder, *self.secrets):
+        for secret in (self.folder, locks_folder(), *self.secrets):
             mounts.hide(secret)
         return mounts.words()
 

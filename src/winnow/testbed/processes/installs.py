@@ -6,7 +6,6 @@ folder that the command fills is named by a hash of the command and of the files
 one target cannot spoil what another has installed.
 """
 
-import fcntl
 import hashlib
 import os
 import sys
@@ -20,7 +19,7 @@ from winnow.testbed.channels.poller import Poller
 from winnow.testbed.clock.skipping import SkippingClock
 from winnow.testbed.errors import StartError
 from winnow.testbed.processes.process import Process
-from winnow.trace.removal import locked, remove_folder
+from winnow.trace.removal import remove_folder
 from winnow.trace.targets import bundles
 from winnow.trace.targets.bundles import INSTALLS_VARIABLE, installs_folder
 from winnow.trace.targets.placeholders import expand
@@ -66,8 +65,7 @@ def install(target: Target, confine: Confinement = _unconfined) -> None:
             with bundles.unpacking_lock(bundle):
                 if not bundles.is_unpacked(bundle):
                     bundles.unpack_bundle(bundle, bundles.require_archive(bundle))
-        folder.parent.mkdir(parents=True, exist_ok=True)
-        with locked(folder.with_suffix(".lock"), fcntl.LOCK_EX):
+        with bundles.install_lock(folder.name):
             if not _has_run_recipe(target):
                 _fill(folder, _recipe(target), confine)
                 os.sync()  # or a power cut could leave the mark without the installed files

@@ -5,6 +5,7 @@ standard library's safe filter refuses. They are allowed here, under one rule th
 harmless: each member must be new, and must lie in a real folder that the archive itself made.
 """
 
+import errno
 import os
 import shutil
 import stat
@@ -20,9 +21,12 @@ from winnow.trace.errors import BadInputError
 # many of them an archive can hold.
 MEMBER_BYTES = 4096
 
+# Enough for a member's name and link, of 4 KiB each, and for what `tarfile` reads ahead.
+_HEADER_BYTES = 2**15
 _COPY_BYTES = 2**20
-_TOP = PurePosixPath()
-_DAMAGE = (tarfile.TarError, zstandard.ZstdError, ValueError, OverflowError, FileExistsError)
+_DAMAGE = (tarfile.TarError, zstandard.ZstdError, ValueError, OverflowError, RecursionError)
+# With these errors the file system objects to the archive. Any other is the machine's trouble.
+_REFUSALS = (errno.EEXIST, errno.ENAMETOOLONG, errno.EMLINK, errno.EILSEQ, errno.EINVAL)
 
 
 def members_of(folder: Path) -> Iterator[os.DirEntry[str]]:
@@ -65,34 +69,52 @@ def unpack(archive: Path, folder: Path, most_bytes: int) -> None:
     """Unpacks an archive into a new folder. It is refused if it would take over `most_bytes`."""
     folder.mkdir()
     folder.chmod(0o755)
-    folders, files = {_TOP}, set[PurePosixPath]()
     try:
-        with (
-            zstandard.ZstdDecompressor().stream_reader(archive.open("rb")) as stream,
-            tarfile.open(fileobj=_Bounded(stream, 2 * most_bytes + 2**21), mode="r|") as tar,  # type: ignore[call-overload]
-        ):
-            for member in tar:
-                name, most_bytes = PurePosixPath(member.name), most_bytes - member.size
-                most_bytes -= MEMBER_BYTES
-                if most_bytes < 0 or member.size < 0:
-                    raise ValueError("it is larger than it is said to be")
-                if name.parent not in folders or name.name in ("", ".."):
-                    raise ValueError(f"{member.name!r} is outside its folders")
-                if member.isdir():
-                    (folder / name).mkdir()
-                    (folder / name).chmod(0o755)
-                    folders.add(name)
-                elif member.issym():
-                    (folder / name).symlink_to(member.linkname)
-                elif member.islnk() and PurePosixPath(member.linkname) in files:
-                    (folder / name).hardlink_to(folder / member.linkname)
-                elif member.isfile():
-                    _write(tar, member, folder / name)
-                    files.add(name)
-                else:
-                    raise ValueError(f"{member.name!r} is no file, folder or link within it")
-    except _DAMAGE as error:
+        with zstandard.ZstdDecompressor().stream_reader(archive.open("rb")) as stream:
+            _unpack_members(_Bounded(stream), folder.resolve(), most_bytes)
+    except (*_DAMAGE, OSError) as error:
+        if isinstance(error, OSError) and error.errno not in _REFUSALS:
+            raise
         raise BadInputError(f"the build's bundle cannot be unpacked: {error}") from error
+
+
+def _unpack_members(stream: "_Bounded", folder: Path, most_bytes: int) -> None:
+    """Unpacks each member in turn. It remembers none, so its memory is the same for millions."""
+    with tarfile.open(fileobj=stream, mode="r|") as tar:  # type: ignore[call-overload]
+        while member := tar.next():
+            tar.members.clear()
+            tar.pax_headers.clear()
+            most_bytes -= member.size + MEMBER_BYTES
+            if most_bytes < 0 or member.size < 0:
+                raise ValueError("it is larger than it is said to be")
+            path = _place_of(member.name, folder)
+            if member.isdir():
+                path.mkdir()
+                path.chmod(0o755)
+            elif member.issym() and member.linkname:
+                path.symlink_to(member.linkname)
+            elif member.islnk() and _is_plain_file(source := _place_of(member.linkname, folder)):
+                path.hardlink_to(source)
+            elif member.isfile():
+                stream.left_bytes = member.size + _HEADER_BYTES
+                _write(tar, member, path)
+            else:
+                raise ValueError(f"{member.name!r} is no file, folder or link within it")
+            stream.left_bytes = _HEADER_BYTES
+
+
+def _place_of(name: str, folder: Path) -> Path:
+    """The path of a member. It must lie in a folder that exists, with no link on the way there."""
+    relative = PurePosixPath(name)
+    parent = folder / relative.parent
+    is_plain = relative.parts and not relative.is_absolute() and ".." not in relative.parts
+    if not (is_plain and parent.is_dir() and parent.resolve() == parent):
+        raise ValueError(f"{name!r} is outside its folders")
+    return folder / relative
+
+
+def _is_plain_file(path: Path) -> bool:
+    return path.is_file() and not path.is_symlink()
 
 
 def _write(tar: tarfile.TarFile, member: tarfile.TarInfo, path: Path) -> None:
@@ -116,13 +138,13 @@ class _Bounded:
     would read all of it into memory before we could check it.
     """
 
-    def __init__(self, stream: zstandard.ZstdDecompressionReader, most_bytes: int) -> None:
+    def __init__(self, stream: zstandard.ZstdDecompressionReader) -> None:
+        self.left_bytes = _HEADER_BYTES
         self._stream = stream
-        self._left_bytes = most_bytes
 
     def read(self, size_bytes: int) -> bytes:
         data = self._stream.read(size_bytes)
-        self._left_bytes -= len(data)
-        if self._left_bytes < 0:
-            raise ValueError("it is larger than it is said to be")
+        self.left_bytes -= len(data)
+        if self.left_bytes < 0:
+            raise ValueError("the header of a member is too long")
         return data

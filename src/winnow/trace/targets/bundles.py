@@ -7,6 +7,7 @@ as `{bundle}`. In the folder of installs:
     bundles/ID.tar.zst     the archive. It may be the only copy, so Winnow never deletes it
     bundles/ID/            unpacked. Deleted when it has been idle for long, or room is short
     bundles/packed/HASH    which archive a folder gave, by the hash of its files' sizes and times
+    locks/NAME.lock        held while a build is unpacked or installed
 
 A worker keeps only the unpacked folder, since the farm has the archive.
 """
@@ -18,14 +19,14 @@ import secrets
 import shutil
 import time
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 
 from winnow.trace.errors import BadInputError
 from winnow.trace.hashing import blob_id, is_blob_id
-from winnow.trace.removal import locked
+from winnow.trace.removal import locked, remove_folder
 from winnow.trace.targets import archive
 from winnow.trace.targets.target import Bundle
 
@@ -41,6 +42,16 @@ SPARE_BYTES = 2**30
 def installs_folder() -> Path:
     cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
     return Path(os.environ.get(INSTALLS_VARIABLE) or cache / "winnow" / "installs").resolve()
+
+
+def locks_folder() -> Path:
+    """No sandbox shows this folder, since whoever can read a file can also lock it."""
+    return installs_folder() / "locks"
+
+
+def install_lock(name: str) -> AbstractContextManager[None]:
+    locks_folder().mkdir(parents=True, exist_ok=True)
+    return locked(locks_folder() / f"{name}.lock", fcntl.LOCK_EX)
 
 
 def unpacked_folder(bundle: Bundle) -> Path:
@@ -108,7 +119,7 @@ def keep_archive(draft: Path, bundle: Bundle) -> None:
 def unpacking_lock(bundle: Bundle) -> AbstractContextManager[None]:
     """A lock that lets only one run or worker on this machine unpack this build at a time."""
     unpacked_folder(bundle).parent.mkdir(parents=True, exist_ok=True)
-    return locked(unpacked_folder(bundle).with_suffix(".lock"), fcntl.LOCK_EX)
+    return install_lock(bundle.blob_id)
 
 
 def is_unpacked(bundle: Bundle) -> bool:
@@ -125,19 +136,27 @@ def unpack_bundle(bundle: Bundle, source: Path) -> None:
     """Unpacks a large build from the archive at `source`. The caller must hold `unpacking_lock`."""
     folder = unpacked_folder(bundle)
     partial = folder.with_suffix(".partial")
-    shutil.rmtree(partial, ignore_errors=True)
+    remove_folder(partial)
     _make_room(folder.parent, bundle.unpacked_bytes + SPARE_BYTES)
     try:
         archive.unpack(source, partial, bundle.unpacked_bytes)
         os.sync()  # or a power cut could leave the folder without its files
         partial.rename(folder)
     finally:
-        shutil.rmtree(partial, ignore_errors=True)
+        remove_folder(partial)
 
 
-def hold(bundle: Bundle) -> AbstractContextManager[None]:
-    """A lock that keeps an unpacked build from being deleted while a run is using it."""
-    return locked(unpacked_folder(bundle), fcntl.LOCK_SH)
+@contextmanager
+def hold(bundle: Bundle) -> Iterator[None]:
+    """Keeps an unpacked build from being deleted while a run is using it.
+
+    It never waits for the lock. Another job's controller could hold that for ever, and while it
+    does, the build cannot be deleted either.
+    """
+    with ExitStack() as locks:
+        with suppress(BlockingIOError):
+            locks.enter_context(locked(unpacked_folder(bundle), fcntl.LOCK_SH | fcntl.LOCK_NB))
+        yield
 
 
 def _keep(draft: Path, bundle: Bundle) -> None:
@@ -157,7 +176,7 @@ def _state_of(folder: Path) -> str:
 
 def _make_room(bundles: Path, needed_bytes: int) -> None:
     for half_deleted in bundles.glob("*.gone"):
-        shutil.rmtree(half_deleted, ignore_errors=True)
+        remove_folder(half_deleted)
     unpacked = [path for path in bundles.iterdir() if is_blob_id(path.name)]
     for folder in sorted(unpacked, key=lambda path: path.stat().st_mtime):
         is_short = shutil.disk_usage(bundles).free < needed_bytes
@@ -165,6 +184,6 @@ def _make_room(bundles: Path, needed_bytes: int) -> None:
             if time.time() - folder.stat().st_mtime > IDLE_S[is_short]:
                 with locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
                     # It is renamed first, so that no run can take a half-deleted bundle for whole.
-                    shutil.rmtree(folder.rename(folder.with_suffix(".gone")))
+                    remove_folder(folder.rename(folder.with_suffix(".gone")))
     if (free_bytes := shutil.disk_usage(bundles).free) < needed_bytes:
         raise OSError(0, f"it needs {needed_bytes >> 20} MiB, and {free_bytes >> 20} are free")

@@ -7,7 +7,7 @@ from typing import Annotated
 from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import force_setattr
 
-from winnow.trace.flaws import FINITE, limited
+from winnow.trace.flaws import limited
 from winnow.trace.old_speed import note_speed, stretched
 from winnow.trace.seeds import RUNTIMES_SEEDS, VariableName
 from winnow.trace.targets.declarations import DeclaredInput, DeclaredInvariant
@@ -26,8 +26,13 @@ RECORDED_FILES = ".recorded"
 DROPS_PER_BURST = 2
 MAX_BUNDLE_BYTES = 32 * 2**30
 
-TimeLimit = Annotated[float, limited("is no time limit (give seconds, above 0)", gt=0, le=FINITE)]
-Seconds = Annotated[float, limited("is no duration (give seconds, 0 or more)", ge=0, le=FINITE)]
+# Longer than anyone waits, and so short that no sum or multiple of such times is infinite.
+_LONGEST_S = 1e100
+
+TimeLimit = Annotated[
+    float, limited("is no time limit (give seconds, above 0)", gt=0, le=_LONGEST_S)
+]
+Seconds = Annotated[float, limited("is no duration (give seconds, 0 or more)", ge=0, le=_LONGEST_S)]
 Count = Annotated[int, limited("is no count (choose 0 or more)", ge=0)]
 _BundleBytes = Annotated[int, limited("is too large for a bundle", ge=0, le=MAX_BUNDLE_BYTES)]
 

@@ -3,6 +3,7 @@
 import ipaddress
 import json
 import re
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -95,7 +96,7 @@ def check_topology(topology: Topology) -> None:
     for index, host in enumerate(topology.hosts):
         plug_in(host.switch, host.port, f"host {host.name}", ("hosts", index))
     _check_addresses(topology)
-    names = sorted(topology.names_for_hosts())
+    names = dict.fromkeys(sorted(topology.names_for_hosts()))
     for index, rule in enumerate(topology.reach):
         check_choice(rule.sender, names, "{} is no host or tenant", ("reach", index, "from"))
         check_choice(rule.to, names, "{} is no host or tenant", ("reach", index, "to"))
@@ -115,7 +116,7 @@ def _check_addresses(topology: Topology) -> None:
                 what = f'two hosts have the {key} "{value}" (give each its own)'
                 raise FlawError(("hosts", index, key), what)
             taken.add((key, value))
-    networks: list[ipaddress.IPv4Network] = []
+    networks: list[tuple[ipaddress.IPv4Network, int]] = []
     for index, subnet in enumerate(topology.subnets):
         keys = ("subnets", index, "prefix")
         try:
@@ -123,6 +124,10 @@ def _check_addresses(topology: Topology) -> None:
         except ValueError as error:
             what = f'"{subnet.prefix}" is no IPv4 prefix (write it like 10.0.1.0/24)'
             raise FlawError(keys, what) from error
-        if any(network.overlaps(other) for other in networks):
-            raise FlawError(keys, f"{network} overlaps an earlier subnet (keep them apart)")
-        networks.append(network)
+        networks.append((network, index))
+    # Two prefixes overlap only if one holds the other. In order, the next one then overlaps too.
+    for one, other in pairwise(sorted(networks)):
+        if one[0].overlaps(other[0]):
+            network, index = one if one[1] > other[1] else other
+            what = f"{network} overlaps an earlier subnet (keep them apart)"
+            raise FlawError(("subnets", index, "prefix"), what)

@@ -1,0 +1,41 @@
+"""Checks what a stranger has sent, in a thread, and gives up on a check that takes too long.
+
+A few kilobytes can ask for hours: a regular expression may be slow to compile, and a list may be
+held against another. To bound each such case would never be complete, so the time is bounded.
+"""
+
+import asyncio
+import itertools
+import sys
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+from winnow.trace.errors import BadInputError
+
+# The largest sound trace takes about a second. This is CPU time, so load does not matter.
+LONGEST_CPU_S = 5.0
+_LOOK_EVERY_CALLS = 100
+
+Result = TypeVar("Result")
+
+
+async def vet(check: Callable[[bytes], Result], data: bytes) -> Result:
+    """Gives what `check` makes of these bytes. Raises BadInputError if that takes too long."""
+    return await asyncio.to_thread(_within_the_limit, check, data)
+
+
+def _within_the_limit(check: Callable[[bytes], Result], data: bytes) -> Result:
+    give_up_s, calls = time.thread_time() + LONGEST_CPU_S, itertools.count()
+
+    def look_at_the_time(*_: object) -> None:
+        if next(calls) % _LOOK_EVERY_CALLS == 0 and time.thread_time() > give_up_s:
+            remedy = "simplify its target or topology"
+            raise BadInputError(f"it takes more than {LONGEST_CPU_S:.0f} s to check ({remedy})")
+
+    # A thread cannot be cancelled, but Python calls this at each call of a function in it.
+    sys.setprofile(look_at_the_time)
+    try:
+        return check(data)
+    finally:
+        sys.setprofile(None)

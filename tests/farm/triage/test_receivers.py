@@ -1,0 +1,114 @@
+"""Whatever a webhook's receiver answers, the coordinator goes on and the news is told.
+
+The receiver is a real server. The coordinator's task would end its process if it raised.
+"""
+
+import asyncio
+import ssl
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+import trustme
+
+from tests.farm.store.memory import MemoryStorage
+from tests.farm.triage.failures import failure, save
+from winnow.farm.config import Webhook
+from winnow.farm.coordinator.node import Coordinator
+from winnow.farm.tasks import stop
+from winnow.farm.triage.webhook import keep_announcing
+from winnow.minimize.search import Limits
+
+pytestmark = pytest.mark.anyio
+
+BUGS = 12
+
+
+@contextmanager
+def _receiver(
+    heard: list[str], head: str = "200 OK", delay_s: float = 0.0, tls: ssl.SSLContext | None = None
+) -> Iterator[str]:
+    class Handler(BaseHTTPRequestHandler):
+        def handle(self) -> None:
+            try:
+                super().handle()
+            except OSError:
+                heard.append("a failed handshake")
+                time.sleep(0.5)  # so that the TLS alert arrives before the connection ends
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            heard.append(self.headers["Idempotency-Key"])
+            time.sleep(delay_s if len(set(heard)) == 1 else 0)
+            self.wfile.write(f"HTTP/1.0 {head}\r\nContent-Length: 0\r\n\r\n".encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        if tls:
+            server.socket = tls.wrap_socket(
+                server.socket, server_side=True, do_handshake_on_connect=False
+            )
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"{'https' if tls else 'http'}://127.0.0.1:{server.server_port}/hook"
+        finally:
+            server.shutdown()
+
+
+async def _announce_until(url: str, is_over: Callable[[Coordinator], bool]) -> None:
+    storage = MemoryStorage()
+    await save(storage.ledger, *(failure(f"job{n}", f"shape {n}") for n in range(BUGS)))
+    coordinator = Coordinator("test", storage, 0.1, Limits())
+    await coordinator.triage.refresh()
+    serving = asyncio.create_task(coordinator.serve())
+    announcing = asyncio.create_task(keep_announcing(coordinator, Webhook(url=url), "http://farm"))
+    try:
+        async with asyncio.timeout(120):
+            while not is_over(coordinator):
+                await asyncio.sleep(0.1)
+                assert not announcing.done(), announcing.exception()
+    finally:
+        await stop(announcing)
+        await stop(serving)
+
+
+def _has_told_all(coordinator: Coordinator) -> bool:
+    return not coordinator.triage.sorter.news()
+
+
+async def test_a_receiver_that_answers_with_a_tls_alert_kills_no_coordinator(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It asks for a client's certificate, as a company's gateway may."""
+    authority, tls = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    authority.issue_cert("127.0.0.1").configure_cert(tls)
+    authority.configure_trust(tls)
+    tls.verify_mode = ssl.CERT_REQUIRED
+    authority.cert_pem.write_to_path(str(tmp_path / "authority.pem"))
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "authority.pem"))
+    heard: list[str] = []
+    with _receiver(heard, tls=tls) as url:
+        await _announce_until(url, lambda _: len(heard) > BUGS)
+
+
+async def test_a_receiver_that_sets_a_cookie_with_an_accent_kills_no_coordinator() -> None:
+    heard: list[str] = []
+    with _receiver(heard, "200 OK\r\nSet-Cookie: city=Zürich") as url:
+        await _announce_until(url, _has_told_all)
+    assert len(set(heard)) == BUGS
+
+
+async def test_a_receiver_that_redirects_to_a_bad_name_kills_no_coordinator() -> None:
+    heard: list[str] = []
+    with _receiver(heard, "302 Found\r\nLocation: http://xn--/") as url:
+        await _announce_until(url, lambda _: len(heard) > BUGS)
+
+
+async def test_a_receiver_that_takes_six_seconds_is_told_once() -> None:
+    heard: list[str] = []
+    with _receiver(heard, delay_s=6.0) as url:
+        await _announce_until(url, _has_told_all)
+    assert len(heard) == BUGS

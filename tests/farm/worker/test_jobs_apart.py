@@ -1,0 +1,196 @@
+"""A sandboxed controller must not hold up another job, nor outlive its own."""
+
+import asyncio
+import fcntl
+import math
+import os
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tests.docs.guides import ROOT
+from tests.farm.store.memory import MemoryStorage
+from winnow.farm.jobs import Campaign, CampaignPlan
+from winnow.farm.messages import Failed, Fuzz, Outcome, Task
+from winnow.farm.store.interface import Blobs
+from winnow.farm.worker.disk import Outbox
+from winnow.farm.worker.installer import Installer
+from winnow.farm.worker.meter import Meter
+from winnow.farm.worker.performer import SandboxedPerformer
+from winnow.farm.worker.sandbox import Sandbox
+from winnow.trace.removal import locked
+from winnow.trace.targets import bundles
+from winnow.trace.targets.target import Check, Target, TargetFile
+from winnow.trace.topologies.topology_file import load_topology
+
+TRIPWIRE = TargetFile("tripwire.py", (ROOT / "chaos" / "tripwire.py").read_bytes())
+COMMAND = ("{python}", "-S", "{here}/tripwire.py", "{openflow_port}")
+NEVER_FAILS = {"WIRES": "0:0", "CHANCE": "0"}
+
+
+@pytest.fixture(autouse=True)
+def installs(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv(bundles.INSTALLS_VARIABLE, str(tmp_path / "installs"))
+
+
+def _worker(kind: str, blobs: Blobs, folder: Path) -> SandboxedPerformer:
+    async def offer(campaign: str, trace: str) -> None:
+        return None
+
+    folder.mkdir()
+    sandbox = Sandbox(kind, (), folder)
+    outbox, installer = Outbox(folder / "outbox", blobs, offer), Installer(sandbox, blobs, False)
+    return SandboxedPerformer(sandbox, installer, blobs, outbox, folder, folder.name, Meter())
+
+
+async def _fuzz(
+    worker: SandboxedPerformer, blobs: Blobs, job: str, target: Target, limit_s: float
+) -> Outcome:
+    async def permit() -> float:
+        return math.inf
+
+    plan = await blobs.put(msgspec.msgpack.encode(CampaignPlan(target, load_topology("ring:4"))))
+    return await worker.perform(Task("task", job, Fuzz(Campaign(plan, 1, 20)), limit_s), permit)
+
+
+def _with_invariant(source: str) -> Target:
+    files = (TRIPWIRE, TargetFile("mine.py", source.encode()))
+    return Target("other", COMMAND, env=NEVER_FAILS, check=Check(("mine.py:check",)), files=files)
+
+
+# Every sandbox sees the folder of installs, read-only. That is enough to lock what is in it.
+LOCKS_EVERY_BUILD = """
+import fcntl, glob, os, time
+for path in glob.glob(os.environ["WINNOW_INSTALLS"] + "/**", recursive=True):
+    fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)
+open("/tmp/has-locked", "w")
+time.sleep(600)
+"""
+
+
+@pytest.mark.parametrize("kind", ["bubblewrap", "unshare"])
+def test_a_controller_cannot_hang_the_jobs_of_other_workers_on_its_machine(
+    kind: str, tmp_path: Path
+) -> None:
+    (tmp_path / "build").mkdir()
+    (tmp_path / "build" / "file").write_text("of a large build")
+    bundle = bundles.pack_bundle(tmp_path / "build")
+    check = Check(("crash",))
+    innocent = Target("it", COMMAND, env=NEVER_FAILS, check=check, files=(TRIPWIRE,), bundle=bundle)
+
+    async def before_and_beside() -> tuple[Outcome, Outcome]:
+        blobs = MemoryStorage().blobs
+        await blobs.put(bundles.archive_of(bundle))
+        one, other = (_worker(kind, blobs, tmp_path / name) for name in ("core-0", "core-1"))
+        try:
+            before = await _fuzz(one, blobs, "first", innocent, 20)
+            await one.close()
+            hostile = _with_invariant(LOCKS_EVERY_BUILD)
+            locking = asyncio.create_task(_fuzz(other, blobs, "hostile", hostile, 60))
+            while not list(tmp_path.glob("core-1/scratch/*/has-locked")):
+                assert not locking.done()
+                await asyncio.sleep(0.1)
+            # The lock that is needed to unpack the build again is out of the controller's reach.
+            with locked(next(tmp_path.glob("installs/**/*.lock")), fcntl.LOCK_EX | fcntl.LOCK_NB):
+                pass
+            beside = await _fuzz(one, blobs, "second", innocent, 20)
+            locking.cancel()
+            await asyncio.wait([locking])
+            return before, beside
+        finally:
+            await one.close()
+            await other.close()
+
+    before, beside = asyncio.run(before_and_beside())
+    assert not isinstance(before, Failed), before
+    assert not isinstance(beside, Failed), f"beside another job's controller it gives {beside}"
+
+
+# The child is the first process of its namespace. It leaves the process group that the worker
+# kills, and takes back its wish to die with `unshare`.
+OUTLIVES_ITS_JOB = """
+import ctypes, os
+os.setsid()
+ctypes.CDLL(None).prctl(1, 0)
+os.execvp("sleep", ["sleep", "{seconds}"])
+"""
+
+# It also has a child of its own kill that group, and with it `unshare`, whose descendant it was.
+OUTLIVES_ITS_PARENT = """
+import ctypes, os, time
+if os.fork() == 0:
+    time.sleep(1)
+    os.kill(0, 9)
+os.setsid()
+ctypes.CDLL(None).prctl(1, 0)
+os.execvp("sleep", ["sleep", "{seconds}"])
+"""
+
+# Here the first process is bubblewrap's. The child makes it leave the group and drop that wish.
+OUTLIVES_BUBBLEWRAP = """
+import ctypes, os, struct
+libc = ctypes.CDLL(None)
+libc.ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
+GET, SET, STEP, ATTACH, DETACH = 12, 13, 9, 16, 17
+RAX, RSI, RDI, ORIG_RAX, RIP = 10, 13, 14, 15, 16
+if libc.ptrace(ATTACH, 1, None, None) == 0:
+    os.waitpid(1, 0x40000000)
+    saved = (ctypes.c_ulong * 27)()
+    libc.ptrace(GET, 1, None, saved)
+    for number, first in ((112, 0), (157, 1)):  # setsid(), prctl(PR_SET_PDEATHSIG, 0)
+        now = (ctypes.c_ulong * 27)(*saved)
+        now[RAX], now[ORIG_RAX], now[RDI], now[RSI], now[RIP] = number, -1, first, 0, saved[RIP] - 2
+        libc.ptrace(SET, 1, None, now)
+        libc.ptrace(STEP, 1, None, None)
+        os.waitpid(1, 0x40000000)
+    libc.ptrace(SET, 1, None, saved)
+    libc.ptrace(DETACH, 1, None, None)
+os.setsid()
+os.execvp("sleep", ["sleep", "{seconds}"])
+"""
+
+
+def _processes_running(*words: str) -> list[int]:
+    found = []
+    for entry in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if (entry / "cmdline").read_text().split("\0")[:-1] == list(words):
+                found.append(int(entry.name))
+    return found
+
+
+@pytest.mark.parametrize(
+    ("kind", "source"),
+    [
+        ("unshare", OUTLIVES_ITS_JOB),
+        ("unshare", OUTLIVES_ITS_PARENT),
+        ("bubblewrap", OUTLIVES_BUBBLEWRAP),
+    ],
+    ids=["unshare", "orphan", "bubblewrap"],
+)
+def test_nothing_of_a_job_is_left_running_once_its_worker_has_stopped_it(
+    kind: str, source: str, tmp_path: Path
+) -> None:
+    """What is left is measured by nobody, so no limit on memory, disk or threads holds for it."""
+    seconds = f"60.{time.time_ns()}"
+
+    async def run_and_stop() -> list[int]:
+        blobs = MemoryStorage().blobs
+        worker = _worker(kind, blobs, tmp_path / "worker")
+        try:
+            await _fuzz(worker, blobs, "job", _with_invariant(source.format(seconds=seconds)), 8)
+        finally:
+            await worker.close()
+        await asyncio.sleep(2)
+        left = _processes_running("sleep", seconds)
+        for pid in left:
+            os.kill(pid, signal.SIGKILL)
+        await asyncio.sleep(1)  # for their pipes to close
+        return left
+
+    left = asyncio.run(run_and_stop())
+    assert not left, f"the job's process {left} still runs after its worker has stopped the job"
