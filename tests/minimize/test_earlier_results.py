@@ -1,6 +1,7 @@
 """A team keeps its results as regression tests, so those of an earlier version must stay good.
 
-The files were made at efcab87. Never make them anew: if a change breaks them, mend the change.
+The files were made at efcab87, and assumed-master.verified at 422eb5c. Never make them anew: if a
+change breaks them, mend the change.
 """
 
 from pathlib import Path
@@ -58,3 +59,9 @@ def test_it_still_replays(path: Path) -> None:
 def test_one_verifies_whose_rewritten_line_has_both_a_wait_and_a_selector() -> None:
     """Its hash left out the wait, and took in a selector that is now encoded otherwise."""
     assert verify_trace(read_trace(RESULTS[0].with_name("rewritten-line.verified"))).inputs
+
+
+def test_one_of_422eb5c_verifies_and_has_a_page() -> None:
+    result = read_trace(RESULTS[0].with_name("assumed-master.verified"))
+    assert verify_trace(result).reproduced == 5
+    assert explain(result).mistake

@@ -96,6 +96,30 @@ class Book(Struct):
         self.settling_s[settlement] = self.settling_s.get(settlement, 0.0) + worker_s
 
 
+class _EarlierTotals(Struct):
+    """What a book of an earlier release has in place of `total`."""
+
+    reached: dict[str, int] = {}
+    faults: dict[str, int] = {}
+    events: int = 0
+    steered_round: int = 0
+    unjudged: int = 0
+    why_unjudged: str = ""
+
+
+def _total_of_an_earlier_book(data: bytes, book: Book) -> ShiftCounts:
+    earlier = msgspec.msgpack.decode(data, type=_EarlierTotals)
+    return ShiftCounts(
+        knowledge=Knowledge(situations=earlier.reached, inputs=earlier.faults),
+        runs=sum(each.runs for each in book.topologies.values()),
+        seconds=sum((each.seconds for each in book.topologies.values()), 0.0),
+        events=earlier.events,
+        steered_round=earlier.steered_round,
+        unjudged=earlier.unjudged,
+        why_unjudged=earlier.why_unjudged,
+    )
+
+
 def pack(record: Book | ShiftCounts) -> bytes:
     return zstandard.compress(msgspec.msgpack.encode(record))
 
@@ -103,6 +127,10 @@ def pack(record: Book | ShiftCounts) -> bytes:
 def unpack(packed: bytes, kind: type[Packed]) -> Packed:
     try:
         with zstandard.ZstdDecompressor().stream_reader(packed) as reader:
-            return msgspec.msgpack.decode(reader.read(_MOST_UNPACKED_BYTES), type=kind)
+            data = reader.read(_MOST_UNPACKED_BYTES)
+        record = msgspec.msgpack.decode(data, type=kind)
+        if isinstance(record, Book) and record.total == ShiftCounts():
+            record.total = _total_of_an_earlier_book(data, record)
+        return record
     except (zstandard.ZstdError, msgspec.DecodeError, UnicodeError) as error:
         raise BadInputError(f"the counts of a night cannot be read: {error}") from error

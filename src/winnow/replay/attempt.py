@@ -71,8 +71,8 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
         Another version of Winnow may have encoded a field otherwise. To get the hash that it got,
         give that field in `stored`, with the bytes that it wrote (`msgspec.Raw`).
         """
-        rewrites = tuple((at, _with_default_waits(line)) for at, line in self.rewrites)
-        fields = msgspec.structs.asdict(replace(self, rewrites=rewrites))
+        fields = _as_plain_data(replace(self, rewrites=()))
+        fields["rewrites"] = [(at, _encoded_for_hashing(line)) for at, line in self.rewrites]
         # A field that is gone keeps its place, so that the identities in stored logs still hold.
         fields |= {
             "longest_ending_s": None,
@@ -84,8 +84,16 @@ class Subsequence(Struct, frozen=True, cache_hash=True):
         return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:32]
 
 
-def _with_default_waits(line: Line) -> Line:
-    """Returns a rewritten input in a form that always encodes to the same bytes, for hashing.
+def _as_plain_data(record: Struct) -> dict[str, object]:
+    """The encoder gives a record a longer header once its class has 16 fields, set or not.
+
+    Plain data has no class, so a new field of a selector does not change the hashes in stored logs.
+    """
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=dict[str, object])
+
+
+def _encoded_for_hashing(line: Line) -> msgspec.Raw:
+    """Encodes a rewritten input so that it always gives the same bytes.
 
     Each wait of zero is replaced by the very object that is the field's default. The encoder leaves
     a field out only if it is that object, so a copied 0.0 would give another hash. The input's own
@@ -93,7 +101,10 @@ def _with_default_waits(line: Line) -> Line:
     """
     no_wait_s = Ordering().wait_s
     orderings = tuple(replace(each, wait_s=each.wait_s or no_wait_s) for each in line.orderings)
-    return replace(line, wait_s=SETTLE.wait_s, orderings=orderings)
+    fields = _as_plain_data(replace(line, wait_s=SETTLE.wait_s, orderings=orderings))
+    # A line has always had the longer header.
+    pairs = (msgspec.msgpack.encode(part) for pair in fields.items() for part in pair)
+    return msgspec.Raw(b"\xde" + len(fields).to_bytes(2) + b"".join(pairs))
 
 
 class Tally(Struct, frozen=True):

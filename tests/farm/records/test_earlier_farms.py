@@ -1,0 +1,127 @@
+"""Ledgers that real farms of earlier commits wrote, so that no change of format passes unseen.
+
+Each file has a farm's appends, less most histories, and a few of its blobs. Never make them anew:
+if a change breaks them, mend the change.
+"""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+import zstandard
+from msgspec import Struct
+
+from tests.farm.simulation.world import World
+from tests.farm.store.memory import MemoryStorage
+from winnow.farm.frontend import Frontend
+from winnow.farm.nights import Nights
+from winnow.farm.records import history
+from winnow.farm.records.archive import read_history
+from winnow.farm.records.catalog import Catalog
+from winnow.farm.records.tokens import TokenBook
+from winnow.farm.store.interface import EMPTY
+from winnow.farm.triage.service import Triage
+from winnow.minimize.entries import Entry
+from winnow.minimize.ledger import SearchLedger
+
+TITLE = "Role request is not retried"
+RUNNING_AT_EFCAB87 = "b571c256837cf4364736"
+# At 422eb5c: one that had reached its orderings, one that had been probed, and one just begun.
+RUNNING = ("7add4d4e249e9eb0de5f", "b2cd2ff272716ca75510", "a333c7a678ae4f797ce2")
+ARCHIVED, NIGHT = "32adeadca0597c0d5ea5", "b2c91fc1f70dbec727f8"
+
+
+class Saved(Struct):
+    appends: list[tuple[str, list[bytes]]]
+    blobs: list[bytes]
+
+
+class EarlierFarm:
+    def __init__(self, storage: MemoryStorage) -> None:
+        self.storage, self.catalog = storage, Catalog(storage.ledger)
+        self.triage = Triage(storage.ledger, self.catalog)
+        self.nights = Nights(storage, self.catalog, self.triage.sorter)
+        self.frontend = Frontend(storage, self.catalog)
+
+
+async def farm_of(commit: str, storage: MemoryStorage | None = None) -> EarlierFarm:
+    packed = (Path(__file__).with_name("earlier_farms") / f"{commit}.ledger").read_bytes()
+    saved = msgspec.msgpack.decode(zstandard.decompress(packed), type=Saved)
+    farm, versions = EarlierFarm(storage or MemoryStorage()), dict[str, int]()
+    for log, entries in saved.appends:
+        versions[log] = await farm.storage.ledger.append(log, entries, versions.get(log, EMPTY))
+    for blob in saved.blobs:
+        await farm.storage.blobs.put(blob)
+    await farm.triage.refresh()
+    return farm
+
+
+def test_a_bug_keeps_its_id_and_its_title() -> None:
+    assert asyncio.run(farm_of("efcab87")).triage.bug("9d64b43cef16").title == TITLE
+    triage = asyncio.run(farm_of("422eb5c")).triage
+    titled, muted = triage.bug("79977e6566db"), triage.bug("3f696f48833f")
+    assert (titled.title, titled.ticket, titled.failures) == (TITLE, "https://tracker.example/7", 2)
+    assert (muted.state, muted.muted) == ("muted", "later")
+
+
+def test_a_history_can_be_read() -> None:
+    async def story() -> None:
+        for commit, jobs in {
+            "efcab87": [RUNNING_AT_EFCAB87],
+            "422eb5c": [*RUNNING, ARCHIVED],
+        }.items():
+            frontend = (await farm_of(commit)).frontend
+            for job in jobs:
+                read = await frontend.history(await frontend.status(job))
+                assert read.attempts
+                tried = {attempt.subsequence for attempt in read.attempts}
+                assert all(verdict.subsequence in tried for verdict in read.verdicts)
+
+    asyncio.run(story())
+
+
+def test_the_log_of_a_search_adds_up_as_it_did() -> None:
+    """Otherwise a search that was open at the upgrade fails."""
+
+    async def story() -> None:
+        storage = (await farm_of("422eb5c")).storage
+        for job in (*RUNNING, ARCHIVED):
+            ledger = SearchLedger()
+            for stamped in map(history.decode, await read_history(storage, job)):
+                if isinstance(stamped.entry, Entry):
+                    ledger.record(stamped.entry)
+            assert ledger.replays
+
+    asyncio.run(story())
+
+
+def test_a_job_whose_history_cannot_be_taken_up_does_not_run_for_ever_in_silence() -> None:
+    world = World(seed=1)
+
+    async def story() -> None:
+        farm = await farm_of("efcab87", MemoryStorage(world.contents))
+        await world.start(coordinators=1, workers=0)
+        await asyncio.sleep(45)
+        job = await farm.frontend.status(RUNNING_AT_EFCAB87)
+        assert job.tenure <= 3 or job.reason
+
+    world.run(story())
+
+
+def test_a_night_keeps_its_totals() -> None:
+    async def story() -> None:
+        farm = await farm_of("422eb5c")
+        coverage = (await farm.nights.report(await farm.frontend.status(NIGHT))).coverage
+        assert (coverage.runs, coverage.situations) == (13, 4051)
+        assert coverage.fuzzing_s > 0
+
+    asyncio.run(story())
+
+
+def test_a_token_stays_valid() -> None:
+    async def story() -> None:
+        book = TokenBook((await farm_of("422eb5c")).storage.ledger, [])
+        await book.refresh()
+        assert [(each.name, each.right) for each in book.holders()] == [("alice", "read")]
+
+    asyncio.run(story())
