@@ -174,6 +174,9 @@ class Frontend:
                 await self._storage.blobs.size_bytes(blob)
             except store.NoSuchBlobError:
                 raise NotFoundError(f"the farm has no trace or build {blob}") from None
+        with _nothing_changed():
+            if not await self.registry.hold(wanted.trace):
+                raise NotFoundError(f"the retention has deleted the trace {wanted.trace}")
         job = Job(
             job=job_id_for(key),
             kind="replay",
@@ -235,11 +238,8 @@ class Frontend:
         return Receipt(trace, job.job)
 
     async def _put(self, data: bytes | Path) -> str:
-        try:
+        with _nothing_changed():
             return await self._storage.blobs.put(data)
-        except store.UnknownOutcomeError as error:
-            # Nothing refers to the blob yet, so it makes no difference whether it landed.
-            raise store.UnavailableError(str(error)) from error
 
     async def _create(self, job: Job) -> None:
         """Saves a new job, unless a request with the same key has done so already."""
@@ -298,6 +298,15 @@ def _require_same(existing: Job, wanted: Job) -> None:
     )
     if not is_same:
         raise KeyInUseError(existing)
+
+
+@contextmanager
+def _nothing_changed() -> Iterator[None]:
+    """For a write that nothing refers to yet, so that it makes no difference whether it landed."""
+    try:
+        yield
+    except store.UnknownOutcomeError as error:
+        raise store.UnavailableError(str(error)) from error
 
 
 @contextmanager

@@ -8,9 +8,14 @@ from bench.farm.standin import Planted, standin_trace
 from tests.farm.store.memory import MemoryStorage
 from tests.minimize.planted import Bug
 from winnow.farm.frontend import Frontend
+from winnow.farm.jobs import NotFoundError
+from winnow.farm.records import trace_registry
 from winnow.farm.records.catalog import Catalog
-from winnow.farm.store.interface import UnavailableError
+from winnow.farm.records.trace_registry import Saved
+from winnow.farm.store.interface import Append, Page, UnavailableError
+from winnow.farm.triage.records import ReplayRequest
 from winnow.trace.file import encode_trace, parse_trace
+from winnow.trace.hashing import digest
 
 TRACE = standin_trace(Planted(Bug(5, ()), 1.0), "look", "run")
 
@@ -97,5 +102,72 @@ def test_a_deletion_whose_coordinator_died_is_finished_by_another(
         others = MemoryStorage(storage.contents)
         assert await Frontend(others, Catalog(others.ledger)).registry.sweep(time.time() + 1) == 1
         assert receipt.trace not in storage.contents.blobs
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("step", ["_delete", "delete"])
+def test_a_job_of_replays_is_either_refused_or_keeps_its_trace_from_the_retention(
+    monkeypatch: pytest.MonkeyPatch, step: str
+) -> None:
+    """The request comes after the sweep has looked for jobs: before its mark, or just after."""
+
+    async def story() -> None:
+        frontend, storage = _frontend()
+        owner = storage.blobs if step == "delete" else frontend.registry
+        has_begun, may_go_on, act = asyncio.Event(), asyncio.Event(), getattr(owner, step)
+
+        async def act_late(trace: str, which: int | Append) -> object:
+            has_begun.set()
+            await may_go_on.wait()
+            return await act(trace, which)
+
+        monkeypatch.setattr(owner, step, act_late)
+        receipt = await frontend.submit(TRACE, "first", False, "me")
+        sweep = asyncio.create_task(frontend.registry.sweep(time.time() + 1))
+        await has_begun.wait()
+        try:
+            await frontend.start_replays(ReplayRequest(receipt.trace, 5), "replays", "me")
+        except NotFoundError:
+            assert step == "delete"
+            return
+        finally:
+            may_go_on.set()
+            await sweep
+        assert receipt.trace in storage.contents.blobs
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("most_in_use", [0, 10])
+def test_the_first_sweeps_after_a_restart_delete_what_is_due(
+    monkeypatch: pytest.MonkeyPatch, most_in_use: int
+) -> None:
+    """The farm has deleted many pages of traces, and one old trace was in use all the while."""
+    monkeypatch.setattr(trace_registry, "SWEEP_AT_ONCE", 50)
+    monkeypatch.setattr(trace_registry, "MOST_IN_USE_IN_A_CURSOR", most_in_use)
+
+    async def story() -> None:
+        before, storage = _frontend()
+        in_use = await before.submit(TRACE, "key", True, "me")
+        for number in range(300):
+            await before.registry.register(digest(b"%d" % number), b"", Saved(0.0, "me", False))
+            if number % 10 == 9:
+                assert await before.registry.sweep(time.time() + 1) == 10
+        await before.cancel(str(in_use.job), "me")
+        other = standin_trace(Planted(Bug(5, ()), 1.0), "look", "other")
+        due = await before.submit(other, "other", False, "me")
+
+        read, marks = storage.ledger.read, []
+
+        async def count(logs: str, after: int = 0, limit: int | None = None) -> Page:
+            page = await read(logs, after, limit)
+            marks.extend(page.appends if logs == "trace.*" else ())
+            return page
+
+        monkeypatch.setattr(storage.ledger, "read", count)
+        await Frontend(storage, Catalog(storage.ledger)).registry.sweep(time.time() + 1)
+        assert not {due.trace, in_use.trace} & storage.contents.blobs.keys()
+        assert len(marks) < 50 or not most_in_use
 
     asyncio.run(story())

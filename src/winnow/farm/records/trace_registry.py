@@ -14,6 +14,8 @@ clock is involved in that. Only a trace's age depends on a clock, which is the f
 never deleted.
 """
 
+import contextlib
+
 import msgspec
 from msgspec import Struct
 
@@ -21,6 +23,9 @@ from winnow.farm.records.catalog import Catalog, append_settled
 from winnow.farm.store.interface import EMPTY, Append, ConflictError, Storage
 
 SWEEP_AT_ONCE = 50_000
+# This log's last entry says how far the sweeps have got, for a coordinator that has just started.
+CURSOR_LOG = "retention"
+MOST_IN_USE_IN_A_CURSOR = 2000
 
 
 class Saved(Struct, frozen=True, tag=True):
@@ -41,6 +46,11 @@ class Deleted(Struct, frozen=True, tag=True):
     generation: int
 
 
+class _SweepCursor(Struct, frozen=True):
+    swept: int = EMPTY  # the version of the ledger up to which traces have been dealt with
+    in_use: tuple[Append, ...] = ()  # the marks of old traces that were still needed
+
+
 Mark = Saved | Deleting | Deleted
 
 _decoder: msgspec.json.Decoder[Mark] = msgspec.json.Decoder(Mark)
@@ -50,8 +60,8 @@ class TraceRegistry:
     def __init__(self, storage: Storage, catalog: Catalog) -> None:
         self._storage = storage
         self._catalog = catalog
-        self._swept = EMPTY  # the version of the ledger up to which traces have been dealt with
-        self._in_use: list[Append] = []  # old traces that jobs still needed at the last sweep
+        self._cursor = self._saved_cursor = _SweepCursor()
+        self._cursor_version = EMPTY
 
     async def latest_mark(self, trace: str) -> tuple[Mark | None, int]:
         """The latest record of whether a trace is saved or deleted, or None, and the version of its
@@ -80,14 +90,57 @@ class TraceRegistry:
                 await self._storage.blobs.put(data, generation)
                 saved = msgspec.structs.replace(saved, generation=generation)
 
+    async def hold(self, trace: str) -> bool:
+        """Makes a trace young again for a new job, and returns False if it is too late for that.
+
+        A sweep that has already looked for jobs then meets a conflict, and leaves the trace alone.
+        """
+        while True:
+            mark, version = await self.latest_mark(trace)
+            if not isinstance(mark, Saved):
+                return mark is None  # results and logs have no marks, and are never deleted
+            if mark.is_kept_for_good:
+                return True
+            young = msgspec.structs.replace(mark, unix_s=self._storage.ledger.unix_s())
+            with contextlib.suppress(ConflictError):
+                await self._mark(trace, young, version)
+                return True
+
     async def sweep(self, older_than_unix_s: float) -> int:
         """Deletes the traces last submitted before `older_than_unix_s` that no job needs.
 
         Returns how many.
         """
-        page = await self._storage.ledger.read("trace.*", self._swept, SWEEP_AT_ONCE)
+        deleted, has_more = 0, True
+        while has_more:
+            await self._read_cursor()
+            count, has_more = await self._sweep_a_page(older_than_unix_s)
+            deleted += count
+            await self._save_cursor()
+        return deleted
+
+    async def _read_cursor(self) -> None:
+        page = await self._storage.ledger.read(CURSOR_LOG, self._cursor_version)
+        self._cursor_version = page.version
+        if page.appends:
+            self._saved_cursor = msgspec.json.decode(page.entries[-1], type=_SweepCursor)
+            self._cursor = max(self._cursor, self._saved_cursor, key=lambda cursor: cursor.swept)
+
+    async def _save_cursor(self) -> None:
+        cursor, most = self._cursor, MOST_IN_USE_IN_A_CURSOR
+        if len(cursor.in_use) > most:
+            in_order = sorted(cursor.in_use, key=lambda append: append.version)
+            cursor = _SweepCursor(in_order[most].version - 1, tuple(in_order[:most]))
+        if cursor.swept > self._saved_cursor.swept:
+            entry, after = msgspec.json.encode(cursor), self._cursor_version
+            with contextlib.suppress(ConflictError):
+                await self._storage.ledger.append(CURSOR_LOG, [entry], after, keep_up_to=EMPTY)
+
+    async def _sweep_a_page(self, older_than_unix_s: float) -> tuple[int, bool]:
+        """Returns how many traces it deleted, and whether the next page may have more."""
+        page = await self._storage.ledger.read("trace.*", self._cursor.swept, SWEEP_AT_ONCE)
         await self._catalog.refresh()
-        due, swept = {append.log: append for append in self._in_use}, self._swept
+        due, swept = {append.log: append for append in self._cursor.in_use}, self._cursor.swept
         for append in page.appends:
             mark = _decoder.decode(append.entries[-1])
             if isinstance(mark, Saved) and mark.unix_s >= older_than_unix_s:
@@ -103,8 +156,8 @@ class TraceRegistry:
                 in_use.append(append)
             else:
                 deleted += await self._delete(trace, append)
-        self._in_use, self._swept = in_use, swept
-        return deleted
+        self._cursor = _SweepCursor(swept, tuple(in_use))
+        return deleted, len(page.appends) == SWEEP_AT_ONCE and swept == page.version
 
     async def _delete(self, trace: str, latest: Append) -> bool:
         """Deletes a trace from the stores. It records that before and after, in case of a crash
