@@ -289,7 +289,7 @@ SABOTAGES = {
     "junk-has-no-quota": Sabotage(
         "users-keep-their-room",
         ("upload-junk",),
-        (Edit("farm/machines/shares.py", "if machine in self.used_up():", "if False:"),),
+        (Edit("farm/machines/shares.py", "if since_s + needed_s >", "if 0 >"),),
     ),
     "a-restart-forgets-a-revoked-token": Sabotage(
         "revoked-stays-revoked",

@@ -4,7 +4,7 @@
 
 **Cause.** Each chunk was charged as it came. So each try paid for its first chunk with all that had come back, and was refused at its second. And a put needs three stores at once, each of which charged again for a copy that it had.
 
-**Fix.** A store decides at the manifest, which gives the size. It lets a blob as large as a trace in while any quota is left, and charges only for an upload that succeeds and is new to it. Charges are saved every two seconds, and a bucket counts as a disk with a terabyte free.
+**Fix.** A store decides at the manifest, which gives the size. It lets a blob as large as a trace in while any quota is left, and charges only for an upload that succeeds and is new to it. Charges are saved every five seconds, and a bucket counts as a disk with a terabyte free.
 
 **Test.** In `tests/farm/machines/test_shares.py`, `test_a_failing_trace_gets_in_once_the_quota_has_had_time_to_come_back` and the four tests after it.
 

@@ -158,7 +158,7 @@ def test_the_first_sweeps_after_a_restart_delete_what_is_due(
         other = standin_trace(Planted(Bug(5, ()), 1.0), "look", "other")
         due = await before.submit(other, "other", False, "me")
 
-        read, marks = storage.ledger.read, []
+        read, marks = storage.ledger.read, list[Append]()
 
         async def count(logs: str, after: int = 0, limit: int | None = None) -> Page:
             page = await read(logs, after, limit)

@@ -194,13 +194,14 @@ class BlobFolder:
                 ages_s.append((key, age_s if age_s >= 0 else math.inf))
         return ages_s
 
-    def follow_deletion(self, key: Key, deleted_unix_s: float) -> None:
-        """Acts on another store's tombstone, which was made at that time. It blocks.
+    def follow_deletion(self, key: Key, age_s: float) -> None:
+        """Acts on another store's tombstone, which was made `age_s` ago. It blocks.
 
         A copy that was saved since then is not the one that was deleted, and may have been
         acknowledged: the three stores that took it had lost or missed the tombstone. It is kept as
         the next generation, as it would have been if they had known.
         """
+        deleted_unix_s = time.time() - age_s
         path, later = self._path(key), self._path(Key(key.blob_id, key.generation + 1))
         if path.exists() and path.stat().st_mtime > deleted_unix_s and not later.exists():
             with self._changing(key):

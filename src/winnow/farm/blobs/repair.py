@@ -310,16 +310,16 @@ class Repairer:
     async def _follow_deletions(self, deleted: Mapping[Key, list[str]]) -> None:
         """Removes the copies that are older than every tombstone that the stores have for them."""
         keys = random.sample([*deleted], min(len(deleted), DELETIONS_AT_ONCE))
-        dates: dict[str, dict[Key, float]] = defaultdict(dict)  # by this store's own clock
+        dates: dict[str, dict[Key, float]] = defaultdict(dict)  # by the monotonic clock
         for name in {name for key in keys for name in deleted[key]}:
             with contextlib.suppress(CallFailedError):
                 ages_s = await self._stores[name].tombstone_ages_s(keys)
-                dates[name] = {key: time.time() - age_s for key, age_s in ages_s.items()}
+                dates[name] = {key: time.monotonic() - age_s for key, age_s in ages_s.items()}
         for key in keys:
             if all(key in dates[name] for name in deleted[key]):
-                first_unix_s = min(dates[name][key] for name in deleted[key])
+                oldest_s = time.monotonic() - min(dates[name][key] for name in deleted[key])
                 with contextlib.suppress(OSError):
-                    await asyncio.to_thread(self._folder.follow_deletion, key, first_unix_s)
+                    await asyncio.to_thread(self._folder.follow_deletion, key, oldest_s)
 
     async def _piece_together(self, key: Key) -> None:
         """Mends a blob that is damaged on every store, by taking each chunk where it is good."""

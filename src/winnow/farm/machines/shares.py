@@ -23,7 +23,7 @@ CALLS_FOR_A_SLOT = 16
 SHARE_OF_ROOM = 0.1
 DAY_S = 86_400
 # Charges are written to the disk this often, while a machine has used this part of its quota.
-SAVE_EVERY_S = 2.0
+SAVE_EVERY_S = 5.0
 WORTH_SAVING = 0.01
 
 
@@ -86,7 +86,6 @@ class DiskQuotas:
         """The charges are kept in the file `path`, so that a restart does not forgive them."""
         self._path = path
         self._paid_off_at_s: dict[str, float] = {}  # when each machine's charges will have faded
-        self._has_changed = False
         with contextlib.suppress(OSError, msgspec.DecodeError):
             if path is not None:
                 self._load(path.read_bytes())
@@ -111,7 +110,6 @@ class DiskQuotas:
         except BaseException:
             self._paid_off_at_s[machine] -= owed_s
             raise
-        self._has_changed |= machine in self.used_up(WORTH_SAVING)
 
     def used_up(self, part: float = 1.0) -> tuple[str, ...]:
         """The machines that have used more than this part of their quotas."""
@@ -121,19 +119,17 @@ class DiskQuotas:
     async def keep_saving(self) -> None:
         while True:
             await asyncio.sleep(SAVE_EVERY_S)
-            if self._has_changed and self._path is not None:
-                self._has_changed = False
+            if self._path is not None and self.used_up(WORTH_SAVING):
                 with contextlib.suppress(OSError):  # a full disk takes no uploads either
                     await asyncio.to_thread(write_private, self._path, self._encode())
 
     def _encode(self) -> bytes:
         owed_s = {name: at_s - time.monotonic() for name, at_s in self._paid_off_at_s.items()}
-        record = msgspec.json.encode((time.time(), owed_s))
+        record = msgspec.json.encode(owed_s)
         return record + b"\n" + digest(record).encode()
 
     def _load(self, saved: bytes) -> None:
         record, _, checksum = saved.partition(b"\n")
         if digest(record).encode() == checksum:
-            saved_unix_s, owed_s = msgspec.json.decode(record, type=tuple[float, dict[str, float]])
-            saved_s = time.monotonic() - max(time.time() - saved_unix_s, 0.0)
-            self._paid_off_at_s = {name: saved_s + each for name, each in owed_s.items()}
+            owed_s = msgspec.json.decode(record, type=dict[str, float])
+            self._paid_off_at_s = {name: time.monotonic() + each for name, each in owed_s.items()}

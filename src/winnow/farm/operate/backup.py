@@ -18,6 +18,7 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import secrets
 import shutil
 import sqlite3
 import tempfile
@@ -92,7 +93,7 @@ async def back_up(access: Access, folder: Path) -> Transfer:
         for each in (*(folder / "blobs").iterdir(), folder / "blobs"):
             sync_folder(each)
         if not may_replace:
-            (folder / LEDGER_FILE).rename(folder / f"damaged-{time.time_ns()}.sqlite")
+            (folder / LEDGER_FILE).rename(folder / f"damaged-{secrets.token_hex(4)}.sqlite")
         draft.path.replace(folder / LEDGER_FILE)
     sync_folder(folder)
     sync_folder(folder.resolve().parent)
